@@ -1,0 +1,143 @@
+package com.kavra.search.model.query;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node of the query tree, as the client wrote it, with OpenSearch's defaults filled in.
+ *
+ * <p>Nodes are immutable values. Field names are not resolved and text is not analyzed, so a tree
+ * is valid for any mapping; the engine reports type errors when it compiles the tree.
+ */
+public sealed interface SearchQuery {
+  /** The query of a request that has none. */
+  SearchQuery MATCH_ALL = new MatchAll(1f);
+
+  /** Returns the factor by which this node's score is multiplied; never negative. */
+  float boost();
+
+  /** Matches every document, with score {@code boost}. */
+  record MatchAll(float boost) implements SearchQuery {}
+
+  /** Matches no document. */
+  record MatchNone(float boost) implements SearchQuery {}
+
+  /** Analyzes {@code text} and matches its terms. On other field types it is a term query. */
+  record Match(String field, String text, MatchOptions options, float boost)
+      implements SearchQuery {}
+
+  /**
+   * Matches {@code text} against several fields.
+   *
+   * @param fields names or {@code *} patterns; an absent list is parsed as the one pattern {@code
+   *     *}
+   * @param tieBreaker the share that fields other than the best one add: 1 by default for {@code
+   *     MOST_FIELDS}, else 0
+   * @param slop applies to the phrase types
+   */
+  record MultiMatch(
+      List<BoostedField> fields,
+      String text,
+      MultiMatchType type,
+      float tieBreaker,
+      int slop,
+      MatchOptions options,
+      float boost)
+      implements SearchQuery {}
+
+  /** Matches the terms of {@code text} in order, within {@code slop} position moves. */
+  record MatchPhrase(
+      String field,
+      String text,
+      @Nullable String analyzer,
+      int slop,
+      boolean zeroTermsMatchAll,
+      float boost)
+      implements SearchQuery {}
+
+  /** A phrase whose last term is a prefix, expanded to its first {@code maxExpansions} terms. */
+  record MatchPhrasePrefix(
+      String field,
+      String text,
+      @Nullable String analyzer,
+      int slop,
+      int maxExpansions,
+      boolean zeroTermsMatchAll,
+      float boost)
+      implements SearchQuery {}
+
+  /** Matches one exact value, without analysis. {@code field} may be {@code _id}. */
+  record Term(String field, Scalar value, boolean caseInsensitive, float boost)
+      implements SearchQuery {}
+
+  /** Matches any of {@code values}, with a constant score. {@code field} may be {@code _id}. */
+  record Terms(String field, List<Scalar> values, float boost) implements SearchQuery {}
+
+  /**
+   * Matches values between two bounds, with a constant score. A null bound is open.
+   *
+   * @param format the date format of the bounds, in place of the mapping's
+   */
+  record Range(
+      String field,
+      @Nullable Scalar lower,
+      boolean includeLower,
+      @Nullable Scalar upper,
+      boolean includeUpper,
+      @Nullable String format,
+      float boost)
+      implements SearchQuery {}
+
+  /** Matches documents that have a value in {@code field}, or below it if it is an object. */
+  record Exists(String field, float boost) implements SearchQuery {}
+
+  /** Matches the documents whose {@code _id} is in {@code ids}. */
+  record Ids(List<String> ids, float boost) implements SearchQuery {}
+
+  /** Matches terms that start with {@code prefix}, with a constant score. */
+  record Prefix(String field, String prefix, boolean caseInsensitive, float boost)
+      implements SearchQuery {}
+
+  /** Matches terms against a pattern with {@code *}, {@code ?} and backslash escapes. */
+  record Wildcard(String field, String pattern, boolean caseInsensitive, float boost)
+      implements SearchQuery {}
+
+  /**
+   * Combines clauses. Without any clause it matches every document.
+   *
+   * @param minimumShouldMatch null means 1 if there are only {@code should} and {@code mustNot}
+   *     clauses, else 0
+   */
+  record Bool(
+      List<SearchQuery> must,
+      List<SearchQuery> filter,
+      List<SearchQuery> should,
+      List<SearchQuery> mustNot,
+      @Nullable MinimumShouldMatch minimumShouldMatch,
+      float boost)
+      implements SearchQuery {}
+
+  /** Gives every match of {@code filter} the score {@code boost}. */
+  record ConstantScore(SearchQuery filter, float boost) implements SearchQuery {}
+
+  /** Scores by the best matching query, plus {@code tieBreaker} times the others. */
+  record DisMax(List<SearchQuery> queries, float tieBreaker, float boost) implements SearchQuery {}
+
+  /**
+   * Changes the score of {@code query}'s matches.
+   *
+   * @param scoreMode combines the functions whose filter matches; 1 if there is none
+   * @param boostMode combines the query's score with the functions' result
+   * @param maxBoost caps the functions' result; {@link Float#MAX_VALUE} by default
+   * @param minScore if not null, documents that score lower do not match
+   */
+  record FunctionScore(
+      SearchQuery query,
+      List<ScoreFunction> functions,
+      ScoreFunction.ScoreMode scoreMode,
+      ScoreFunction.BoostMode boostMode,
+      float maxBoost,
+      @Nullable Float minScore,
+      float boost)
+      implements SearchQuery {}
+}

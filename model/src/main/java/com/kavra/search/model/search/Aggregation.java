@@ -1,0 +1,101 @@
+package com.kavra.search.model.search;
+
+import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.query.SearchQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One requested aggregation. Wherever {@code missing} is not null, documents without a value count
+ * as if they had that one.
+ */
+public sealed interface Aggregation {
+  /** Returns the key of the result in the response. */
+  String name();
+
+  /** Returns the aggregations that are computed for each bucket. */
+  List<Aggregation> subAggregations();
+
+  /**
+   * One bucket for each distinct value.
+   *
+   * @param order never empty, and always ends with a {@link BucketOrder.Key}
+   * @param include if not null, only these values get a bucket
+   * @param exclude values that get no bucket
+   */
+  record Terms(
+      String name,
+      String field,
+      int size,
+      long minDocCount,
+      List<BucketOrder> order,
+      @Nullable Scalar missing,
+      @Nullable List<Scalar> include,
+      List<Scalar> exclude,
+      List<Aggregation> subAggregations)
+      implements Aggregation {}
+
+  /**
+   * One bucket for each interval.
+   *
+   * @param ranges sorted by {@code from}, then by {@code to}, as the response lists them
+   * @param keyed whether the response has an object of buckets instead of an array
+   */
+  record Range(
+      String name,
+      String field,
+      List<Interval> ranges,
+      boolean keyed,
+      @Nullable Scalar missing,
+      List<Aggregation> subAggregations)
+      implements Aggregation {}
+
+  /** Values from {@code from}, inclusive, to {@code to}, exclusive; an open end is infinite. */
+  record Interval(@Nullable String key, double from, double to) {}
+
+  /**
+   * One bucket for each {@code floor((value - offset) / interval) * interval + offset}.
+   *
+   * @param minDocCount 0 by default, which fills the gaps with empty buckets
+   * @param extendedMin with {@code minDocCount} 0, buckets start here at the latest; positive
+   *     infinity if not set
+   * @param extendedMax likewise; negative infinity if not set
+   * @param order never empty, and always ends with a {@link BucketOrder.Key}
+   */
+  record Histogram(
+      String name,
+      String field,
+      double interval,
+      double offset,
+      long minDocCount,
+      double extendedMin,
+      double extendedMax,
+      List<BucketOrder> order,
+      boolean keyed,
+      @Nullable Scalar missing,
+      List<Aggregation> subAggregations)
+      implements Aggregation {}
+
+  /** One bucket with the documents that match {@code filter}. */
+  record Filter(String name, SearchQuery filter, List<Aggregation> subAggregations)
+      implements Aggregation {}
+
+  /** A number, or for {@link MetricType#STATS} five numbers, over all values of {@code field}. */
+  record Metric(String name, MetricType type, String field, @Nullable Scalar missing)
+      implements Aggregation {
+    @Override
+    public List<Aggregation> subAggregations() {
+      return List.of();
+    }
+  }
+
+  /** What a {@link Metric} computes. */
+  enum MetricType {
+    MIN,
+    MAX,
+    SUM,
+    AVG,
+    STATS,
+    VALUE_COUNT
+  }
+}

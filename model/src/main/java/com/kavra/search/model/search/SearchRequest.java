@@ -1,0 +1,69 @@
+package com.kavra.search.model.search;
+
+import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.query.SearchQuery;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search, independent of any mapping. A {@code _count} is a search with size 0 and an exact hit
+ * count.
+ *
+ * @param postFilter restricts the hits and their count, but not the aggregations
+ * @param sort empty for descending score; a sort on descending score alone is parsed as empty
+ * @param searchAfter empty, or one value for each sort key; an element is null for a missing
+ *     keyword
+ * @param trackTotalHitsUpTo hits are counted exactly up to this number; {@link #TRACK_NO_HITS} or
+ *     {@link #TRACK_ALL_HITS} at the extremes
+ * @param trackScores whether hits carry a score although {@code sort} has no score key
+ * @param version whether hits carry {@code _version}
+ * @param seqNoPrimaryTerm whether hits carry {@code _seq_no} and {@code _primary_term}
+ * @param timeout replaces the default deadline; the search fails when it passes
+ */
+public record SearchRequest(
+    SearchQuery query,
+    @Nullable SearchQuery postFilter,
+    int from,
+    int size,
+    List<SortKey> sort,
+    List<@Nullable Scalar> searchAfter,
+    int trackTotalHitsUpTo,
+    boolean trackScores,
+    SourceFilter source,
+    boolean version,
+    boolean seqNoPrimaryTerm,
+    List<Aggregation> aggregations,
+    @Nullable Highlight highlight,
+    @Nullable Duration timeout) {
+  /** The largest {@code from + size}. */
+  public static final int MAX_RESULT_WINDOW = 10_000;
+
+  public static final int DEFAULT_SIZE = 10;
+  public static final int DEFAULT_TRACK_TOTAL_HITS = 10_000;
+
+  /** {@code track_total_hits: false}: the response has no total. */
+  public static final int TRACK_NO_HITS = -1;
+
+  /** {@code track_total_hits: true}. */
+  public static final int TRACK_ALL_HITS = Integer.MAX_VALUE;
+
+  /** Returns a request for the best {@code size} hits of {@code query}, otherwise the defaults. */
+  public static SearchRequest of(SearchQuery query, int size) {
+    return new SearchRequest(
+        query,
+        null,
+        0,
+        size,
+        List.of(),
+        List.of(),
+        DEFAULT_TRACK_TOTAL_HITS,
+        false,
+        SourceFilter.ALL,
+        false,
+        false,
+        List.of(),
+        null,
+        null);
+  }
+}

@@ -1,0 +1,45 @@
+package com.kavra.search.model.search;
+
+import com.kavra.search.model.query.Scalar;
+import org.jspecify.annotations.Nullable;
+
+/** One key of a request's {@code sort}. */
+public sealed interface SortKey {
+  /** Returns whether larger values come first. */
+  boolean descending();
+
+  /** {@code _score}; descending by default. */
+  record Score(boolean descending) implements SortKey {}
+
+  /** {@code _doc}: an arbitrary order that is the same on every replica. */
+  record Doc(boolean descending) implements SortKey {}
+
+  /**
+   * A field, or {@code _id}.
+   *
+   * @param mode picks one of several values: by default the minimum when ascending and the maximum
+   *     when descending
+   * @param missingFirst whether documents without a value come first, in either direction
+   * @param missingValue if not null, documents without a value sort as if they had this one
+   * @param unmappedType the type to assume if the field is not mapped; if null, that is an error
+   */
+  record Field(
+      String field,
+      boolean descending,
+      Mode mode,
+      boolean missingFirst,
+      @Nullable Scalar missingValue,
+      @Nullable String unmappedType)
+      implements SortKey {
+    /** Returns a key on {@code field} with the default options. */
+    public static Field of(String field, boolean descending) {
+      return new Field(field, descending, descending ? Mode.MAX : Mode.MIN, false, null, null);
+    }
+  }
+
+  /** Which value of a multi-valued field is compared. */
+  enum Mode {
+    MIN,
+    MAX
+  }
+}
