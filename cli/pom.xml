@@ -1,0 +1,39 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.kavra.search</groupId>
+    <artifactId>kavra-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kavra-cli</artifactId>
+  <description>The kavra command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-benchmark</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-csv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>me.tongfei</groupId>
+      <artifactId>progressbar</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+    </dependency>
+  </dependencies>
+</project>

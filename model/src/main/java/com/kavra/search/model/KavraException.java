@@ -1,0 +1,57 @@
+package com.kavra.search.model;
+
+import com.kavra.search.model.codec.Codec;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A failure that is reported to the client. It has no stack trace of its own, because conflicts and
+ * rejections are ordinary outcomes that occur at the request rate.
+ */
+public class KavraException extends RuntimeException {
+  /** Encodes the type and message. The cause stays on the node where it occurred. */
+  public static final Codec<KavraException> CODEC =
+      Codec.of(
+          (writer, error) -> writer.writeString(error.type.name()).writeString(error.reason),
+          reader ->
+              new KavraException(ErrorType.valueOf(reader.readString()), reader.readString()));
+
+  private final ErrorType type;
+  private final String reason;
+
+  public KavraException(ErrorType type, String reason) {
+    this(type, reason, null);
+  }
+
+  public KavraException(ErrorType type, String reason, @Nullable Throwable cause) {
+    super(reason, cause, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    this.type = type;
+    this.reason = reason;
+  }
+
+  /** Removes the wrappers that {@code CompletableFuture} puts around a failure. */
+  public static Throwable unwrap(Throwable failure) {
+    Throwable cause = failure.getCause();
+    boolean isWrapper =
+        failure instanceof CompletionException || failure instanceof ExecutionException;
+    return isWrapper && cause != null ? unwrap(cause) : failure;
+  }
+
+  /** Returns the unwrapped {@code failure} if it is a KavraException, else an internal error. */
+  public static KavraException from(Throwable failure) {
+    Throwable cause = unwrap(failure);
+    return cause instanceof KavraException known
+        ? known
+        : new KavraException(ErrorType.INTERNAL, cause.toString(), cause);
+  }
+
+  public ErrorType getType() {
+    return type;
+  }
+
+  @Override
+  public String getMessage() {
+    return reason;
+  }
+}

@@ -1,0 +1,155 @@
+package com.kavra.search.model.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends little-endian and variable-length values to a growing array, for {@link BinaryReader} to
+ * read. Not thread-safe.
+ */
+public final class BinaryWriter {
+  static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int MAX_VAR_LONG_BYTES = 10;
+
+  private byte[] buffer;
+  private int size;
+
+  public BinaryWriter() {
+    this(128);
+  }
+
+  public BinaryWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  /** Writes the low 8 bits of {@code value}. */
+  public BinaryWriter writeByte(int value) {
+    reserveBytes(1);
+    buffer[size++] = (byte) value;
+    return this;
+  }
+
+  public BinaryWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  public BinaryWriter writeInt(int value) {
+    reserveBytes(Integer.BYTES);
+    INT_VIEW.set(buffer, size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
+  public BinaryWriter writeLong(long value) {
+    reserveBytes(Long.BYTES);
+    LONG_VIEW.set(buffer, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
+  public BinaryWriter writeFloat(float value) {
+    return writeInt(Float.floatToRawIntBits(value));
+  }
+
+  public BinaryWriter writeDouble(double value) {
+    return writeLong(Double.doubleToRawLongBits(value));
+  }
+
+  /** Writes 7 bits a byte. A negative value takes 5 bytes. */
+  public BinaryWriter writeVarInt(int value) {
+    return writeVarLong(Integer.toUnsignedLong(value));
+  }
+
+  /** Writes 7 bits a byte. A negative value takes 10 bytes. */
+  public BinaryWriter writeVarLong(long value) {
+    reserveBytes(MAX_VAR_LONG_BYTES);
+    long remainingBits = value;
+    while ((remainingBits & ~0x7FL) != 0) {
+      buffer[size++] = (byte) (remainingBits | 0x80);
+      remainingBits >>>= 7;
+    }
+    buffer[size++] = (byte) remainingBits;
+    return this;
+  }
+
+  /** Writes a zig-zag encoding, which is short for values of small magnitude and either sign. */
+  public BinaryWriter writeSignedVarLong(long value) {
+    return writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes a range of {@code bytes} with no length prefix. */
+  public BinaryWriter writeRawBytes(byte[] bytes, int offset, int length) {
+    reserveBytes(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
+    return this;
+  }
+
+  /** Writes the length of {@code bytes}, then its content. */
+  public BinaryWriter writeByteArray(byte[] bytes) {
+    return writeVarInt(bytes.length).writeRawBytes(bytes, 0, bytes.length);
+  }
+
+  public BinaryWriter writeString(String value) {
+    return writeByteArray(value.getBytes(UTF_8));
+  }
+
+  /** Writes the ordinal, so reordering the constants changes the format. */
+  public BinaryWriter writeEnum(Enum<?> value) {
+    return writeVarInt(value.ordinal());
+  }
+
+  /** Writes whether {@code value} is present, then the value if it is. */
+  public <T> BinaryWriter writeNullable(@Nullable T value, BiConsumer<BinaryWriter, T> encoder) {
+    writeBoolean(value != null);
+    if (value != null) {
+      encoder.accept(this, value);
+    }
+    return this;
+  }
+
+  /** Writes the number of {@code values}, then each of them. */
+  public <T> BinaryWriter writeList(Collection<T> values, BiConsumer<BinaryWriter, T> encoder) {
+    writeVarInt(values.size());
+    for (T value : values) {
+      encoder.accept(this, value);
+    }
+    return this;
+  }
+
+  /** Returns the number of bytes written. */
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the backing array, whose first {@link #getSize} bytes are valid until a write. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  /** Returns a copy of the bytes written. */
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  /** Discards the bytes written and keeps the backing array. */
+  public void clear() {
+    size = 0;
+  }
+
+  private void reserveBytes(int byteCount) {
+    if (byteCount > buffer.length - size) {
+      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+    }
+  }
+}

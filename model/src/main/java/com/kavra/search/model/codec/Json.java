@@ -1,0 +1,24 @@
+package com.kavra.search.model.codec;
+
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The JSON configuration for all input from clients. */
+public final class Json {
+  /** The deepest permitted nesting of objects and arrays. */
+  public static final int MAX_NESTING_DEPTH = 100;
+
+  /** Rejects duplicate keys, trailing tokens and nesting past {@link #MAX_NESTING_DEPTH}. */
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                  .build())
+          .build();
+
+  private Json() {}
+}

@@ -1,0 +1,21 @@
+package com.kavra.search.model.codec;
+
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.dataformat.smile.SmileMapper;
+
+/** Encodes a record as a length-prefixed Smile document. */
+record RecordCodec<T>(Class<T> type) implements Codec<T> {
+  private static final ObjectMapper MAPPER =
+      SmileMapper.builder().enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY).build();
+
+  @Override
+  public void write(BinaryWriter writer, T value) {
+    writer.writeByteArray(MAPPER.writerFor(type).writeValueAsBytes(value));
+  }
+
+  @Override
+  public T read(BinaryReader reader) {
+    return MAPPER.readValue(reader.readByteArray(), type);
+  }
+}

@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.kavra.search</groupId>
+    <artifactId>kavra-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kavra-replication</artifactId>
+  <description>The replicated log, acknowledgement tracking and the read barrier.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-grpc</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+    </dependency>
+  </dependencies>
+</project>

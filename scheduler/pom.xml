@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.kavra.search</groupId>
+    <artifactId>kavra-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kavra-scheduler</artifactId>
+  <description>Search workers, priority classes and serial executors.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.jctools</groupId>
+      <artifactId>jctools-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

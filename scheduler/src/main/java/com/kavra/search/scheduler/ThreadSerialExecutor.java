@@ -1,0 +1,62 @@
+package com.kavra.search.scheduler;
+
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link SerialExecutor} with one daemon thread of its own, on the system clocks. */
+public final class ThreadSerialExecutor implements SerialExecutor, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ThreadSerialExecutor.class);
+
+  private final ScheduledThreadPoolExecutor executor;
+
+  public ThreadSerialExecutor(String threadName) {
+    executor =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name(threadName).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.setRemoveOnCancelPolicy(true);
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(Duration.ZERO, task);
+  }
+
+  @Override
+  public ScheduledTask schedule(Duration delay, Runnable task) {
+    Future<?> future =
+        executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> future.cancel(/* mayInterruptIfRunning= */ false);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return System.currentTimeMillis();
+  }
+
+  /** Stops the thread once the tasks that are already due have run. Does not wait for them. */
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      LOGGER.error("Uncaught failure in a task", e);
+    }
+  }
+}
