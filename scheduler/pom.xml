@@ -15,9 +15,5 @@
       <groupId>com.kavra.search</groupId>
       <artifactId>kavra-model</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.jctools</groupId>
-      <artifactId>jctools-core</artifactId>
-    </dependency>
   </dependencies>
 </project>

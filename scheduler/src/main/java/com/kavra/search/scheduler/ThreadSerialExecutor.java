@@ -22,6 +22,8 @@ public final class ThreadSerialExecutor implements SerialExecutor, AutoCloseable
             new ThreadPoolExecutor.DiscardPolicy());
     executor.setRemoveOnCancelPolicy(true);
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    // A thread inherits the kernel priority of its creator, which must not be a background thread.
+    executor.prestartCoreThread();
   }
 
   @Override

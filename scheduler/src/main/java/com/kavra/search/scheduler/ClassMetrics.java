@@ -1,0 +1,29 @@
+package com.kavra.search.scheduler;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * What the scheduler has done for one {@link SearchClass} since the node started.
+ *
+ * @param queueDelay the time from a task's submission to its first slice
+ * @param cpuNanos the CPU time of all slices; a demoted task's later slices count as expensive
+ * @param completedTasks tasks that produced a result, by the class in which they ended
+ * @param demotedTasks tasks that left this class because they overran it
+ */
+public record ClassMetrics(
+    DurationHistogram queueDelay,
+    LongAdder cpuNanos,
+    LongAdder completedTasks,
+    LongAdder rejectedTasks,
+    LongAdder cancelledTasks,
+    LongAdder demotedTasks) {
+  ClassMetrics() {
+    this(
+        new DurationHistogram(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder());
+  }
+}

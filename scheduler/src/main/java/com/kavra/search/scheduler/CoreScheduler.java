@@ -1,0 +1,305 @@
+package com.kavra.search.scheduler;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scheduler of a real node. From the highest priority to the lowest:
+ *
+ * <ol>
+ *   <li>Network, replication and shard writer threads, which are not managed here and never queue
+ *       behind a search.
+ *   <li>Simple searches, on one worker for each core, in slices. A search that uses many times the
+ *       mean CPU time is demoted to the next class.
+ *   <li>Expensive searches, as {@link ExpensiveWorkMode} and {@link ExpensiveQueue} describe. They
+ *       keep about a tenth of a contended core.
+ *   <li>Indexing, merging and moves, on threads that keep about a quarter of a contended core. The
+ *       larger share is needed because a backlog in this class ends in rejected writes.
+ * </ol>
+ *
+ * <p>Thread-safe. Every queue is bounded (I12).
+ */
+public final class CoreScheduler implements Scheduler, AutoCloseable {
+  private static final long SIMPLE_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long EXPENSIVE_SLICE_NANOS = 500_000;
+
+  /** In cooperative mode, a busy worker runs one expensive slice in every such period. */
+  private static final long GUARANTEED_SLICE_PERIOD_NANOS = 10 * EXPENSIVE_SLICE_NANOS;
+
+  private static final int DEMOTION_MULTIPLE_OF_MEAN = 16;
+  private static final long MIN_DEMOTION_NANOS = Duration.ofMillis(3).toNanos();
+  private static final long MAX_DEMOTION_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** Nice values 10 and 5 weigh 110 and 335 against a normal thread's 1,024. */
+  private static final int EXPENSIVE_NICE_VALUE = 10;
+
+  private static final int BACKGROUND_NICE_VALUE = 5;
+
+  private static final int SIMPLE_CAPACITY = 8192;
+  private static final int ADMITTED_CAPACITY = 512;
+  private static final int DEMOTED_CAPACITY_PER_WORKER = 32;
+  private static final int BACKGROUND_CAPACITY = 16_384;
+  private static final Duration BACKGROUND_KEEP_ALIVE = Duration.ofSeconds(10);
+
+  private final int workerCount;
+  private final ClassMetrics simpleMetrics = new ClassMetrics();
+  private final ClassMetrics expensiveMetrics = new ClassMetrics();
+  private final MovingAverage simpleCpuNanos = new MovingAverage(SIMPLE_SLICE_NANOS);
+
+  /** The elapsed time for which a step occupies a worker, including preemption and delivery. */
+  private final MovingAverage stepNanos = new MovingAverage(SIMPLE_SLICE_NANOS);
+
+  private final LoadShedder loadShedder = new LoadShedder(System.nanoTime());
+  private final ExpensiveQueue expensiveQueue;
+  private final WorkerPool searchWorkers;
+  private final @Nullable WorkerPool lowPriorityWorkers;
+  private final ThreadPoolExecutor backgroundExecutor;
+  private final PausableExecutor indexingExecutor;
+
+  private CoreScheduler(SchedulerConfig config) {
+    workerCount = config.workerCount();
+    expensiveQueue =
+        new ExpensiveQueue(ADMITTED_CAPACITY, DEMOTED_CAPACITY_PER_WORKER * workerCount);
+    boolean cooperative = config.expensiveWorkMode() == ExpensiveWorkMode.COOPERATIVE;
+    searchWorkers =
+        new WorkerPool(
+            workerCount,
+            Thread.ofPlatform().name("search-", 0).daemon().factory(),
+            cooperative ? new CooperativeWork() : new SimpleWork());
+    lowPriorityWorkers =
+        cooperative
+            ? null
+            : new WorkerPool(
+                workerCount,
+                LowPriorityThread.createFactory("expensive-", EXPENSIVE_NICE_VALUE),
+                new ExpensiveWork());
+    // A long merge and a long export must leave a thread for flushes, even on one core.
+    int backgroundThreadCount = workerCount + 2;
+    backgroundExecutor =
+        new ThreadPoolExecutor(
+            backgroundThreadCount,
+            backgroundThreadCount,
+            BACKGROUND_KEEP_ALIVE.toMillis(),
+            TimeUnit.MILLISECONDS,
+            new LinkedBlockingQueue<>(BACKGROUND_CAPACITY),
+            LowPriorityThread.createFactory("background-", BACKGROUND_NICE_VALUE));
+    backgroundExecutor.allowCoreThreadTimeOut(true);
+    indexingExecutor = new PausableExecutor(backgroundExecutor, BACKGROUND_CAPACITY);
+  }
+
+  /** Returns a running scheduler. It starts one thread now and the others on demand. */
+  public static CoreScheduler start(SchedulerConfig config) {
+    CoreScheduler scheduler = new CoreScheduler(config);
+    // Low-priority threads hand outcomes to a search worker, but may not start one.
+    scheduler.searchWorkers.wakeWorker(0);
+    return scheduler;
+  }
+
+  @Override
+  public void submit(SearchTask task, SearchClass searchClass, int affinityKey) {
+    TaskEntry entry = new TaskEntry(task, affinityKey, getMetrics(searchClass), System.nanoTime());
+    boolean accepted =
+        switch (searchClass) {
+          case SIMPLE -> offerSimple(entry);
+          case EXPENSIVE -> offerExpensive(entry);
+        };
+    if (!accepted) {
+      rejectTask(entry, searchClass);
+    }
+  }
+
+  @Override
+  public boolean isSaturated(SearchClass searchClass) {
+    if (searchClass == SearchClass.EXPENSIVE) {
+      return expensiveQueue.isFull();
+    }
+    int queuedCount = searchWorkers.getQueuedCount();
+    long expectedDelayNanos = queuedCount / workerCount * stepNanos.getMean();
+    return loadShedder.shouldReject(expectedDelayNanos, System.nanoTime())
+        || queuedCount >= SIMPLE_CAPACITY;
+  }
+
+  @Override
+  public Executor getIndexingExecutor() {
+    return indexingExecutor;
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return backgroundExecutor;
+  }
+
+  @Override
+  public void setIndexingPaused(boolean paused) {
+    indexingExecutor.setPaused(paused);
+  }
+
+  public boolean isIndexingPaused() {
+    return indexingExecutor.isPaused();
+  }
+
+  public ClassMetrics getMetrics(SearchClass searchClass) {
+    return searchClass == SearchClass.SIMPLE ? simpleMetrics : expensiveMetrics;
+  }
+
+  /** Returns the number of tasks of {@code searchClass} that wait for a slice. */
+  public int getQueuedCount(SearchClass searchClass) {
+    return searchClass == SearchClass.SIMPLE
+        ? searchWorkers.getQueuedCount()
+        : expensiveQueue.getSize();
+  }
+
+  /** Stops the threads without waiting for them. Queued searches are dropped. */
+  @Override
+  public void close() {
+    searchWorkers.close();
+    if (lowPriorityWorkers != null) {
+      lowPriorityWorkers.close();
+    }
+    backgroundExecutor.shutdown();
+  }
+
+  private boolean offerSimple(TaskEntry entry) {
+    if (isSaturated(SearchClass.SIMPLE)) {
+      return false;
+    }
+    searchWorkers.enqueue(entry);
+    return true;
+  }
+
+  private boolean offerExpensive(TaskEntry entry) {
+    expensiveQueue.removeCancelled().forEach(searchWorkers::enqueue);
+    if (!expensiveQueue.offerAdmitted(entry)) {
+      return false;
+    }
+    wakeExpensiveWorker();
+    return true;
+  }
+
+  private void wakeExpensiveWorker() {
+    (lowPriorityWorkers == null ? searchWorkers : lowPriorityWorkers).wakeWorker(0);
+  }
+
+  private static void rejectTask(TaskEntry entry, SearchClass searchClass) {
+    entry.reject(
+        new KavraException(
+            ErrorType.BUSY,
+            searchClass == SearchClass.SIMPLE
+                ? "the node's queue of simple searches is full"
+                : "the node's queue of expensive searches is full"));
+    entry.deliverOutcome();
+  }
+
+  private void runSimpleStep(int workerIndex) {
+    TaskEntry entry = searchWorkers.poll(workerIndex);
+    if (entry == null) {
+      return;
+    }
+    if (entry.hasEnded()) {
+      entry.deliverOutcome();
+      return;
+    }
+    long startNanos = System.nanoTime();
+    entry.runSlice(startNanos, SIMPLE_SLICE_NANOS);
+    if (entry.hasEnded()) {
+      simpleCpuNanos.addSample(Math.min(entry.getCpuNanos(), MAX_DEMOTION_NANOS));
+      entry.deliverOutcome();
+    } else if (entry.getCpuNanos() < getDemotionThresholdNanos()) {
+      searchWorkers.requeue(entry, workerIndex);
+    } else {
+      demoteTask(entry);
+    }
+    stepNanos.addSample(Math.min(System.nanoTime() - startNanos, MAX_DEMOTION_NANOS));
+  }
+
+  /**
+   * Returns the CPU time at which a simple search is demoted. It follows the mean, so that what
+   * misclassified searches take from the simple class is a bounded multiple of their number,
+   * whatever the size of the index.
+   */
+  private long getDemotionThresholdNanos() {
+    return Math.clamp(
+        DEMOTION_MULTIPLE_OF_MEAN * simpleCpuNanos.getMean(),
+        MIN_DEMOTION_NANOS,
+        MAX_DEMOTION_NANOS);
+  }
+
+  private void demoteTask(TaskEntry entry) {
+    entry.demote(expensiveMetrics);
+    TaskEntry evicted = expensiveQueue.addDemoted(entry);
+    wakeExpensiveWorker();
+    if (evicted != null) {
+      rejectTask(evicted, SearchClass.EXPENSIVE);
+    }
+  }
+
+  private void runExpensiveStep() {
+    ExpensiveQueue.Turn turn = expensiveQueue.poll();
+    if (turn == null) {
+      return;
+    }
+    TaskEntry entry = turn.entry();
+    entry.runSlice(System.nanoTime(), EXPENSIVE_SLICE_NANOS);
+    if (entry.hasEnded()) {
+      searchWorkers.enqueue(entry);
+    } else {
+      expensiveQueue.requeue(turn);
+    }
+  }
+
+  private final class SimpleWork implements WorkerPool.Work {
+    @Override
+    public void runStep(int workerIndex) {
+      runSimpleStep(workerIndex);
+    }
+
+    @Override
+    public boolean isAvailable() {
+      return searchWorkers.getQueuedCount() > 0;
+    }
+  }
+
+  private final class ExpensiveWork implements WorkerPool.Work {
+    @Override
+    public void runStep(int workerIndex) {
+      runExpensiveStep();
+    }
+
+    @Override
+    public boolean isAvailable() {
+      return expensiveQueue.getSize() > 0;
+    }
+  }
+
+  private final class CooperativeWork implements WorkerPool.Work {
+    /** Each element is confined to the worker with that index. */
+    private final long[] lastExpensiveSliceNanos = new long[workerCount];
+
+    @Override
+    public void runStep(int workerIndex) {
+      if (expensiveQueue.getSize() > 0 && isExpensiveTurn(workerIndex)) {
+        lastExpensiveSliceNanos[workerIndex] = System.nanoTime();
+        runExpensiveStep();
+      } else {
+        runSimpleStep(workerIndex);
+      }
+    }
+
+    @Override
+    public boolean isAvailable() {
+      return searchWorkers.getQueuedCount() > 0 || expensiveQueue.getSize() > 0;
+    }
+
+    private boolean isExpensiveTurn(int workerIndex) {
+      long elapsedNanos = System.nanoTime() - lastExpensiveSliceNanos[workerIndex];
+      return searchWorkers.getQueuedCount() == 0
+          || Math.abs(elapsedNanos) >= GUARANTEED_SLICE_PERIOD_NANOS;
+    }
+  }
+}

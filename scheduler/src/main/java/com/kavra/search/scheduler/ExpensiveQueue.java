@@ -1,0 +1,129 @@
+package com.kavra.search.scheduler;
+
+import com.google.common.collect.MinMaxPriorityQueue;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the next slice of expensive work. Two orders take turns:
+ *
+ * <ul>
+ *   <li><b>Oldest first</b>, among the searches that were admitted as expensive. Each runs to
+ *       completion, so that under overload some searches finish and few hold memory.
+ *   <li><b>Least CPU time first</b>, among the demoted searches. Most of them are ordinary searches
+ *       that need a few milliseconds more, and they must not wait behind scans of several seconds.
+ * </ul>
+ *
+ * <p>The demoted search that has used most joins the first order when its age earns it the turn. It
+ * is also the one rejected when there are too many, so a flood of searches that only look cheap
+ * evicts its own kind. Thread-safe.
+ */
+final class ExpensiveQueue {
+  /** A demoted search that has used this much no longer goes ahead of admitted ones. */
+  static final long SHORT_TASK_CPU_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final int admittedCapacity;
+  private final int demotedCapacity;
+
+  @GuardedBy("this")
+  private final PriorityQueue<TaskEntry> admitted =
+      new PriorityQueue<>((a, b) -> Long.signum(a.getSubmitNanos() - b.getSubmitNanos()));
+
+  @GuardedBy("this")
+  private final MinMaxPriorityQueue<TaskEntry> demoted =
+      MinMaxPriorityQueue.orderedBy(Comparator.comparingLong(TaskEntry::getCpuNanos)).create();
+
+  @GuardedBy("this")
+  private boolean demotedTurn;
+
+  private volatile int size;
+
+  /** A task that was taken for one slice, and the order to which it returns. */
+  record Turn(TaskEntry entry, boolean admitted) {}
+
+  ExpensiveQueue(int admittedCapacity, int demotedCapacity) {
+    this.admittedCapacity = admittedCapacity;
+    this.demotedCapacity = demotedCapacity;
+  }
+
+  /** Adds a search that was classified as expensive. Returns false if there is no room. */
+  synchronized boolean offerAdmitted(TaskEntry entry) {
+    if (isFull()) {
+      return false;
+    }
+    admitted.add(entry);
+    updateSize();
+    return true;
+  }
+
+  /** Adds a demoted search. Returns the search that was evicted to make room, if any. */
+  synchronized @Nullable TaskEntry addDemoted(TaskEntry entry) {
+    demoted.add(entry);
+    TaskEntry evicted = demoted.size() > demotedCapacity ? demoted.removeLast() : null;
+    updateSize();
+    return evicted;
+  }
+
+  /** Removes the task that gets the next slice, or returns null if there is none. */
+  synchronized @Nullable Turn poll() {
+    if (size == 0) {
+      return null;
+    }
+    demotedTurn = !demotedTurn;
+    TaskEntry shortest = demoted.peekFirst();
+    Turn turn;
+    if (demotedTurn && shortest != null && shortest.getCpuNanos() < SHORT_TASK_CPU_NANOS) {
+      turn = new Turn(demoted.removeFirst(), false);
+    } else {
+      turn = new Turn(removeOldest(), true);
+    }
+    updateSize();
+    return turn;
+  }
+
+  /**
+   * Takes back a task that needs another slice. It keeps its admission even if the queue filled.
+   */
+  synchronized void requeue(Turn turn) {
+    (turn.admitted() ? admitted : demoted).add(turn.entry());
+    updateSize();
+  }
+
+  /** Ends and removes the waiting tasks that were cancelled, so that they free their snapshots. */
+  synchronized List<TaskEntry> removeCancelled() {
+    List<TaskEntry> cancelled = new ArrayList<>();
+    admitted.removeIf(entry -> entry.endIfCancelled() && cancelled.add(entry));
+    demoted.removeIf(entry -> entry.endIfCancelled() && cancelled.add(entry));
+    updateSize();
+    return cancelled;
+  }
+
+  synchronized boolean isFull() {
+    return admitted.size() >= admittedCapacity;
+  }
+
+  /** Returns the number of waiting tasks, without taking the lock. */
+  int getSize() {
+    return size;
+  }
+
+  @GuardedBy("this")
+  private TaskEntry removeOldest() {
+    TaskEntry oldest = admitted.peek();
+    TaskEntry longest = demoted.peekLast();
+    boolean promote =
+        longest != null
+            && (oldest == null || longest.getSubmitNanos() - oldest.getSubmitNanos() < 0);
+    return promote ? demoted.removeLast() : admitted.remove();
+  }
+
+  @GuardedBy("this")
+  private void updateSize() {
+    size = admitted.size() + demoted.size();
+  }
+}

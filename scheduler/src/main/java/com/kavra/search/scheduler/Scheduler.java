@@ -1,0 +1,41 @@
+package com.kavra.search.scheduler;
+
+import java.util.concurrent.Executor;
+
+/**
+ * Divides a node's CPU time between searches and background work. Thread-safe.
+ *
+ * <p>{@code CoreScheduler} is the implementation on real threads. A simulation implements the
+ * abstract methods on its own event queue.
+ */
+public interface Scheduler {
+  /**
+   * Queues {@code task}, or aborts it with a busy error if its class has no room (I12).
+   *
+   * @param affinityKey tasks with equal keys prefer the same worker; the shard's hash code
+   */
+  void submit(SearchTask task, SearchClass searchClass, int affinityKey);
+
+  /**
+   * Returns whether a task of {@code searchClass} would be rejected now. This lets a caller refuse
+   * a search before it spends anything on it.
+   */
+  default boolean isSaturated(SearchClass searchClass) {
+    return false;
+  }
+
+  /**
+   * Returns the executor for buffer flushes and merges. It has a guaranteed share of the CPU. While
+   * indexing is paused it starts no task, so nothing that must finish may wait for one.
+   */
+  Executor getIndexingExecutor();
+
+  /**
+   * Returns the executor for other long work, such as partition exports and term statistics. It has
+   * the same priority as indexing and is never paused.
+   */
+  Executor getBackgroundExecutor();
+
+  /** Holds back or releases the tasks of the indexing executor. Running tasks finish. */
+  void setIndexingPaused(boolean paused);
+}

@@ -1,0 +1,31 @@
+package com.kavra.search.scheduler;
+
+/**
+ * Resumable search work.
+ *
+ * <p>Successive calls may come from different threads, but never overlap, and each happens before
+ * the next. A submitted task ends with exactly one call of {@link #complete} or {@link #abort}.
+ */
+public interface SearchTask {
+  /**
+   * Works until the result is ready or {@code slice} has expired. The calling thread may have a low
+   * kernel priority, so this method must not hold a lock that other requests wait for.
+   *
+   * @return true if the result is ready, false if the task needs another slice
+   */
+  boolean runSlice(TimeSlice slice);
+
+  /** Delivers the result. Called at normal priority once {@link #runSlice} has returned true. */
+  void complete();
+
+  /**
+   * Ends the task without a result. Called at normal priority.
+   *
+   * @param cause a busy error if the scheduler had no room, a {@code CancellationException} if
+   *     {@link #isCancelled} returned true, or whatever {@link #runSlice} threw
+   */
+  void abort(Throwable cause);
+
+  /** Returns whether nobody waits for the result. May be called from any thread at any time. */
+  boolean isCancelled();
+}

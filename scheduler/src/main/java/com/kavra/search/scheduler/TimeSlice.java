@@ -1,0 +1,14 @@
+package com.kavra.search.scheduler;
+
+/** Tells a running {@link SearchTask} when to return control to the scheduler. */
+@FunctionalInterface
+public interface TimeSlice {
+  /** A slice that never expires, for callers that run a task to completion. */
+  TimeSlice UNLIMITED = () -> false;
+
+  /**
+   * Returns whether the task must save its position and return. A call reads the clock, so poll
+   * every 50 to 100 microseconds of work, not for every document.
+   */
+  boolean isExpired();
+}

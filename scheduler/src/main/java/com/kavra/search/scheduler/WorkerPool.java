@@ -1,0 +1,156 @@
+package com.kavra.search.scheduler;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Worker threads that each have a queue, and steal from the others when theirs is empty. A thread
+ * starts when it is first needed and parks when there is no work. Thread-safe.
+ *
+ * <p>No wake-up is lost: a producer publishes its work and then looks for a parked worker, while a
+ * worker announces that it parks and then looks for work, so one of them sees the other.
+ */
+final class WorkerPool implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerPool.class);
+
+  /** What the workers do. */
+  interface Work {
+    /** Does one bounded step on the worker {@code workerIndex}, if there is anything to do. */
+    void runStep(int workerIndex);
+
+    /** Returns whether {@link #runStep} would find something to do. */
+    boolean isAvailable();
+  }
+
+  private enum State {
+    NOT_STARTED,
+    RUNNING,
+    PARKED
+  }
+
+  private final Worker[] workers;
+  private final Work work;
+  private final AtomicInteger queuedCount = new AtomicInteger();
+  private volatile boolean closed;
+
+  WorkerPool(int workerCount, ThreadFactory threadFactory, Work work) {
+    this.work = work;
+    workers = new Worker[workerCount];
+    for (int i = 0; i < workerCount; i++) {
+      workers[i] = new Worker(i, threadFactory);
+    }
+  }
+
+  /** Queues {@code entry} for the worker with which it has affinity, and wakes a worker. */
+  void enqueue(TaskEntry entry) {
+    int homeIndex = Math.floorMod(entry.getAffinityKey(), workers.length);
+    requeue(entry, homeIndex);
+    wakeWorker(homeIndex);
+  }
+
+  /** Queues {@code entry} for the calling worker, which needs no wake-up. */
+  void requeue(TaskEntry entry, int workerIndex) {
+    queuedCount.incrementAndGet();
+    workers[workerIndex].queue.add(entry);
+  }
+
+  /** Takes the oldest task of the worker's own queue, or else steals one. */
+  @Nullable TaskEntry poll(int workerIndex) {
+    for (int distance = 0; distance < workers.length && queuedCount.get() > 0; distance++) {
+      TaskEntry entry = getWorker(workerIndex + distance).queue.poll();
+      if (entry != null) {
+        queuedCount.decrementAndGet();
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  /** Wakes or starts one worker, as near to {@code preferredIndex} as possible, if any is idle. */
+  void wakeWorker(int preferredIndex) {
+    for (int distance = 0; distance < workers.length; distance++) {
+      Worker worker = getWorker(preferredIndex + distance);
+      if (worker.tryActivate(State.PARKED)) {
+        LockSupport.unpark(worker.thread);
+        return;
+      }
+    }
+    if (LowPriorityThread.isCurrentThread()) {
+      return; // A new thread would inherit the priority. The running workers find the work.
+    }
+    for (int distance = 0; distance < workers.length; distance++) {
+      Worker worker = getWorker(preferredIndex + distance);
+      if (worker.tryActivate(State.NOT_STARTED)) {
+        worker.thread.start();
+        return;
+      }
+    }
+  }
+
+  int getQueuedCount() {
+    return queuedCount.get();
+  }
+
+  /** Makes every worker exit after its current step. Queued tasks are dropped. */
+  @Override
+  public void close() {
+    closed = true;
+    for (Worker worker : workers) {
+      LockSupport.unpark(worker.thread);
+    }
+  }
+
+  private Worker getWorker(int wrappingIndex) {
+    return workers[wrappingIndex < workers.length ? wrappingIndex : wrappingIndex - workers.length];
+  }
+
+  private final class Worker implements Runnable {
+    private final int index;
+    private final Thread thread;
+    private final Queue<TaskEntry> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicReference<State> state = new AtomicReference<>(State.NOT_STARTED);
+
+    Worker(int index, ThreadFactory threadFactory) {
+      this.index = index;
+      thread = threadFactory.newThread(this);
+    }
+
+    boolean tryActivate(State expectedState) {
+      return state.get() == expectedState && state.compareAndSet(expectedState, State.RUNNING);
+    }
+
+    @Override
+    public void run() {
+      while (!closed) {
+        if (work.isAvailable()) {
+          runStep();
+        } else {
+          awaitWork();
+        }
+      }
+    }
+
+    private void runStep() {
+      try {
+        work.runStep(index);
+      } catch (RuntimeException | Error e) {
+        LOGGER.error("Uncaught failure on {}", thread.getName(), e);
+      }
+    }
+
+    private void awaitWork() {
+      state.set(State.PARKED);
+      while (state.get() == State.PARKED && !work.isAvailable() && !closed) {
+        LockSupport.park(this);
+      }
+      state.set(State.RUNNING);
+    }
+  }
+}
