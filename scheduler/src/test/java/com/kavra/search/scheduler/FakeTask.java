@@ -1,0 +1,50 @@
+package com.kavra.search.scheduler;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** A task whose slices the test supplies. {@code outcome} holds the thread that completed it. */
+final class FakeTask implements SearchTask {
+  final CompletableFuture<Thread> outcome = new CompletableFuture<>();
+  volatile boolean cancelled;
+  private final Predicate<TimeSlice> sliceBody;
+
+  FakeTask(Predicate<TimeSlice> sliceBody) {
+    this.sliceBody = sliceBody;
+  }
+
+  static FakeTask createInstant() {
+    return new FakeTask(_ -> true);
+  }
+
+  /** Returns a task that uses up every slice and never finishes. */
+  static FakeTask createEndless() {
+    return new FakeTask(
+        slice -> {
+          while (!slice.isExpired()) {
+            Thread.onSpinWait();
+          }
+          return false;
+        });
+  }
+
+  @Override
+  public boolean runSlice(TimeSlice slice) {
+    return sliceBody.test(slice);
+  }
+
+  @Override
+  public void complete() {
+    outcome.complete(Thread.currentThread());
+  }
+
+  @Override
+  public void abort(Throwable cause) {
+    outcome.completeExceptionally(cause);
+  }
+
+  @Override
+  public boolean isCancelled() {
+    return cancelled;
+  }
+}

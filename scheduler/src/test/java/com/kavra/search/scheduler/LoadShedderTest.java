@@ -1,0 +1,39 @@
+package com.kavra.search.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LoadShedderTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long LONG_DELAY = 100 * MILLISECOND;
+
+  private final LoadShedder shedder = new LoadShedder(0);
+
+  @Test
+  void queuesBurstsThatDrain() {
+    for (long millis = 0; millis < 10_000; millis++) {
+      long delay = millis % 900 == 0 ? 0 : LONG_DELAY;
+      assertThat(shedder.shouldReject(delay, millis * MILLISECOND)).isFalse();
+    }
+  }
+
+  @Test
+  void doesNotJoinBurstsAcrossAnIdlePeriod() {
+    assertThat(shedder.shouldReject(LONG_DELAY, 0)).isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, 5_000 * MILLISECOND)).isFalse();
+  }
+
+  @Test
+  void holdsTheTargetDelayUnderOverloadAndThenRecovers() {
+    for (long millis = 0; millis < 1_000; millis++) {
+      assertThat(shedder.shouldReject(LONG_DELAY, millis * MILLISECOND)).isFalse();
+    }
+    assertThat(shedder.shouldReject(LONG_DELAY, 1_000 * MILLISECOND)).isTrue();
+    assertThat(shedder.shouldReject(LoadShedder.TARGET_DELAY_NANOS, 1_001 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, 1_002 * MILLISECOND)).isTrue();
+
+    assertThat(shedder.shouldReject(0, 2_500 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, 2_501 * MILLISECOND)).isFalse();
+  }
+}
