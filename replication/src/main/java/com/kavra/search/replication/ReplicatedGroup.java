@@ -1,0 +1,70 @@
+package com.kavra.search.replication;
+
+import com.kavra.search.model.NodeId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One node's replica of a replicated {@link StateMachine}.
+ *
+ * <p>Every method may be called from any thread. Futures complete on the group's executor, except
+ * that of {@link #awaitReadBarrier}, and always complete within a bounded time unless stated.
+ */
+public interface ReplicatedGroup<R> {
+  /** The largest command that {@link #append} accepts. */
+  int MAX_COMMAND_BYTES = 16 << 20;
+
+  /**
+   * Appends a command and returns its result once the entry is quorum-applied (I2). Commands that
+   * one thread appends are applied, and their futures completed, in that order.
+   *
+   * <p>Fails with {@link RefusedException} if the command was not appended and so can never apply
+   * (I4), and with {@link OutcomeUnknownException} if it may apply, once.
+   */
+  CompletableFuture<R> append(byte[] command);
+
+  /**
+   * On the leader, completes when everything applied here so far is quorum-applied. A new leader
+   * calls this before it acts on records that an earlier leader appended. Fails like {@link
+   * #append}.
+   */
+  CompletableFuture<Void> awaitQuorumApplied();
+
+  /**
+   * Completes when this replica has published every entry that was quorum-applied before this call
+   * (I5). Needs no leader. The future may complete on an I/O thread, and may be shared with other
+   * callers, so it must not be cancelled or completed. Fails with {@link ReadBarrierException}.
+   */
+  CompletableFuture<Void> awaitReadBarrier();
+
+  /**
+   * On the leader, replaces {@code expectedVoters} by {@code newVoters}, and completes when the
+   * change is final. Every added node must have opened the group as a joiner; copying its state may
+   * take minutes. Idempotent: call again after any failure, on the current leader. A leader that is
+   * itself removed hands over its leadership and refuses with {@code NOT_LEADER}.
+   */
+  CompletableFuture<Void> changeVoters(List<NodeId> expectedVoters, List<NodeId> newVoters);
+
+  /** On the leader, makes the voter {@code target} the leader. */
+  CompletableFuture<Void> transferLeadership(NodeId target);
+
+  /**
+   * Writes a checkpoint that covers everything applied so far, and truncates the log. The group
+   * also does this by itself when the log has grown.
+   */
+  CompletableFuture<Void> writeCheckpoint();
+
+  GroupStatus getStatus();
+
+  /** Returns the index of the last entry that the state machine has published. */
+  long getAppliedIndex();
+
+  /** On the leader, returns the followers that reported within the last few seconds. */
+  List<FollowerProgress> getFollowerProgress();
+
+  /**
+   * Stops the replica and fails what is pending. When the future completes, the state machine is no
+   * longer called and the group's files are closed.
+   */
+  CompletableFuture<Void> close();
+}

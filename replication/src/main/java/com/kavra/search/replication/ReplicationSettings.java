@@ -1,0 +1,63 @@
+package com.kavra.search.replication;
+
+import java.time.Duration;
+
+/**
+ * Limits and timeouts shared by the groups of one node.
+ *
+ * @param checkpointLogBytes a checkpoint is written when this many command bytes follow the last
+ * @param checkpointLogEntries or when this many entries do
+ * @param retainedLogEntries entries kept before a checkpoint, so that a follower that is slightly
+ *     behind needs no checkpoint copy
+ * @param readBarrierInterval under load, the shortest time between two barrier rounds of a node
+ * @param fileCopyBytesPerSecond the limit on all file downloads of a node together
+ */
+public record ReplicationSettings(
+    long checkpointLogBytes,
+    long checkpointLogEntries,
+    long retainedLogEntries,
+    ReadBarrierMode readBarrierMode,
+    Duration readBarrierInterval,
+    long fileCopyBytesPerSecond) {
+
+  public static final ReplicationSettings DEFAULT =
+      new ReplicationSettings(
+          256L << 20,
+          200_000,
+          20_000,
+          ReadBarrierMode.LEADERLESS,
+          Duration.ofNanos(500_000),
+          200L << 20);
+
+  /** How a replica learns that it is up to date. */
+  public enum ReadBarrierMode {
+    /** Asks a majority of the voters for their applied index. */
+    LEADERLESS,
+    /**
+     * Asks the leader for its commit index, which the leader confirms with a majority. It gains one
+     * fewer message type to reason about, and is off because every search stalls while any shard
+     * elects a leader. Turn it on only to repeat the comparison in journal/read-barrier.md.
+     */
+    READ_INDEX
+  }
+
+  public ReplicationSettings withReadBarrierMode(ReadBarrierMode mode) {
+    return new ReplicationSettings(
+        checkpointLogBytes,
+        checkpointLogEntries,
+        retainedLogEntries,
+        mode,
+        readBarrierInterval,
+        fileCopyBytesPerSecond);
+  }
+
+  public ReplicationSettings withFileCopyBytesPerSecond(long bytesPerSecond) {
+    return new ReplicationSettings(
+        checkpointLogBytes,
+        checkpointLogEntries,
+        retainedLogEntries,
+        readBarrierMode,
+        readBarrierInterval,
+        bytesPerSecond);
+  }
+}

@@ -1,0 +1,62 @@
+package com.kavra.search.replication;
+
+import com.kavra.search.replication.files.FileSet;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The deterministic state that a {@link ReplicatedGroup} replicates.
+ *
+ * <p>Every method is called on the group's executor. Returned futures may complete on any thread.
+ * An unexpected exception from {@link #apply} or {@link #publish} stops the replica: see {@link
+ * GroupStatus#failure}.
+ *
+ * @param <R> the result of a command, which {@link ReplicatedGroup#append} returns on the leader
+ */
+public interface StateMachine<R> {
+  /**
+   * Applies a committed command. Indexes increase, with gaps for the group's own records.
+   *
+   * @throws CheckpointRequiredException before changing anything, if this replica lacks data that
+   *     the command needs; the group then installs a peer's checkpoint at or past {@code index}
+   */
+  R apply(long index, byte[] command);
+
+  /**
+   * Makes everything applied so far visible to readers. Called after each run of entries, and after
+   * a checkpoint was installed. The group reports {@code appliedIndex} to peers and to read
+   * barriers only when this method has returned.
+   */
+  void publish(long appliedIndex);
+
+  /** Reports a change of leader, term, voters or failure state. Follows {@link #publish}. */
+  void onStatusChanged(GroupStatus status);
+
+  /**
+   * Captures the state as of this call, together with the opaque {@code groupState}, and completes
+   * when both are durable and would be recovered after a crash. Commands continue to be applied
+   * meanwhile. At most one checkpoint is written or installed at a time. A failure is retried.
+   */
+  CompletableFuture<Void> writeCheckpoint(byte[] groupState);
+
+  /**
+   * Returns the files of the newest durable checkpoint, which must stay unchanged on disk until the
+   * result is released. Called only when a checkpoint exists.
+   */
+  FileSet pinCheckpoint();
+
+  /**
+   * Durably and atomically replaces the whole state with a peer's checkpoint. Nothing is applied
+   * meanwhile, and readers keep the last published state until {@link #publish}.
+   *
+   * @param directory holds durable copies of the files of the peer's {@link #pinCheckpoint}; the
+   *     state machine may move them, and the group deletes the rest
+   * @return the {@code groupState} that was stored in that checkpoint
+   */
+  CompletableFuture<byte[]> installCheckpoint(Path directory);
+
+  /** Returns how much unindexed data this replica holds. Followers report it to the leader. */
+  default long getBacklogBytes() {
+    return 0;
+  }
+}

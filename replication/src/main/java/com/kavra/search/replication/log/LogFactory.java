@@ -1,0 +1,25 @@
+package com.kavra.search.replication.log;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.GroupId;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens the logs of one node. A stored log takes no part in its group until it is opened. */
+public interface LogFactory {
+  /**
+   * Opens or creates a log. Fails with {@link CorruptLogException} if the stored log is damaged.
+   *
+   * @param foundingVoters used until the log holds a configuration; the first of them starts an
+   *     election at once. Empty for a member that waits to be added.
+   * @param checkpoint where the state machine starts
+   */
+  CompletableFuture<ReplicatedLog> openLog(
+      GroupId groupId,
+      Path directory,
+      List<NodeId> foundingVoters,
+      LogCheckpoint checkpoint,
+      LogListener listener);
+}

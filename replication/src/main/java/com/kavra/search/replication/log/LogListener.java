@@ -1,0 +1,29 @@
+package com.kavra.search.replication.log;
+
+import com.kavra.search.model.NodeId;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Events of a {@link ReplicatedLog}. Called on any thread; implementations must not block. */
+public interface LogListener {
+  /** More entries can be read with {@link ReplicatedLog#readCommitted}. */
+  void onCommit();
+
+  /**
+   * The leader has changed. The local node is named only once it accepts appends.
+   *
+   * @param leader null if unknown, or if the local node has stopped leading
+   */
+  void onLeaderChanged(long term, @Nullable NodeId leader);
+
+  /**
+   * The leader no longer has the entries that this member needs.
+   *
+   * @return a durable local checkpoint at or past {@code minimumIndex}; after a failure the log
+   *     asks again
+   */
+  CompletableFuture<LogCheckpoint> installCheckpoint(NodeId leader, long minimumIndex);
+
+  /** The log has stopped for good, for example after a failed write or fsync. */
+  void onFailure(Throwable cause);
+}

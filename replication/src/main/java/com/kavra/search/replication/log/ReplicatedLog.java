@@ -1,0 +1,54 @@
+package com.kavra.search.replication.log;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.OutcomeUnknownException;
+import com.kavra.search.replication.RefusedException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One node's member of a consensus group: a sequence of entries, numbered from 1, of which a prefix
+ * is committed, meaning durable on a majority of the voters and final.
+ *
+ * <p>Methods are called on the group's executor. Futures complete on any thread, and fail with
+ * {@link RefusedException} or {@link OutcomeUnknownException}.
+ */
+public interface ReplicatedLog {
+  /**
+   * On the leader of {@code term}, appends an entry after all earlier ones. It appears in {@link
+   * #readCommitted} unless the leader changes first, which the listener is told.
+   *
+   * @param payload not empty
+   * @throws RefusedException if nothing was appended
+   */
+  void append(long term, byte[] payload);
+
+  /**
+   * Returns consecutive committed entries from {@code firstIndex}: at least one if there is any,
+   * and no more once their payloads reach {@code maxBytes}. Returns none while the entry at {@code
+   * firstIndex} is missing because a checkpoint is being installed.
+   */
+  List<LogEntry> readCommitted(long firstIndex, int maxBytes);
+
+  /**
+   * Returns an index at or past every entry that was committed before this call, confirmed by the
+   * leader with a majority. Works on any member.
+   */
+  CompletableFuture<Long> requestReadIndex();
+
+  /**
+   * On the leader, changes the voters by adding or removing one, which is not the leader. An added
+   * node counts only once it has caught up.
+   */
+  CompletableFuture<Void> changeVoters(List<NodeId> voters);
+
+  CompletableFuture<Void> transferLeadership(NodeId target);
+
+  /**
+   * Reports a durable checkpoint, and allows the log to discard the entries before {@code
+   * firstRetainedIndex}, which is at most one past the checkpoint.
+   */
+  void truncate(LogCheckpoint checkpoint, long firstRetainedIndex);
+
+  CompletableFuture<Void> close();
+}

@@ -1,0 +1,14 @@
+package com.kavra.search.transport;
+
+/**
+ * A class of traffic with its own connection and send queue to each peer, so that a large message
+ * in one lane never delays a small one in another.
+ */
+public enum Lane {
+  /** Searches, read barriers and small control messages. */
+  INTERACTIVE,
+  /** Write batches and log entries. */
+  WRITE,
+  /** File copies. */
+  BULK
+}

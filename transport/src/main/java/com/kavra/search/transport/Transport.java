@@ -1,0 +1,50 @@
+package com.kavra.search.transport;
+
+import com.kavra.search.model.NodeId;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends typed messages to other nodes and dispatches the messages that they send. Thread-safe.
+ *
+ * <p>One call delivers its message at most once, and only to the node that it names: a different
+ * node at the same address never sees it. Messages may be lost, delayed or reordered. Futures
+ * complete, and handlers run, on an I/O thread, so neither may block. A message to the local node
+ * is handed to its handler on the calling thread, without serialization.
+ */
+public interface Transport {
+  NodeId getLocalNodeId();
+
+  /**
+   * Sends a request. The future fails with the handler's {@code KavraException}, or with a {@link
+   * TransportException}, which says whether the handler may have run.
+   */
+  <Q, R> CompletableFuture<R> send(
+      NodeId node, MessageType<Q, R> type, Q request, Duration timeout);
+
+  /** Like {@link #send}, to whichever node listens on {@code address}. For contacting seeds. */
+  <Q, R> CompletableFuture<R> sendToAddress(
+      InetSocketAddress address, MessageType<Q, R> type, Q request, Duration timeout);
+
+  /** Sends a message that has no response. It is dropped silently if it cannot be sent. */
+  <Q> void sendOneWay(NodeId node, OneWayMessageType<Q> type, Q message);
+
+  /**
+   * Registers the only handler for {@code type}. Until then, requests of that type fail as not
+   * delivered.
+   */
+  <Q, R> void register(MessageType<Q, R> type, RequestHandler<Q, R> handler);
+
+  /** Registers the only handler for {@code type}. Until then, messages of that type are dropped. */
+  <Q> void registerOneWay(OneWayMessageType<Q> type, OneWayHandler<Q> handler);
+
+  /**
+   * Records where {@code node} listens. The address may be unresolved. A node that connects to this
+   * one announces its own address, so it can be reached before it appears in the cluster map.
+   */
+  void setAddress(NodeId node, InetSocketAddress address);
+
+  /** Forgets the address of a node that has left the cluster and closes the connections to it. */
+  void removeAddress(NodeId node);
+}
