@@ -1,0 +1,209 @@
+package com.kavra.search.model.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.DynamicMode;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingBuilder;
+import com.kavra.search.model.mapping.ObjectMapping;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+
+/** Validates a JSON document against a mapping, and extracts the values of its mapped fields. */
+public final class DocumentParser {
+  /** Lucene's limit on the length of a term. */
+  private static final int MAX_KEYWORD_BYTES = 32_766;
+
+  private static final int MAX_PREVIEW_CHARS = 100;
+
+  private final Mapping mapping;
+  private final JsonParser parser;
+  private final List<FieldValue> values = new ArrayList<>();
+  private final Map<String, List<FieldMapping>> inferredFields = new HashMap<>();
+  private @Nullable MappingBuilder dynamicUpdate;
+  private boolean hasOnlyMappedScalars = true;
+  private int startOffset;
+
+  private DocumentParser(Mapping mapping, JsonParser parser) {
+    this.mapping = mapping;
+    this.parser = parser;
+  }
+
+  /** Parses a document or a patch, or throws a 400 that names the field and value at fault. */
+  public static ParsedDocument parse(Mapping mapping, byte[] json) {
+    try (JsonParser parser =
+        Json.MAPPER.tokenStreamFactory().createParser(ObjectReadContext.empty(), json)) {
+      return new DocumentParser(mapping, parser).parseRoot(json);
+    } catch (JacksonException e) {
+      throw new KavraException(
+          ErrorType.MAPPER_PARSING, "failed to parse: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private ParsedDocument parseRoot(byte[] json) {
+    if (parser.nextToken() != JsonToken.START_OBJECT || getTokenOffset() < 0) {
+      throw ErrorType.MAPPER_PARSING.createException("a document must be a JSON object in UTF-8");
+    }
+    startOffset = getTokenOffset();
+    parseMembers("", /* isInArray= */ false);
+    int endOffset = getTokenOffset() + 1;
+    if (parser.nextToken() != null) {
+      throw ErrorType.MAPPER_PARSING.createException("unexpected content after the document");
+    }
+    boolean isTrimmed = startOffset == 0 && endOffset == json.length;
+    return new ParsedDocument(
+        isTrimmed ? json : Arrays.copyOfRange(json, startOffset, endOffset),
+        values,
+        hasOnlyMappedScalars,
+        dynamicUpdate == null ? null : dynamicUpdate.build());
+  }
+
+  private void parseMembers(String objectPath, boolean isInArray) {
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      parseValue(ObjectMapping.joinPath(objectPath, name), parser.nextToken(), isInArray);
+    }
+  }
+
+  private void parseValue(String path, JsonToken token, boolean isInArray) {
+    List<FieldMapping> fields = mapping.findFieldsAt(path);
+    hasOnlyMappedScalars &= !fields.isEmpty();
+    if (fields.isEmpty() && !isContentMapped(path)) {
+      parser.skipChildren();
+    } else if (token == JsonToken.START_ARRAY) {
+      hasOnlyMappedScalars = false;
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        parseValue(path, parser.currentToken(), /* isInArray= */ true);
+      }
+    } else if (token == JsonToken.VALUE_NULL) {
+      hasOnlyMappedScalars = false;
+    } else if (token == JsonToken.START_OBJECT) {
+      if (!fields.isEmpty()) {
+        throw createValueError(fields.getFirst(), "{...}", "expected a value, got an object");
+      }
+      if (mapping.findObject(path) == null) {
+        getDynamicUpdate().addObject(ObjectMapping.create(path));
+      }
+      parseMembers(path, isInArray);
+    } else if (fields.isEmpty()) {
+      inferScalar(path, token);
+    } else {
+      addScalar(fields, isInArray);
+    }
+  }
+
+  /** Returns whether {@code path}, which is not a field, holds or will hold mapped fields. */
+  private boolean isContentMapped(String path) {
+    ObjectMapping object = path.isEmpty() ? null : mapping.findObject(path);
+    if (object != null) {
+      return object.enabled();
+    }
+    if (path.isEmpty() || path.charAt(0) == '_') {
+      MappingBuilder.validatePath(path);
+    }
+    DynamicMode mode = mapping.getDynamicMode(path);
+    if (mode == DynamicMode.STRICT) {
+      throw ErrorType.STRICT_DYNAMIC_MAPPING.createException(
+          "mapping set to strict, dynamic introduction of [%s] is not allowed", path);
+    }
+    return mode == DynamicMode.TRUE;
+  }
+
+  /** Adds a field to the dynamic update, and checks that the value fits the inferred type. */
+  private void inferScalar(String path, JsonToken token) {
+    if (mapping.findObject(path) != null) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "object mapping for [%s] tried to parse it as an object, but found a concrete value",
+          path);
+    }
+    for (String prefix = path; !prefix.isEmpty(); prefix = ObjectMapping.getParentPath(prefix)) {
+      if (mapping.findField(prefix) != null) {
+        throw ErrorType.MAPPER_PARSING.createException(
+            "cannot add field [%s], because [%s] is mapped and is not an object", path, prefix);
+      }
+    }
+    String text = parser.getString();
+    for (FieldMapping field :
+        inferredFields.computeIfAbsent(path, _ -> DynamicMapper.inferFields(path, token, text))) {
+      getDynamicUpdate().addField(field);
+      if (field.type().isNumeric() && !text.isEmpty()) {
+        encodeNumber(field, text);
+      }
+    }
+  }
+
+  private void addScalar(List<FieldMapping> fields, boolean isInArray) {
+    String text = parser.getString();
+    int offset = getTokenOffset();
+    int length =
+        parser.currentToken() == JsonToken.VALUE_STRING
+            ? (int) parser.currentLocation().getByteOffset() - offset
+            : text.length();
+    for (FieldMapping field : fields) {
+      if (isIgnored(field, text)) {
+        hasOnlyMappedScalars = false;
+        continue;
+      }
+      if (field.type() == FieldType.KEYWORD) {
+        checkKeywordLength(field, text);
+      }
+      long number = field.type().isNumeric() ? encodeNumber(field, text) : 0;
+      values.add(new FieldValue(field, text, number, offset - startOffset, length, isInArray));
+    }
+  }
+
+  private static boolean isIgnored(FieldMapping field, String text) {
+    return switch (field.type()) {
+      case TEXT, BOOLEAN, DATE -> false;
+      case KEYWORD -> {
+        Integer ignoreAbove = field.options().ignoreAbove();
+        yield ignoreAbove != null && text.length() > ignoreAbove;
+      }
+      default -> text.isEmpty();
+    };
+  }
+
+  private static void checkKeywordLength(FieldMapping field, String text) {
+    if (text.length() > MAX_KEYWORD_BYTES / 3 && text.getBytes(UTF_8).length > MAX_KEYWORD_BYTES) {
+      throw createValueError(field, text, "expected at most " + MAX_KEYWORD_BYTES + " bytes");
+    }
+  }
+
+  private static long encodeNumber(FieldMapping field, String text) {
+    try {
+      return field.encodeValue(text);
+    } catch (IllegalArgumentException e) {
+      throw createValueError(field, text, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static KavraException createValueError(FieldMapping field, String text, String cause) {
+    return ErrorType.MAPPER_PARSING.createException(
+        "failed to parse field [%s] of type [%s] with value [%s]: %s",
+        field.name(), field.type(), Ascii.truncate(text, MAX_PREVIEW_CHARS, "..."), cause);
+  }
+
+  private MappingBuilder getDynamicUpdate() {
+    if (dynamicUpdate == null) {
+      dynamicUpdate = new MappingBuilder(Mapping.EMPTY);
+    }
+    return dynamicUpdate;
+  }
+
+  private int getTokenOffset() {
+    return (int) parser.currentTokenLocation().getByteOffset();
+  }
+}

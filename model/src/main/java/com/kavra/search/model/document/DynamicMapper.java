@@ -1,0 +1,51 @@
+package com.kavra.search.model.document;
+
+import com.kavra.search.model.mapping.DateFormat;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldOptions;
+import com.kavra.search.model.mapping.FieldType;
+import java.util.List;
+import java.util.regex.Pattern;
+import tools.jackson.core.JsonToken;
+
+/** Infers the mapping of an unmapped field from its first value. */
+final class DynamicMapper {
+  /** Excludes strings such as "2026" and "2026-01", which are more often not dates. */
+  private static final Pattern DATE_PREFIX = Pattern.compile("\\d{4}[-/]\\d\\d[-/]\\d\\d");
+
+  private static final String SLASH_DATE_PATTERN = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis";
+  private static final FieldOptions SLASH_DATE_OPTIONS =
+      new FieldOptions(null, null, null, null, SLASH_DATE_PATTERN, null, null);
+  private static final FieldOptions KEYWORD_OPTIONS =
+      new FieldOptions(null, null, 256, null, null, null, null);
+
+  private DynamicMapper() {}
+
+  /** Returns the field for a scalar at {@code path}, followed by its multi-fields. */
+  static List<FieldMapping> inferFields(String path, JsonToken token, String text) {
+    return switch (token) {
+      case VALUE_NUMBER_INT -> List.of(createField(path, FieldType.LONG));
+      case VALUE_NUMBER_FLOAT -> List.of(createField(path, FieldType.FLOAT));
+      case VALUE_TRUE, VALUE_FALSE -> List.of(createField(path, FieldType.BOOLEAN));
+      default -> inferStringFields(path, text);
+    };
+  }
+
+  private static List<FieldMapping> inferStringFields(String path, String text) {
+    if (DATE_PREFIX.matcher(text).lookingAt()) {
+      if (DateFormat.forPattern(DateFormat.DEFAULT_PATTERN).matches(text)) {
+        return List.of(createField(path, FieldType.DATE));
+      }
+      if (DateFormat.forPattern(SLASH_DATE_PATTERN).matches(text)) {
+        return List.of(new FieldMapping(0, path, FieldType.DATE, SLASH_DATE_OPTIONS, null));
+      }
+    }
+    return List.of(
+        createField(path, FieldType.TEXT),
+        new FieldMapping(0, path + ".keyword", FieldType.KEYWORD, KEYWORD_OPTIONS, path));
+  }
+
+  private static FieldMapping createField(String path, FieldType type) {
+    return new FieldMapping(0, path, type, FieldOptions.DEFAULTS, null);
+  }
+}

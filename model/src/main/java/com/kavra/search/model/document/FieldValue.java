@@ -1,0 +1,15 @@
+package com.kavra.search.model.document;
+
+import com.kavra.search.model.mapping.FieldMapping;
+
+/**
+ * One value of one mapped field.
+ *
+ * @param text the value as text, without quotes or escapes
+ * @param number for a numeric field, the encoded value; otherwise 0
+ * @param offset the index in the source of the value's JSON token, quotes included
+ * @param length the token's length in bytes
+ * @param isInArray whether the value, or an object that holds it, is an array element
+ */
+public record FieldValue(
+    FieldMapping field, String text, long number, int offset, int length, boolean isInArray) {}

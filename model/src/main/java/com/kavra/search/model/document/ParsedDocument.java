@@ -1,0 +1,20 @@
+package com.kavra.search.model.document;
+
+import com.kavra.search.model.mapping.Mapping;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A document or patch that is valid under a mapping.
+ *
+ * @param source the JSON object from its first brace to its last
+ * @param values the values of mapped fields in source order, each followed by its multi-fields'
+ * @param hasOnlyMappedScalars whether every member is a scalar that appears in {@code values}
+ * @param dynamicUpdate the fields and objects that must be added to the mapping, with {@link
+ *     Mapping#mergeDynamic}, before the document is parsed again and written; or null
+ */
+public record ParsedDocument(
+    byte[] source,
+    List<FieldValue> values,
+    boolean hasOnlyMappedScalars,
+    @Nullable Mapping dynamicUpdate) {}

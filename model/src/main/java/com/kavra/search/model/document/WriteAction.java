@@ -1,0 +1,24 @@
+package com.kavra.search.model.document;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a write does to its document. Every byte array is a JSON object in UTF-8. */
+public sealed interface WriteAction {
+  /** Creates or replaces the document. */
+  record Index(byte[] source) implements WriteAction {}
+
+  /** Creates the document, or fails with a conflict if it exists. */
+  record Create(byte[] source) implements WriteAction {}
+
+  /**
+   * Merges {@code patch} into the document, recursively for objects.
+   *
+   * @param upsert the document to create if none exists; {@code doc_as_upsert} sets it to the patch
+   * @param detectNoop whether a patch that changes nothing leaves the version as it is
+   */
+  record Update(byte[] patch, byte @Nullable [] upsert, boolean detectNoop)
+      implements WriteAction {}
+
+  /** Deletes the document. */
+  record Delete() implements WriteAction {}
+}

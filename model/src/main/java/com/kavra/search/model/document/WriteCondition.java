@@ -1,0 +1,22 @@
+package com.kavra.search.model.document;
+
+/** What must hold for a write to apply. Otherwise it fails with a version conflict. */
+public sealed interface WriteCondition {
+  /** The {@code _primary_term} of every document: {@code _seq_no} alone identifies a version. */
+  long PRIMARY_TERM = 1;
+
+  WriteCondition NONE = new None();
+
+  /** The write always applies. */
+  record None() implements WriteCondition {}
+
+  /** The document exists, with this sequence number and primary term. */
+  record IfSeqNo(long seqNo, long primaryTerm) implements WriteCondition {}
+
+  /**
+   * {@code version} exceeds the document's or its tombstone's, and replaces it.
+   *
+   * @param allowEqual whether an equal version also applies ({@code external_gte})
+   */
+  record ExternalVersion(long version, boolean allowEqual) implements WriteCondition {}
+}

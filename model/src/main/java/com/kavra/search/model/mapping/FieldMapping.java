@@ -1,0 +1,78 @@
+package com.kavra.search.model.mapping;
+
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One mapped field. A numeric, boolean or date value is encoded as a long whose order is the order
+ * of the values; every type but long, double, scaled_float and date fits in an int.
+ *
+ * @param ordinal the field's index in {@link Mapping#getFields}, fixed for the life of the index
+ * @param name the full dotted name
+ * @param parentName for a multi-field, the field whose values it indexes
+ */
+public record FieldMapping(
+    int ordinal, String name, FieldType type, FieldOptions options, @Nullable String parentName) {
+
+  /** Returns the dotted path of this field's values in {@code _source}. */
+  public String getSourcePath() {
+    return requireNonNullElse(parentName, name);
+  }
+
+  /** Returns the index-time analyzer's name. {@code default} stands for the index's default. */
+  public String getAnalyzerName() {
+    return requireNonNullElse(options.analyzer(), AnalysisSettings.DEFAULT_ANALYZER_NAME);
+  }
+
+  /** Returns the search-time analyzer's name. */
+  public String getSearchAnalyzerName() {
+    return requireNonNullElse(options.searchAnalyzer(), getAnalyzerName());
+  }
+
+  public boolean isIndexed() {
+    return requireNonNullElse(options.index(), true);
+  }
+
+  public boolean hasDocValues() {
+    return type != FieldType.TEXT && requireNonNullElse(options.docValues(), true);
+  }
+
+  public double getScalingFactor() {
+    return requireNonNullElse(options.scalingFactor(), 1.0);
+  }
+
+  public DateFormat getDateFormat() {
+    return DateFormat.forPattern(requireNonNullElse(options.format(), DateFormat.DEFAULT_PATTERN));
+  }
+
+  /**
+   * Encodes a document's value, given as its JSON text without quotes.
+   *
+   * @throws IllegalArgumentException if it is not a value of this numeric type
+   */
+  public long encodeValue(String text) {
+    return NumericEncoding.encodeValue(this, text);
+  }
+
+  /** Returns the number that {@code encoded} stands for: 0 or 1 for a boolean, ms for a date. */
+  public double decodeValue(long encoded) {
+    return NumericEncoding.decodeValue(this, encoded);
+  }
+
+  /**
+   * Returns the encoded values that a range query matches. A null bound is open, and a term query
+   * is the inclusive range from its value to itself.
+   *
+   * @param nowMillis the value of {@code now} in date math
+   * @throws IllegalArgumentException if a bound is not a value of this numeric type
+   */
+  public EncodedRange encodeRange(
+      @Nullable String lower,
+      boolean includeLower,
+      @Nullable String upper,
+      boolean includeUpper,
+      long nowMillis) {
+    return NumericEncoding.encodeRange(this, lower, includeLower, upper, includeUpper, nowMillis);
+  }
+}

@@ -1,0 +1,70 @@
+package com.kavra.search.model.mapping;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.PartitionId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The numeric index settings, with their defaults and limits. */
+public enum IndexSetting {
+  PARTITIONS_PER_GENERATION("partitions_per_generation", 256, 1, PartitionId.MAX_SLOT_COUNT, false),
+  PARTITION_MAX_DOCS("partition_max_docs", 10_000_000, 1, Integer.MAX_VALUE, true),
+  PARTITION_MAX_BYTES("partition_max_bytes", 10L << 30, 1, 1L << 40, true),
+  NUMBER_OF_REPLICAS("number_of_replicas", 2, 0, 6, true),
+  NUMBER_OF_SHARDS("number_of_shards", 1, 1, 1024, false),
+  TOTAL_FIELDS_LIMIT("mapping.total_fields.limit", 1000, 0, 50_000, true);
+
+  private static final Pattern VALUE = Pattern.compile("(\\d{1,15})(b|kb|mb|gb)?");
+  private static final List<String> BYTE_UNITS = List.of("b", "kb", "mb", "gb");
+
+  private final String key;
+  private final long defaultValue;
+  private final long min;
+  private final long max;
+  private final boolean isUpdatable;
+
+  IndexSetting(String name, long defaultValue, long min, long max, boolean isUpdatable) {
+    this.key = "index." + name;
+    this.defaultValue = defaultValue;
+    this.min = min;
+    this.max = max;
+    this.isUpdatable = isUpdatable;
+  }
+
+  static IndexSetting forKey(String key) {
+    return Arrays.stream(values())
+        .filter(setting -> setting.key.equals(key))
+        .findFirst()
+        .orElseThrow(() -> ErrorType.ILLEGAL_ARGUMENT.createException("unknown setting [%s]", key));
+  }
+
+  /** Returns the flat name, with the {@code index.} prefix. */
+  public String getKey() {
+    return key;
+  }
+
+  long getDefaultValue() {
+    return defaultValue;
+  }
+
+  boolean isUpdatable() {
+    return isUpdatable;
+  }
+
+  long parseValue(List<String> values) {
+    String text = String.join(",", values);
+    Matcher matcher = VALUE.matcher(text.toLowerCase(Locale.ROOT));
+    if (matcher.matches() && (matcher.group(2) == null || this == PARTITION_MAX_BYTES)) {
+      int shift = matcher.group(2) == null ? 0 : 10 * BYTE_UNITS.indexOf(matcher.group(2));
+      long count = Long.parseLong(matcher.group(1));
+      if (count <= max >> shift && count << shift >= min) {
+        return count << shift;
+      }
+    }
+    throw ErrorType.ILLEGAL_ARGUMENT.createException(
+        "setting [%s] must be from %d to %d, got [%s]", key, min, max, text);
+  }
+}

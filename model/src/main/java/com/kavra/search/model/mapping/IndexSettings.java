@@ -1,0 +1,90 @@
+package com.kavra.search.model.mapping;
+
+import com.kavra.search.model.ErrorType;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The validated settings of an index.
+ *
+ * @param values the settings that were given, by flat key with the {@code index.} prefix. A scalar
+ *     is a list of one value. Never modified.
+ */
+public record IndexSettings(SortedMap<String, List<String>> values) {
+  public static final IndexSettings DEFAULTS = new IndexSettings(new TreeMap<>());
+
+  /** Accepted and without effect, because every acknowledged write is visible. */
+  private static final String REFRESH_INTERVAL_KEY = "index.refresh_interval";
+
+  /** Parses settings that are flat or nested, with or without the {@code index.} prefix. */
+  public static IndexSettings parse(JsonNode settings) {
+    if (!settings.isObject()) {
+      throw ErrorType.PARSING.createException("[settings] must be an object, got [%s]", settings);
+    }
+    SortedMap<String, List<String>> values = new TreeMap<>();
+    flatten("", settings, values);
+    values.forEach(IndexSettings::validateSetting);
+    AnalysisSettings.fromSettings(values);
+    return new IndexSettings(values);
+  }
+
+  /** Returns these settings changed by {@code update}, in which an empty list resets a setting. */
+  public IndexSettings merge(IndexSettings update) {
+    SortedMap<String, List<String>> merged = new TreeMap<>(values);
+    for (String key : update.values.keySet()) {
+      if (key.startsWith(AnalysisSettings.KEY_PREFIX)
+          || !(key.equals(REFRESH_INTERVAL_KEY) || IndexSetting.forKey(key).isUpdatable())) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "setting [%s] can be set only when the index is created", key);
+      }
+    }
+    merged.putAll(update.values);
+    merged.values().removeIf(List::isEmpty);
+    return new IndexSettings(merged);
+  }
+
+  /** Returns the value of {@code setting}, or its default. Parses it, so not for hot paths. */
+  public long getValue(IndexSetting setting) {
+    List<String> value = values.getOrDefault(setting.getKey(), List.of());
+    return value.isEmpty() ? setting.getDefaultValue() : setting.parseValue(value);
+  }
+
+  /** Like {@link #getValue}, for the settings whose range fits in an int. */
+  public int getIntValue(IndexSetting setting) {
+    return Math.toIntExact(getValue(setting));
+  }
+
+  public AnalysisSettings getAnalysis() {
+    return AnalysisSettings.fromSettings(values);
+  }
+
+  private static void flatten(String path, JsonNode node, Map<String, List<String>> values) {
+    if (node.isObject()) {
+      node.forEachEntry(
+          (name, child) -> flatten(ObjectMapping.joinPath(path, name), child, values));
+      return;
+    }
+    String key = path.startsWith("index.") ? path : "index." + path;
+    if (node.valueStream().anyMatch(JsonNode::isContainer)) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "setting [%s] must be a value or a list of values", key);
+    }
+    if (node.isArray() || node.isNull()) {
+      values.put(key, node.valueStream().map(JsonNode::asString).toList());
+    } else {
+      values.put(key, List.of(node.asString()));
+    }
+  }
+
+  private static void validateSetting(String key, List<String> value) {
+    if (!key.startsWith(AnalysisSettings.KEY_PREFIX) && !key.equals(REFRESH_INTERVAL_KEY)) {
+      IndexSetting setting = IndexSetting.forKey(key);
+      if (!value.isEmpty()) {
+        setting.parseValue(value);
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package com.kavra.search.model.mapping;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.kavra.search.model.ErrorType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The fields and objects of an index. Immutable. Fields are only ever appended. */
+public final class Mapping {
+  public static final Mapping EMPTY = new Mapping(List.of(), List.of(ObjectMapping.create("")));
+
+  private final List<FieldMapping> fields;
+  private final List<ObjectMapping> objects;
+  private final Map<String, FieldMapping> fieldsByName = new HashMap<>();
+  private final Map<String, List<FieldMapping>> fieldsBySourcePath = new HashMap<>();
+  private final Map<String, ObjectMapping> objectsByPath = new HashMap<>();
+
+  @JsonCreator
+  Mapping(
+      @JsonProperty("fields") List<FieldMapping> fields,
+      @JsonProperty("objects") List<ObjectMapping> objects) {
+    this.fields = List.copyOf(fields);
+    this.objects = List.copyOf(objects);
+    for (FieldMapping field : fields) {
+      fieldsByName.put(field.name(), field);
+      fieldsBySourcePath.computeIfAbsent(field.getSourcePath(), _ -> new ArrayList<>()).add(field);
+    }
+    objects.forEach(object -> objectsByPath.put(object.path(), object));
+  }
+
+  /** Returns every field, multi-fields included, in ordinal order. */
+  public List<FieldMapping> getFields() {
+    return fields;
+  }
+
+  /** Returns every object, parents first. The first is the document itself. */
+  public List<ObjectMapping> getObjects() {
+    return objects;
+  }
+
+  public @Nullable FieldMapping findField(String name) {
+    return fieldsByName.get(name);
+  }
+
+  public @Nullable ObjectMapping findObject(String path) {
+    return objectsByPath.get(path);
+  }
+
+  /** Returns the field at {@code sourcePath} followed by its multi-fields, or an empty list. */
+  public List<FieldMapping> findFieldsAt(String sourcePath) {
+    return fieldsBySourcePath.getOrDefault(sourcePath, List.of());
+  }
+
+  /** Returns the mode that applies to an unmapped member at {@code path}. */
+  public DynamicMode getDynamicMode(String path) {
+    ObjectMapping object = objectsByPath.get(path);
+    if (object != null && !object.enabled()) {
+      return DynamicMode.FALSE;
+    }
+    if (object != null && object.dynamic() != null) {
+      return object.dynamic();
+    }
+    return path.isEmpty() ? DynamicMode.TRUE : getDynamicMode(ObjectMapping.getParentPath(path));
+  }
+
+  /**
+   * Returns this mapping with the fields and objects of {@code update} added, or throws a 400 if
+   * they conflict or the result has more than {@code fieldLimit} fields and objects.
+   */
+  public Mapping merge(Mapping update, int fieldLimit) {
+    MappingBuilder builder = new MappingBuilder(this);
+    update.objects.forEach(builder::addObject);
+    update.fields.forEach(builder::addField);
+    return builder.build().checkFieldLimit(fieldLimit);
+  }
+
+  /**
+   * Like {@link #merge}, for an update inferred from documents. A name that is already mapped keeps
+   * its definition, since another document got there first.
+   */
+  public Mapping mergeDynamic(Mapping update, int fieldLimit) {
+    MappingBuilder builder = new MappingBuilder(this);
+    update.objects.stream().filter(o -> isUnmapped(o.path())).forEach(builder::addObject);
+    update.fields.stream().filter(f -> isUnmapped(f.getSourcePath())).forEach(builder::addField);
+    return builder.build().checkFieldLimit(fieldLimit);
+  }
+
+  private boolean isUnmapped(String path) {
+    return !fieldsByName.containsKey(path) && !objectsByPath.containsKey(path);
+  }
+
+  private Mapping checkFieldLimit(int fieldLimit) {
+    if (fields.size() + objects.size() - 1 > fieldLimit) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "Limit of total fields [%d] has been exceeded; raise index.mapping.total_fields.limit,"
+              + " or set \"dynamic\": false to keep unmapped fields in _source only",
+          fieldLimit);
+    }
+    return this;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Mapping that
+        && fields.equals(that.fields)
+        && objects.equals(that.objects);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(fields, objects);
+  }
+
+  @Override
+  public String toString() {
+    return MappingRenderer.render(this).toString();
+  }
+}

@@ -1,0 +1,93 @@
+package com.kavra.search.model.mapping;
+
+import com.google.common.base.Splitter;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Adds fields and objects to a mapping, and refuses those that conflict with it. */
+public final class MappingBuilder {
+  private static final int MAX_DEPTH = 20;
+  private static final Set<String> METADATA_FIELD_NAMES =
+      Set.of("_id", "_index", "_source", "_routing", "_version", "_seq_no", "_field_names");
+
+  private final Map<String, FieldMapping> fields = new LinkedHashMap<>();
+  private final Map<String, ObjectMapping> objects = new LinkedHashMap<>();
+
+  public MappingBuilder(Mapping base) {
+    base.getFields().forEach(field -> fields.put(field.name(), field));
+    base.getObjects().forEach(object -> objects.put(object.path(), object));
+  }
+
+  /** Throws a 400 unless a document or mapping may use {@code path}. */
+  public static void validatePath(String path) {
+    if (METADATA_FIELD_NAMES.contains(path)) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "Field [%s] is a metadata field and cannot be added inside a document", path);
+    }
+    List<String> names = Splitter.on('.').splitToList(path);
+    if (names.stream().anyMatch(String::isBlank)) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "field name [%s] must not be empty or have an empty part between dots", path);
+    }
+    if (names.size() > MAX_DEPTH) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "Limit of mapping depth [%d] has been exceeded by field [%s]", MAX_DEPTH, path);
+    }
+  }
+
+  /** Adds {@code object} and its missing ancestors, or updates its {@code dynamic} parameter. */
+  public void addObject(ObjectMapping object) {
+    String path = object.path();
+    ObjectMapping existing = objects.get(path);
+    if (existing == null) {
+      validatePath(path);
+      if (fields.containsKey(path)) {
+        throw createConflict(path, fields.get(path).type(), "object");
+      }
+      addParentOf(path);
+      objects.put(path, object);
+    } else if (existing.enabled() && !object.enabled()) {
+      throw createConflict(path, "enabled: true", "enabled: false");
+    } else if (object.dynamic() != null) {
+      objects.put(path, new ObjectMapping(path, object.dynamic(), existing.enabled()));
+    }
+  }
+
+  /** Adds {@code field} under the next ordinal, unless an equal definition exists. */
+  public void addField(FieldMapping field) {
+    String name = field.name();
+    FieldMapping existing = fields.get(name);
+    if (existing == null) {
+      validatePath(name);
+      if (objects.containsKey(name)) {
+        throw createConflict(name, "object", field.type());
+      }
+      addParentOf(field.getSourcePath());
+      fields.put(
+          name,
+          new FieldMapping(fields.size(), name, field.type(), field.options(), field.parentName()));
+    } else if (existing.type() != field.type()) {
+      throw createConflict(name, existing.type(), field.type());
+    } else if (!existing.options().equals(field.options())) {
+      throw createConflict(
+          name, MappingRenderer.renderField(existing), MappingRenderer.renderField(field));
+    }
+  }
+
+  public Mapping build() {
+    return new Mapping(List.copyOf(fields.values()), List.copyOf(objects.values()));
+  }
+
+  private void addParentOf(String path) {
+    addObject(ObjectMapping.create(ObjectMapping.getParentPath(path)));
+  }
+
+  private static KavraException createConflict(String name, Object current, Object requested) {
+    return ErrorType.ILLEGAL_ARGUMENT.createException(
+        "mapper [%s] cannot be changed from type [%s] to [%s]", name, current, requested);
+  }
+}

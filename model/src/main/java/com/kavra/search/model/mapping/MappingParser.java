@@ -1,0 +1,148 @@
+package com.kavra.search.model.mapping;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Parses the JSON form of a mapping. Anything unsupported is a 400 that names it. */
+public final class MappingParser {
+  private static final Set<String> OBJECT_PARAMETERS =
+      Set.of("type", "properties", "dynamic", "enabled");
+
+  private final MappingBuilder builder = new MappingBuilder(Mapping.EMPTY);
+
+  private MappingParser() {}
+
+  /** Parses the value of {@code mappings}. */
+  public static Mapping parse(JsonNode definition) {
+    MappingParser parser = new MappingParser();
+    parser.parseObject("", definition);
+    return parser.builder.build();
+  }
+
+  private void parseObject(String path, JsonNode definition) {
+    checkParameters(path, definition, OBJECT_PARAMETERS::contains);
+    Boolean enabled = parseParameter(path, definition, "enabled", JsonNode::asBoolean);
+    builder.addObject(
+        new ObjectMapping(
+            path,
+            parseParameter(path, definition, "dynamic", MappingParser::parseDynamicMode),
+            enabled == null || enabled));
+    for (Map.Entry<String, JsonNode> member : getMembers(path, definition, "properties")) {
+      String memberPath = ObjectMapping.joinPath(path, member.getKey());
+      MappingBuilder.validatePath(memberPath);
+      if (member.getValue().path("type").asString("object").equals("object")
+          || !member.getValue().has("type")) {
+        parseObject(memberPath, member.getValue());
+      } else {
+        parseField(memberPath, member.getValue(), null);
+      }
+    }
+  }
+
+  private void parseField(String name, JsonNode definition, @Nullable String parentName) {
+    FieldType type = parseType(name, definition.path("type").asString(""));
+    checkParameters(name, definition, key -> isFieldParameter(type, key, parentName != null));
+    FieldOptions options =
+        new FieldOptions(
+            parseParameter(name, definition, "analyzer", JsonNode::stringValue),
+            parseParameter(name, definition, "search_analyzer", JsonNode::stringValue),
+            parseParameter(name, definition, "ignore_above", JsonNode::asInt),
+            parseParameter(name, definition, "scaling_factor", JsonNode::asDouble),
+            parseParameter(name, definition, "format", MappingParser::parseDatePattern),
+            parseParameter(name, definition, "index", JsonNode::asBoolean),
+            parseParameter(name, definition, "doc_values", JsonNode::asBoolean));
+    Double scalingFactor = options.scalingFactor();
+    if (type == FieldType.SCALED_FLOAT
+        && (scalingFactor == null || !Double.isFinite(scalingFactor) || scalingFactor <= 0)) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "field [%s] needs a positive [scaling_factor], got [%s]", name, scalingFactor);
+    }
+    builder.addField(new FieldMapping(0, name, type, options, parentName));
+    for (Map.Entry<String, JsonNode> multiField : getMembers(name, definition, "fields")) {
+      parseField(name + "." + multiField.getKey(), multiField.getValue(), name);
+    }
+  }
+
+  private static FieldType parseType(String name, String typeName) {
+    return Arrays.stream(FieldType.values())
+        .filter(type -> type.toString().equals(typeName))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                ErrorType.MAPPER_PARSING.createException(
+                    "No handler for type [%s] declared on field [%s]", typeName, name));
+  }
+
+  private static boolean isFieldParameter(FieldType type, String key, boolean isMultiField) {
+    return switch (key) {
+      case "type", "index" -> true;
+      case "fields" -> !isMultiField;
+      case "doc_values" -> type != FieldType.TEXT;
+      case "analyzer", "search_analyzer" -> type == FieldType.TEXT;
+      case "ignore_above" -> type == FieldType.KEYWORD;
+      case "scaling_factor" -> type == FieldType.SCALED_FLOAT;
+      case "format" -> type == FieldType.DATE;
+      default -> false;
+    };
+  }
+
+  private static DynamicMode parseDynamicMode(JsonNode value) {
+    return switch (value.asString()) {
+      case "true" -> DynamicMode.TRUE;
+      case "false" -> DynamicMode.FALSE;
+      case "strict" -> DynamicMode.STRICT;
+      default -> throw new IllegalArgumentException("expected true, false or strict");
+    };
+  }
+
+  private static String parseDatePattern(JsonNode value) {
+    DateFormat.forPattern(value.stringValue());
+    return value.stringValue();
+  }
+
+  private static <T> @Nullable T parseParameter(
+      String path, JsonNode definition, String key, Function<JsonNode, T> converter) {
+    JsonNode value = definition.get(key);
+    try {
+      return value == null ? null : converter.apply(value);
+    } catch (RuntimeException e) {
+      throw new KavraException(
+          ErrorType.MAPPER_PARSING,
+          "invalid value [%s] for parameter [%s] on mapper [%s]".formatted(value, key, path),
+          e);
+    }
+  }
+
+  private static void checkParameters(
+      String path, JsonNode definition, Predicate<String> isSupported) {
+    checkIsObject(path, definition);
+    for (String key : definition.propertyNames()) {
+      if (!isSupported.test(key)) {
+        throw ErrorType.MAPPER_PARSING.createException(
+            "unsupported parameter [%s] on mapper [%s]", key, path.isEmpty() ? "_doc" : path);
+      }
+    }
+  }
+
+  private static Set<Map.Entry<String, JsonNode>> getMembers(
+      String path, JsonNode definition, String key) {
+    if (definition.has(key)) {
+      checkIsObject(ObjectMapping.joinPath(path, key), definition.get(key));
+    }
+    return definition.path(key).properties();
+  }
+
+  private static void checkIsObject(String path, JsonNode definition) {
+    if (!definition.isObject()) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "the mapping of [%s] must be an object, got [%s]", path, definition);
+    }
+  }
+}

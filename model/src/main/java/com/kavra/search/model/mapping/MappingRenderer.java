@@ -1,0 +1,69 @@
+package com.kavra.search.model.mapping;
+
+import com.kavra.search.model.codec.Json;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Renders a mapping in the JSON form that {@link MappingParser} reads, with members sorted. */
+public final class MappingRenderer {
+  private MappingRenderer() {}
+
+  /** Returns the definition of the root object. */
+  public static ObjectNode render(Mapping mapping) {
+    Map<String, ObjectNode> definitions = new TreeMap<>();
+    Map<String, String> multiFieldParents = new HashMap<>();
+    mapping.getObjects().forEach(object -> definitions.put(object.path(), renderObject(object)));
+    for (FieldMapping field : mapping.getFields()) {
+      definitions.put(field.name(), renderField(field));
+      if (field.parentName() != null) {
+        multiFieldParents.put(field.name(), field.parentName());
+      }
+    }
+    ObjectNode root = renderObject(mapping.getObjects().getFirst());
+    definitions.remove("");
+    definitions.forEach(
+        (path, definition) -> {
+          String parentPath =
+              multiFieldParents.getOrDefault(path, ObjectMapping.getParentPath(path));
+          ObjectNode parent = definitions.getOrDefault(parentPath, root);
+          boolean isMultiField = multiFieldParents.containsKey(path);
+          if (!isMultiField) {
+            parent.remove("type");
+          }
+          parent
+              .withObjectProperty(isMultiField ? "fields" : "properties")
+              .set(path.substring(parentPath.isEmpty() ? 0 : parentPath.length() + 1), definition);
+        });
+    return root;
+  }
+
+  static ObjectNode renderField(FieldMapping field) {
+    FieldOptions options = field.options();
+    return Json.MAPPER
+        .createObjectNode()
+        .put("type", field.type().toString())
+        .put("analyzer", options.analyzer())
+        .put("search_analyzer", options.searchAnalyzer())
+        .put("ignore_above", options.ignoreAbove())
+        .put("scaling_factor", options.scalingFactor())
+        .put("format", options.format())
+        .put("index", options.index())
+        .put("doc_values", options.docValues())
+        .removeIf(JsonNode::isNull);
+  }
+
+  private static ObjectNode renderObject(ObjectMapping object) {
+    ObjectNode definition = Json.MAPPER.createObjectNode();
+    if (!object.path().isEmpty()) {
+      definition.put("type", "object");
+    }
+    if (object.dynamic() != null) {
+      definition.put("dynamic", object.dynamic().name().toLowerCase(Locale.ROOT));
+    }
+    return object.enabled() ? definition : definition.put("enabled", false);
+  }
+}

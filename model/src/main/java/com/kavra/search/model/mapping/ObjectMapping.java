@@ -1,0 +1,27 @@
+package com.kavra.search.model.mapping;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One mapped object.
+ *
+ * @param path the full dotted name, which is empty for the document itself
+ * @param dynamic the object's own mode, or null to inherit its parent's
+ * @param enabled whether the content is parsed at all
+ */
+public record ObjectMapping(String path, @Nullable DynamicMode dynamic, boolean enabled) {
+  /** Returns an object with default parameters. */
+  public static ObjectMapping create(String path) {
+    return new ObjectMapping(path, null, true);
+  }
+
+  /** Returns the full name of the member {@code name} of the object at {@code parentPath}. */
+  public static String joinPath(String parentPath, String name) {
+    return parentPath.isEmpty() ? name : parentPath + "." + name;
+  }
+
+  /** Returns the path of the object that holds {@code path}. */
+  public static String getParentPath(String path) {
+    return path.substring(0, Math.max(0, path.lastIndexOf('.')));
+  }
+}
