@@ -1,0 +1,61 @@
+package com.kavra.search.cluster;
+
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Operations that need the controller, callable on any node and thread. A future completes once the
+ * change is in this node's map, and in the map of every node that answers promptly. It fails with a
+ * {@link KavraException}: 503 if no controller finished the change in time, in which case it may
+ * still take effect.
+ */
+public interface ClusterAdmin {
+  /** Creates an index whose shards accept writes. Absent JSON parts are passed as empty objects. */
+  CompletableFuture<Void> createIndex(
+      String name, JsonNode settings, JsonNode mappings, List<String> aliases);
+
+  /** Creates an index with default settings, unless an index or alias has that name. */
+  CompletableFuture<Void> autoCreateIndex(String name);
+
+  /** Deletes the indices that {@code expression} names. Aliases are refused. */
+  CompletableFuture<Void> deleteIndices(String expression);
+
+  /** Merges {@code mappings} into the mapping of each index that {@code expression} names. */
+  CompletableFuture<Void> putMapping(String expression, JsonNode mappings);
+
+  /**
+   * Adds the fields of {@code update} that the index does not have yet. A field that it has keeps
+   * its type, so the caller parses its document again.
+   */
+  CompletableFuture<Void> addDynamicFields(IndexId indexId, Mapping update);
+
+  CompletableFuture<Void> updateSettings(String expression, JsonNode settings);
+
+  /** Applies all {@code actions}, in order, as one atomic change. */
+  CompletableFuture<Void> updateAliases(List<AliasAction> actions);
+
+  /** Opens the next generation, and returns its number once the previous one is sealed. */
+  CompletableFuture<Integer> rollOverIndex(String name);
+
+  /** Starts a move and returns its id. The index is not balanced again until the nodes change. */
+  CompletableFuture<Long> startMove(String indexName, PartitionId partition, ShardId target);
+
+  /** Asks for a move to be aborted. It still completes if its target has already activated. */
+  CompletableFuture<Void> abortMove(long moveId);
+
+  /**
+   * Starts moving every replica off the named nodes. {@link ClusterMap#hostsAnyReplica} tells when
+   * it is done.
+   */
+  CompletableFuture<Void> drainNodes(List<String> nodeNames);
+
+  /** Returns health, sizes and move progress from the controller, and brings the map up to date. */
+  CompletableFuture<ClusterStatus> fetchStatus();
+}

@@ -1,0 +1,16 @@
+package com.kavra.search.cluster.controller;
+
+import java.time.Duration;
+
+/**
+ * The policies of a node, for when it is the controller.
+ *
+ * @param repairDelay how long a node may be unreachable before its replicas are replaced
+ * @param rebalanceDelay how long after the last join or drain the planner waits for another
+ * @param maxMovesPerNode the partition moves that one node takes part in at a time
+ */
+public record ControllerSettings(
+    Duration repairDelay, Duration rebalanceDelay, int maxMovesPerNode) {
+  public static final ControllerSettings DEFAULT =
+      new ControllerSettings(Duration.ofSeconds(60), Duration.ofSeconds(5), 2);
+}

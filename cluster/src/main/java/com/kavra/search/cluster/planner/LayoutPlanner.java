@@ -1,0 +1,210 @@
+package com.kavra.search.cluster.planner;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.Generation;
+import com.kavra.search.model.cluster.GenerationState;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexPlacement;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.model.mapping.IndexSetting;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Decides which shards an index has and where their replicas belong. A layout is planned once for a
+ * given set of nodes and recorded in the map, so that it stays fixed while data moves towards it.
+ */
+public final class LayoutPlanner {
+  /** More shards are created where the mean shard would pass this size. */
+  static final long MAX_SHARD_BYTES = 50L << 30;
+
+  private final ClusterMap map;
+  private final IndexMetadata index;
+  private final List<NodeInfo> candidates;
+  private final int copyCount;
+  private final List<ShardInfo> currentShards;
+  private final int minShardCount;
+  private final int maxSetCount;
+
+  private LayoutPlanner(
+      ClusterMap map, IndexMetadata index, List<NodeInfo> candidates, GenerationSizes sizes) {
+    this.map = map;
+    this.index = index;
+    this.candidates = candidates;
+    copyCount = Math.min(index.getCopyCount(), candidates.size());
+    currentShards =
+        map.getShards(index.id()).stream()
+            .filter(shard -> shard.state() != ShardState.DRAINING)
+            .toList();
+    List<Generation> generations = map.getRouting(index.id()).getGenerations();
+    int partitionCount = index.slotCount() * Math.max(1, generations.size());
+    long totalBytes =
+        index.slotCount()
+            * generations.stream()
+                .mapToLong(generation -> sizes.getMeanPartitionBytes(generation.number()))
+                .sum();
+    int shardCountForSize =
+        (int) Math.min(partitionCount, Math.ceilDiv(totalBytes, MAX_SHARD_BYTES));
+    minShardCount =
+        Math.max(index.settings().getIntValue(IndexSetting.NUMBER_OF_SHARDS), shardCountForSize);
+    maxSetCount =
+        Math.min(
+            Math.max(partitionCount, index.settings().getIntValue(IndexSetting.NUMBER_OF_SHARDS)),
+            candidates.size());
+  }
+
+  /** Returns the changes that add the shards and first generation of a new index. */
+  public static List<MapChange> planNewIndex(ClusterMap map, IndexMetadata index) {
+    int expectedCopyCount = index.getCopyCount();
+    List<NodeInfo> candidates = CandidateNodes.selectCandidates(map, expectedCopyCount);
+    long reachableCount = candidates.stream().filter(NodeInfo::reachable).count();
+    List<NodeInfo> usableNodes =
+        candidates.stream()
+            .sorted(Comparator.comparing(node -> !node.reachable()))
+            .limit(Math.max(reachableCount, expectedCopyCount))
+            .toList();
+    List<MapChange> changes =
+        new LayoutPlanner(map, index, usableNodes, GenerationSizes.EMPTY).planShards();
+    ClusterMap planned = map.applyChanges(changes);
+    List<ShardId> owners =
+        PartitionBalancer.distributeSlots(planned.getShards(index.id()), index.slotCount());
+    changes.add(
+        new MapChange.PutGeneration(
+            index.id(), new Generation(0, GenerationState.OPENING, owners)));
+    return changes;
+  }
+
+  /** Returns the changes to the shards of an open index, or none if its layout is up to date. */
+  public static List<MapChange> planLayout(
+      ClusterMap map, IndexMetadata index, GenerationSizes sizes) {
+    List<NodeInfo> candidates = CandidateNodes.selectCandidates(map, index.getCopyCount());
+    if (candidates.isEmpty()) {
+      return List.of();
+    }
+    LayoutPlanner planner = new LayoutPlanner(map, index, candidates, sizes);
+    boolean isUpToDate =
+        planner.computeFingerprint() == map.getPlacement(index.id()).layoutFingerprint()
+            && planner.currentShards.size() >= planner.minShardCount;
+    return isUpToDate ? List.of() : planner.planShards();
+  }
+
+  private long computeFingerprint() {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    candidates.stream()
+        .map(NodeInfo::id)
+        .sorted()
+        .forEach(nodeId -> hasher.putLong(nodeId.value()));
+    return hasher
+        .putInt(copyCount)
+        .putInt(index.settings().getIntValue(IndexSetting.NUMBER_OF_SHARDS))
+        .putInt(maxSetCount)
+        .hash()
+        .asLong();
+  }
+
+  private List<MapChange> planShards() {
+    List<List<NodeId>> unassignedSets = planReplicaSets();
+    List<ShardInfo> unassignedShards = new ArrayList<>(currentShards);
+    List<MapChange> changes = new ArrayList<>();
+    for (int overlap = copyCount; overlap >= 1; overlap--) {
+      reuseShards(unassignedShards, unassignedSets, overlap, changes);
+    }
+    for (ShardInfo shard : unassignedShards) {
+      ShardInfo draining =
+          shard.withState(ShardState.DRAINING).withPlannedVoters(shard.membership().nextVoters());
+      changes.add(new MapChange.PutShard(draining));
+    }
+    Map<NodeId, Integer> leaderCounts = LeaderBalancer.countLeaders(map);
+    int nextShardId = map.getNextShardId().value();
+    for (List<NodeId> set : unassignedSets) {
+      List<NodeId> founders =
+          set.stream()
+              .sorted(
+                  Comparator.comparing((NodeId nodeId) -> !map.isReachable(nodeId))
+                      .thenComparing(nodeId -> leaderCounts.getOrDefault(nodeId, 0)))
+              .toList();
+      leaderCounts.merge(founders.getFirst(), 1, Integer::sum);
+      changes.add(
+          new MapChange.PutShard(
+              new ShardInfo(
+                  new ShardId(nextShardId++),
+                  index.id(),
+                  ShardState.CREATING,
+                  GroupMembership.create(founders),
+                  set)));
+    }
+    changes.add(
+        new MapChange.PutPlacement(index.id(), new IndexPlacement(computeFingerprint(), false)));
+    return changes;
+  }
+
+  /** Returns one replica set for each shard that the index should have. */
+  private List<List<NodeId>> planReplicaSets() {
+    Map<NodeId, Integer> replicaCounts = new HashMap<>();
+    map.getShards()
+        .forEach(
+            shard ->
+                shard
+                    .plannedVoters()
+                    .forEach(nodeId -> replicaCounts.merge(nodeId, 1, Integer::sum)));
+    List<NodeInfo> leastLoadedFirst =
+        candidates.stream()
+            .sorted(Comparator.comparingInt(node -> replicaCounts.getOrDefault(node.id(), 0)))
+            .toList();
+    List<List<NodeId>> currentSets = currentShards.stream().map(ShardInfo::plannedVoters).toList();
+    List<List<NodeId>> distinctSets =
+        new NodeGrouping(leastLoadedFirst, copyCount, currentSets).planReplicaSets(maxSetCount);
+    List<List<NodeId>> sets = new ArrayList<>();
+    while (sets.size() < minShardCount) {
+      sets.addAll(distinctSets);
+    }
+    return sets;
+  }
+
+  /**
+   * Pairs shards with replica sets on which they already have {@code overlap} replicas, and removes
+   * the pairs from both lists. An empty shard is cheaper to replace than to change.
+   */
+  private void reuseShards(
+      List<ShardInfo> shards, List<List<NodeId>> sets, int overlap, List<MapChange> changes) {
+    Set<ShardId> occupiedShards = map.getRouting(index.id()).getPartitionsByShard().keySet();
+    for (Iterator<ShardInfo> iterator = shards.iterator(); iterator.hasNext(); ) {
+      ShardInfo shard = iterator.next();
+      if (overlap < copyCount && !occupiedShards.contains(shard.id())) {
+        continue;
+      }
+      List<NodeId> hosts = shard.membership().nextVoters();
+      Optional<List<NodeId>> match =
+          sets.stream().filter(set -> countOverlap(set, hosts) == overlap).findFirst();
+      if (match.isPresent()) {
+        iterator.remove();
+        sets.remove(match.get());
+        if (!match.get().equals(shard.plannedVoters())) {
+          changes.add(new MapChange.PutShard(shard.withPlannedVoters(match.get())));
+        }
+      }
+    }
+  }
+
+  private static int countOverlap(List<NodeId> first, List<NodeId> second) {
+    int count = 0;
+    for (NodeId nodeId : first) {
+      count += second.contains(nodeId) ? 1 : 0;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,112 @@
+package com.kavra.search.cluster.planner;
+
+import com.google.common.collect.Iterables;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.ShardInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Plans voter changes for shards and for the metadata group, one voter at a time. */
+public final class VoterPlanner {
+  private static final int SMALL_METADATA_GROUP_SIZE = 3;
+  private static final int LARGE_METADATA_GROUP_SIZE = 5;
+  private static final int MIN_NODES_FOR_LARGE_METADATA_GROUP = 9;
+  private static final int MAX_INCOMING_COPIES_PER_NODE = 2;
+
+  private VoterPlanner() {}
+
+  /** Returns the changes that start the next voter change of each group that needs one. */
+  public static List<MapChange> startVoterChanges(ClusterMap map) {
+    List<MapChange> changes = new ArrayList<>();
+    planNextVoters(map, map.getMetadataGroup(), planMetadataVoters(map), _ -> true)
+        .ifPresent(membership -> changes.add(new MapChange.PutMetadataGroup(membership)));
+    Map<NodeId, Integer> incomingCopyCounts = new HashMap<>();
+    map.getShards().forEach(shard -> countIncomingCopies(shard.membership(), incomingCopyCounts));
+    for (ShardInfo shard : map.getShards()) {
+      planNextVoters(
+              map,
+              shard.membership(),
+              shard.plannedVoters(),
+              nodeId -> incomingCopyCounts.getOrDefault(nodeId, 0) < MAX_INCOMING_COPIES_PER_NODE)
+          .ifPresent(
+              membership -> {
+                countIncomingCopies(membership, incomingCopyCounts);
+                changes.add(new MapChange.PutShard(shard.withMembership(membership)));
+              });
+    }
+    return changes;
+  }
+
+  /** Returns the voters that the metadata group should have, in id order. */
+  public static List<NodeId> planMetadataVoters(ClusterMap map) {
+    List<NodeId> voters = map.getMetadataGroup().voters();
+    List<NodeInfo> candidates = CandidateNodes.selectCandidates(map, SMALL_METADATA_GROUP_SIZE);
+    if (candidates.isEmpty()) {
+      return voters;
+    }
+    int voterCount =
+        candidates.size() >= MIN_NODES_FOR_LARGE_METADATA_GROUP
+            ? LARGE_METADATA_GROUP_SIZE
+            : Math.min(SMALL_METADATA_GROUP_SIZE, candidates.size());
+    List<NodeId> reachableFirst =
+        candidates.stream()
+            .sorted(Comparator.comparing(node -> !node.reachable()))
+            .map(NodeInfo::id)
+            .toList();
+    return new ZoneSpread(candidates, voterCount)
+        .selectVoters(Iterables.concat(voters, reachableFirst), voterCount).stream()
+            .sorted()
+            .toList();
+  }
+
+  public static boolean hasReachableMajority(ClusterMap map, List<NodeId> voters) {
+    return voters.stream().filter(map::isReachable).count() > voters.size() / 2;
+  }
+
+  /** Adds one planned voter, removes one unplanned voter, or swaps the two. */
+  private static Optional<GroupMembership> planNextVoters(
+      ClusterMap map,
+      GroupMembership membership,
+      List<NodeId> plannedVoters,
+      Predicate<NodeId> canReceiveCopy) {
+    List<NodeId> voters = membership.voters();
+    if (membership.isChanging()
+        || voters.equals(plannedVoters)
+        || !hasReachableMajority(map, voters)) {
+      return Optional.empty();
+    }
+    List<NodeId> nextVoters = new ArrayList<>(voters);
+    plannedVoters.stream()
+        .filter(
+            nodeId ->
+                !voters.contains(nodeId) && map.isReachable(nodeId) && canReceiveCopy.test(nodeId))
+        .findFirst()
+        .ifPresent(nextVoters::add);
+    if (nextVoters.size() > plannedVoters.size()) {
+      voters.stream()
+          .filter(nodeId -> !plannedVoters.contains(nodeId))
+          .min(
+              Comparator.comparing(map::isReachable)
+                  .thenComparing(nodeId -> nodeId.equals(membership.leader())))
+          .ifPresent(nextVoters::remove);
+    }
+    return !nextVoters.equals(voters) && hasReachableMajority(map, nextVoters)
+        ? Optional.of(membership.withNextVoters(nextVoters))
+        : Optional.empty();
+  }
+
+  private static void countIncomingCopies(GroupMembership membership, Map<NodeId, Integer> counts) {
+    membership.nextVoters().stream()
+        .filter(nodeId -> !membership.voters().contains(nodeId))
+        .forEach(nodeId -> counts.merge(nodeId, 1, Integer::sum));
+  }
+}

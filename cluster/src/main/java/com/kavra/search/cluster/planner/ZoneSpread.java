@@ -1,0 +1,74 @@
+package com.kavra.search.cluster.planner;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Chooses nodes so that a group has as few voters in one zone as the zones allow. */
+final class ZoneSpread {
+  private final Map<NodeId, NodeInfo> candidates = new LinkedHashMap<>();
+  private final int maxVotersPerZone;
+
+  ZoneSpread(List<NodeInfo> candidates, int voterCount) {
+    Map<String, Integer> zoneSizes = new HashMap<>();
+    for (NodeInfo node : candidates) {
+      this.candidates.put(node.id(), node);
+      zoneSizes.merge(node.zone(), 1, Integer::sum);
+    }
+    checkArgument(
+        voterCount <= candidates.size(),
+        "voterCount %s exceeds the %s candidates",
+        voterCount,
+        candidates.size());
+    int limit = 1;
+    while (countCapacity(zoneSizes.values(), limit) < voterCount) {
+      limit++;
+    }
+    maxVotersPerZone = limit;
+  }
+
+  boolean isCandidate(NodeId nodeId) {
+    return candidates.containsKey(nodeId);
+  }
+
+  String getZone(NodeId nodeId) {
+    return requireNonNull(candidates.get(nodeId)).zone();
+  }
+
+  /** Returns whether {@code nodeId} can be added to {@code voters} within the limit of its zone. */
+  boolean canAdd(List<NodeId> voters, NodeId nodeId) {
+    if (!isCandidate(nodeId) || voters.contains(nodeId)) {
+      return false;
+    }
+    String zone = getZone(nodeId);
+    return voters.stream().filter(voter -> getZone(voter).equals(zone)).count() < maxVotersPerZone;
+  }
+
+  /**
+   * Returns the first nodes of {@code preferenceOrder} that fit together, at most {@code count}.
+   */
+  List<NodeId> selectVoters(Iterable<NodeId> preferenceOrder, int count) {
+    List<NodeId> voters = new ArrayList<>();
+    for (NodeId nodeId : preferenceOrder) {
+      if (voters.size() == count) {
+        break;
+      }
+      if (canAdd(voters, nodeId)) {
+        voters.add(nodeId);
+      }
+    }
+    return voters;
+  }
+
+  private static int countCapacity(Collection<Integer> zoneSizes, int limitPerZone) {
+    return zoneSizes.stream().mapToInt(size -> Math.min(size, limitPerZone)).sum();
+  }
+}

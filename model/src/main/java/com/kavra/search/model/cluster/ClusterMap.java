@@ -1,0 +1,225 @@
+package com.kavra.search.model.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes, indices, generations, partition owners and shard replicas at one version. Immutable.
+ *
+ * <p>Routing in the map is a hint: the shards' logs decide ownership, so a stale map costs a retry
+ * (I1). Lookups by id or name take constant time. Collections iterate in insertion order, which is
+ * the same on every node.
+ */
+public final class ClusterMap {
+  /** The map of a node that has not joined a cluster. */
+  public static final ClusterMap EMPTY = new ClusterMapBuilder().build(0);
+
+  final long version;
+  final long clusterId;
+  final int nextShardId;
+  final long nextOperationId;
+  final GroupMembership metadataGroup;
+  final Map<NodeId, NodeInfo> nodes;
+  final Map<IndexId, IndexMetadata> indices;
+  final Map<IndexId, IndexRouting> routings;
+  final Map<IndexId, IndexPlacement> placements;
+  final Map<ShardId, ShardInfo> shards;
+  final Map<Long, MoveInfo> moves;
+  final Map<Long, SchemaChange> schemaChanges;
+  private final IndexNameResolver nameResolver;
+
+  ClusterMap(long version, ClusterMapBuilder builder) {
+    this.version = version;
+    clusterId = builder.clusterId;
+    nextShardId = builder.nextShardId;
+    nextOperationId = builder.nextOperationId;
+    metadataGroup = builder.metadataGroup;
+    nodes = builder.nodes.freeze();
+    indices = builder.indices.freeze();
+    routings = builder.routings.freeze();
+    placements = builder.placements.freeze();
+    shards = builder.shards.freeze();
+    moves = builder.moves.freeze();
+    schemaChanges = builder.schemaChanges.freeze();
+    nameResolver = new IndexNameResolver(indices.values());
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the random id chosen at bootstrap, or 0 for {@link #EMPTY}. */
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  public ShardId getNextShardId() {
+    return new ShardId(nextShardId);
+  }
+
+  /** Returns the id for the next move or schema change, which is at least 1. */
+  public long getNextOperationId() {
+    return nextOperationId;
+  }
+
+  public GroupMembership getMetadataGroup() {
+    return metadataGroup;
+  }
+
+  /** Returns the nodes in the order in which they joined. */
+  public Collection<NodeInfo> getNodes() {
+    return nodes.values();
+  }
+
+  public @Nullable NodeInfo findNode(NodeId nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  /** Returns a node that must be in this map, as every host of a group is. */
+  public NodeInfo getNode(NodeId nodeId) {
+    return getRequired(nodes, nodeId);
+  }
+
+  /** Returns the node that currently has {@code name}. */
+  public Optional<NodeInfo> findNodeByName(String name) {
+    return getNodes().stream()
+        .filter(node -> node.name().equals(name) && node.state() != NodeState.SUPERSEDED)
+        .findFirst();
+  }
+
+  /** Returns whether the controller had recently heard from {@code nodeId}. Only a hint. */
+  public boolean isReachable(NodeId nodeId) {
+    NodeInfo node = nodes.get(nodeId);
+    return node != null && node.reachable();
+  }
+
+  /** Returns every index, including those that are being created. */
+  public Collection<IndexMetadata> getIndices() {
+    return indices.values();
+  }
+
+  public @Nullable IndexMetadata findIndex(IndexId indexId) {
+    return indices.get(indexId);
+  }
+
+  /** Returns an index that must be in this map, as the index of every shard is. */
+  public IndexMetadata getIndex(IndexId indexId) {
+    return getRequired(indices, indexId);
+  }
+
+  /** Returns the lookups by name, alias and wildcard, which see open indices only. */
+  public IndexNameResolver getNameResolver() {
+    return nameResolver;
+  }
+
+  /** Returns the partition map of an index, which is empty if the index is unknown. */
+  public IndexRouting getRouting(IndexId indexId) {
+    return routings.getOrDefault(indexId, IndexRouting.EMPTY);
+  }
+
+  public IndexPlacement getPlacement(IndexId indexId) {
+    return placements.getOrDefault(indexId, IndexPlacement.UNPLANNED);
+  }
+
+  public Collection<ShardInfo> getShards() {
+    return shards.values();
+  }
+
+  /** Returns the shards of an index, by scanning all shards. */
+  public List<ShardInfo> getShards(IndexId indexId) {
+    return getShards().stream().filter(shard -> shard.indexId().equals(indexId)).toList();
+  }
+
+  public @Nullable ShardInfo findShard(ShardId shardId) {
+    return shards.get(shardId);
+  }
+
+  /** Returns a shard that must be in this map, as the owner of every partition is. */
+  public ShardInfo getShard(ShardId shardId) {
+    return getRequired(shards, shardId);
+  }
+
+  /** Returns whether {@code nodeId} hosts a replica of any shard or of the metadata group. */
+  public boolean hostsAnyReplica(NodeId nodeId) {
+    return metadataGroup.isHostedBy(nodeId)
+        || getShards().stream().anyMatch(shard -> shard.membership().isHostedBy(nodeId));
+  }
+
+  public Collection<MoveInfo> getMoves() {
+    return moves.values();
+  }
+
+  public @Nullable MoveInfo findMove(long moveId) {
+    return moves.get(moveId);
+  }
+
+  /** Returns the schema changes that are not yet visible. */
+  public Collection<SchemaChange> getSchemaChanges() {
+    return schemaChanges.values();
+  }
+
+  /** Returns the pending change that updates or deletes an index. */
+  public Optional<SchemaChange> findSchemaChange(IndexId indexId) {
+    return getSchemaChanges().stream()
+        .filter(change -> change.getIndexIds().contains(indexId))
+        .findFirst();
+  }
+
+  /**
+   * Returns the map after {@code update}, which must be based on this version or be a whole map.
+   */
+  public ClusterMap apply(MapUpdate update) {
+    checkArgument(
+        update.baseVersion() == version || update.baseVersion() == 0,
+        "update is based on version %s, but the map has version %s",
+        update.baseVersion(),
+        version);
+    ClusterMap base = update.baseVersion() == 0 ? EMPTY : this;
+    return base.applyChanges(update.changes(), update.version());
+  }
+
+  /** Returns the map after {@code changes}, with the next version. */
+  public ClusterMap applyChanges(List<? extends MapChange> changes) {
+    return applyChanges(changes, version + 1);
+  }
+
+  private ClusterMap applyChanges(List<? extends MapChange> changes, long newVersion) {
+    ClusterMapBuilder builder = new ClusterMapBuilder(this);
+    changes.forEach(builder::apply);
+    return builder.build(newVersion);
+  }
+
+  /** Returns this whole map as an update that can be applied to any map. */
+  public MapUpdate toUpdate() {
+    List<MapChange> changes = new ArrayList<>();
+    changes.add(new MapChange.Initialize(clusterId, nextShardId, nextOperationId));
+    changes.add(new MapChange.PutMetadataGroup(metadataGroup));
+    getNodes().forEach(node -> changes.add(new MapChange.PutNode(node)));
+    for (IndexMetadata index : getIndices()) {
+      changes.add(new MapChange.PutIndex(index));
+      changes.add(new MapChange.PutPlacement(index.id(), getPlacement(index.id())));
+      for (Generation generation : getRouting(index.id()).getAllGenerations()) {
+        changes.add(new MapChange.PutGeneration(index.id(), generation));
+      }
+    }
+    getShards().forEach(shard -> changes.add(new MapChange.PutShard(shard)));
+    getMoves().forEach(move -> changes.add(new MapChange.PutMove(move)));
+    getSchemaChanges().forEach(change -> changes.add(new MapChange.PutSchemaChange(change)));
+    return new MapUpdate(0, version, changes);
+  }
+
+  private <K, V> V getRequired(Map<K, V> entries, K key) {
+    V value = entries.get(key);
+    checkArgument(value != null, "%s is not in version %s of the cluster map", key, version);
+    return value;
+  }
+}

@@ -1,0 +1,103 @@
+package com.kavra.search.model.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Applies changes to a copy of a map, sharing whatever they leave untouched. Used once. */
+final class ClusterMapBuilder {
+  long clusterId;
+  int nextShardId;
+  long nextOperationId = 1;
+  GroupMembership metadataGroup = GroupMembership.create(List.of());
+  CopyOnWriteTable<NodeId, NodeInfo> nodes = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<IndexId, IndexMetadata> indices = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<IndexId, IndexRouting> routings = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<IndexId, IndexPlacement> placements = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<ShardId, ShardInfo> shards = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<Long, MoveInfo> moves = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<Long, SchemaChange> schemaChanges = new CopyOnWriteTable<>(Map.of());
+
+  ClusterMapBuilder() {}
+
+  ClusterMapBuilder(ClusterMap base) {
+    clusterId = base.clusterId;
+    nextShardId = base.nextShardId;
+    nextOperationId = base.nextOperationId;
+    metadataGroup = base.metadataGroup;
+    nodes = new CopyOnWriteTable<>(base.nodes);
+    indices = new CopyOnWriteTable<>(base.indices);
+    routings = new CopyOnWriteTable<>(base.routings);
+    placements = new CopyOnWriteTable<>(base.placements);
+    shards = new CopyOnWriteTable<>(base.shards);
+    moves = new CopyOnWriteTable<>(base.moves);
+    schemaChanges = new CopyOnWriteTable<>(base.schemaChanges);
+  }
+
+  void apply(MapChange change) {
+    switch (change) {
+      case MapChange.Initialize initialize -> {
+        clusterId = initialize.clusterId();
+        nextShardId = initialize.nextShardId();
+        nextOperationId = initialize.nextOperationId();
+      }
+      case MapChange.PutNode(NodeInfo node) -> nodes.edit().put(node.id(), node);
+      case MapChange.RemoveNode(NodeId nodeId) -> nodes.edit().remove(nodeId);
+      case MapChange.PutMetadataGroup(GroupMembership membership) -> metadataGroup = membership;
+      case MapChange.PutIndex(IndexMetadata index) -> indices.edit().put(index.id(), index);
+      case MapChange.RemoveIndex(IndexId indexId) -> removeIndex(indexId);
+      case MapChange.PutPlacement put -> placements.edit().put(put.indexId(), put.placement());
+      case MapChange.PutGeneration put ->
+          editRouting(put.indexId(), routing -> routing.withGeneration(put.generation()));
+      case MapChange.RemoveGeneration remove ->
+          editRouting(remove.indexId(), routing -> routing.withoutGeneration(remove.number()));
+      case MapChange.AssignPartition assign ->
+          editRouting(assign.indexId(), routing -> assignPartition(routing, assign));
+      case MapChange.PutShard(ShardInfo shard) -> {
+        shards.edit().put(shard.id(), shard);
+        nextShardId = Math.max(nextShardId, shard.id().value() + 1);
+      }
+      case MapChange.RemoveShard(ShardId shardId) -> shards.edit().remove(shardId);
+      case MapChange.PutMove(MoveInfo move) -> {
+        moves.edit().put(move.id(), move);
+        nextOperationId = Math.max(nextOperationId, move.id() + 1);
+      }
+      case MapChange.RemoveMove(long moveId) -> moves.edit().remove(moveId);
+      case MapChange.PutSchemaChange(SchemaChange schemaChange) -> {
+        schemaChanges.edit().put(schemaChange.id(), schemaChange);
+        nextOperationId = Math.max(nextOperationId, schemaChange.id() + 1);
+      }
+      case MapChange.RemoveSchemaChange(long changeId) -> schemaChanges.edit().remove(changeId);
+    }
+  }
+
+  ClusterMap build(long version) {
+    return new ClusterMap(version, this);
+  }
+
+  private void removeIndex(IndexId indexId) {
+    indices.edit().remove(indexId);
+    routings.edit().remove(indexId);
+    placements.edit().remove(indexId);
+    shards.edit().values().removeIf(shard -> shard.indexId().equals(indexId));
+    moves.edit().values().removeIf(move -> move.indexId().equals(indexId));
+  }
+
+  private void editRouting(IndexId indexId, UnaryOperator<IndexRouting> edit) {
+    Map<IndexId, IndexRouting> table = routings.edit();
+    table.put(indexId, edit.apply(table.getOrDefault(indexId, IndexRouting.EMPTY)));
+  }
+
+  private static IndexRouting assignPartition(
+      IndexRouting routing, MapChange.AssignPartition assign) {
+    Generation generation = routing.findGeneration(assign.partition().generation());
+    checkArgument(generation != null, "partition %s is in no generation", assign.partition());
+    return routing.withGeneration(
+        generation.withShard(assign.partition().slot(), assign.shardId()));
+  }
+}

@@ -1,0 +1,78 @@
+package com.kavra.search.model.cluster;
+
+import com.kavra.search.model.NodeId;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members of a replication group: a shard, or the metadata group. The group's own log decides
+ * who votes; this record tells each node which replicas to host.
+ *
+ * @param foundingVoters the voters at the start of the log, with the preferred leader first
+ * @param removedFounders founding voters that have since been removed, even if added again
+ * @param voters the voters after the last completed change, in id order
+ * @param nextVoters the voters after the change in progress; equal to {@code voters} if there is
+ *     none
+ * @param leader the last reported leader; only a hint
+ */
+public record GroupMembership(
+    List<NodeId> foundingVoters,
+    List<NodeId> removedFounders,
+    List<NodeId> voters,
+    List<NodeId> nextVoters,
+    @Nullable NodeId leader) {
+
+  public GroupMembership {
+    foundingVoters = List.copyOf(foundingVoters);
+    removedFounders = List.copyOf(removedFounders);
+    voters = voters.stream().sorted().toList();
+    nextVoters = nextVoters.stream().sorted().toList();
+  }
+
+  /** Returns the membership of a new group, whose first voter is expected to lead. */
+  public static GroupMembership create(List<NodeId> voters) {
+    return new GroupMembership(
+        voters, List.of(), voters, voters, voters.isEmpty() ? null : voters.getFirst());
+  }
+
+  public boolean isChanging() {
+    return !voters.equals(nextVoters);
+  }
+
+  /** Returns whether {@code nodeId} is a voter, or is being added as one. */
+  public boolean isHostedBy(NodeId nodeId) {
+    return voters.contains(nodeId) || nextVoters.contains(nodeId);
+  }
+
+  /** Returns the voters, followed by the nodes that are being added. */
+  public List<NodeId> getHosts() {
+    return Stream.concat(voters.stream(), nextVoters.stream()).distinct().toList();
+  }
+
+  /** Returns the founding voters if {@code nodeId} has been a voter from the start, else none. */
+  public List<NodeId> getFoundingVotersFor(NodeId nodeId) {
+    return foundingVoters.contains(nodeId) && !removedFounders.contains(nodeId)
+        ? foundingVoters
+        : List.of();
+  }
+
+  public GroupMembership withNextVoters(List<NodeId> newNextVoters) {
+    return new GroupMembership(foundingVoters, removedFounders, voters, newNextVoters, leader);
+  }
+
+  /** Returns the membership with {@code newVoters} and no change in progress. */
+  public GroupMembership withVoters(List<NodeId> newVoters) {
+    List<NodeId> newRemovedFounders =
+        foundingVoters.stream()
+            .filter(founder -> removedFounders.contains(founder) || !newVoters.contains(founder))
+            .toList();
+    NodeId remainingLeader = leader != null && newVoters.contains(leader) ? leader : null;
+    return new GroupMembership(
+        foundingVoters, newRemovedFounders, newVoters, newVoters, remainingLeader);
+  }
+
+  public GroupMembership withLeader(@Nullable NodeId newLeader) {
+    return new GroupMembership(foundingVoters, removedFounders, voters, nextVoters, newLeader);
+  }
+}

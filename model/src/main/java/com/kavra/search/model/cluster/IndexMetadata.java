@@ -1,0 +1,64 @@
+package com.kavra.search.model.cluster;
+
+import com.kavra.search.model.DocumentIds;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.IndexSetting;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.List;
+
+/**
+ * The definition of one index at one schema epoch. The epoch starts at 1 and grows with each change
+ * of mapping, settings or aliases; requests carry it, and shards refuse an older one (I1).
+ *
+ * @param open false while the index is being created, when requests cannot address it
+ * @param slotCount the partitions in each generation, fixed for the life of the index
+ */
+public record IndexMetadata(
+    IndexId id,
+    String name,
+    long creationEpochMillis,
+    boolean open,
+    int slotCount,
+    IndexSettings settings,
+    IndexSchema schema,
+    List<String> aliases) {
+
+  public IndexMetadata {
+    aliases = aliases.stream().distinct().sorted().toList();
+  }
+
+  /** Returns the first definition of an index, which is not yet open. */
+  public static IndexMetadata create(
+      IndexId id, String name, long creationEpochMillis, IndexSettings settings, Mapping mapping) {
+    int slotCount = settings.getIntValue(IndexSetting.PARTITIONS_PER_GENERATION);
+    IndexSchema schema = new IndexSchema(1, mapping, settings.getAnalysis());
+    return new IndexMetadata(
+        id, name, creationEpochMillis, false, slotCount, settings, schema, List.of());
+  }
+
+  /** Returns the slot of a document id. */
+  public int computeSlot(String documentId) {
+    return DocumentIds.computeSlot(DocumentIds.computeHash(documentId), slotCount);
+  }
+
+  /** Returns the number of replicas that each shard should have, the first included. */
+  public int getCopyCount() {
+    return settings.getIntValue(IndexSetting.NUMBER_OF_REPLICAS) + 1;
+  }
+
+  /** Returns this definition, open and with {@code initialAliases}, at the same epoch. */
+  public IndexMetadata asOpen(List<String> initialAliases) {
+    return new IndexMetadata(
+        id, name, creationEpochMillis, true, slotCount, settings, schema, initialAliases);
+  }
+
+  /** Returns the definition of the next epoch. */
+  public IndexMetadata createSuccessor(
+      IndexSettings newSettings, Mapping newMapping, List<String> newAliases) {
+    IndexSchema newSchema = new IndexSchema(schema.epoch() + 1, newMapping, schema.analysis());
+    return new IndexMetadata(
+        id, name, creationEpochMillis, open, slotCount, newSettings, newSchema, newAliases);
+  }
+}

@@ -1,0 +1,118 @@
+package com.kavra.search.model.cluster;
+
+import com.google.common.base.Splitter;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up the open indices of one cluster map by name, alias or wildcard. Immutable. */
+public final class IndexNameResolver {
+  private final Map<String, List<IndexMetadata>> indicesByNameOrAlias = new LinkedHashMap<>();
+
+  IndexNameResolver(Collection<IndexMetadata> indices) {
+    for (IndexMetadata index : indices) {
+      if (index.open()) {
+        indicesByNameOrAlias.put(index.name(), List.of(index));
+        for (String alias : index.aliases()) {
+          indicesByNameOrAlias.merge(
+              alias,
+              List.of(index),
+              (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+        }
+      }
+    }
+  }
+
+  /** Returns the index with the name {@code nameOrAlias}, the indices with that alias, or none. */
+  public List<IndexMetadata> findIndices(String nameOrAlias) {
+    return indicesByNameOrAlias.getOrDefault(nameOrAlias, List.of());
+  }
+
+  /**
+   * Returns the one index that a document request for {@code nameOrAlias} addresses, or null if
+   * there is none. Throws a 400 for an alias of several indices.
+   */
+  public @Nullable IndexMetadata findSingleIndex(String nameOrAlias) {
+    List<IndexMetadata> indices = findIndices(nameOrAlias);
+    if (indices.size() > 1) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "alias [%s] has more than one index associated with it %s, can't execute a single index op",
+          nameOrAlias, indices.stream().map(IndexMetadata::name).toList());
+    }
+    return indices.isEmpty() ? null : indices.getFirst();
+  }
+
+  /**
+   * Returns the distinct indices that {@code expression} names: a comma-separated list of names,
+   * aliases, patterns with {@code *}, and {@code _all}. After a pattern, {@code -name} excludes.
+   * Throws a 404 for an unknown name; a pattern may match nothing.
+   */
+  public List<IndexMetadata> resolveExpression(String expression) {
+    List<IndexMetadata> exactMatches = indicesByNameOrAlias.get(expression);
+    if (exactMatches != null) {
+      return exactMatches;
+    }
+    Map<IndexId, IndexMetadata> resolved = new LinkedHashMap<>();
+    boolean patternSeen = false;
+    for (String term : Splitter.on(',').split(expression)) {
+      if (patternSeen && term.startsWith("-")) {
+        findMatches(term.substring(1)).forEach(index -> resolved.remove(index.id()));
+        continue;
+      }
+      List<IndexMetadata> matches = findMatches(term);
+      if (isPattern(term)) {
+        patternSeen = true;
+      } else if (matches.isEmpty()) {
+        throw createNotFoundException(term);
+      }
+      matches.forEach(index -> resolved.put(index.id(), index));
+    }
+    return List.copyOf(resolved.values());
+  }
+
+  /** Returns whether the indices that {@code expression} names can change by an index creation. */
+  public static boolean isPattern(String expression) {
+    return expression.indexOf('*') >= 0 || expression.equals("_all");
+  }
+
+  /** Returns the 404 for an unknown index. */
+  public static KavraException createNotFoundException(String name) {
+    return ErrorType.INDEX_NOT_FOUND.createException("no such index [%s]", name);
+  }
+
+  /** Returns whether {@code name} matches {@code pattern}, in which {@code *} matches any text. */
+  public static boolean matchesPattern(String pattern, String name) {
+    if (!isPattern(pattern)) {
+      return pattern.equals(name);
+    }
+    List<String> literals = Splitter.on('*').splitToList(pattern.equals("_all") ? "*" : pattern);
+    if (!name.startsWith(literals.getFirst())) {
+      return false;
+    }
+    int position = literals.getFirst().length();
+    for (String literal : literals.subList(1, literals.size() - 1)) {
+      int matchStart = name.indexOf(literal, position);
+      if (matchStart < 0) {
+        return false;
+      }
+      position = matchStart + literal.length();
+    }
+    return name.substring(position).endsWith(literals.getLast());
+  }
+
+  private List<IndexMetadata> findMatches(String term) {
+    if (!isPattern(term)) {
+      return findIndices(term);
+    }
+    return indicesByNameOrAlias.entrySet().stream()
+        .filter(entry -> matchesPattern(term, entry.getKey()))
+        .flatMap(entry -> entry.getValue().stream())
+        .toList();
+  }
+}

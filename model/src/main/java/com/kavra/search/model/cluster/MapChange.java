@@ -1,0 +1,46 @@
+package com.kavra.search.model.cluster;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+
+/** One edit of the cluster map. {@link ClusterMapBuilder#apply} defines the effect of each. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface MapChange {
+  /** Sets the cluster's id and the next ids to allocate. The first change of every map. */
+  record Initialize(long clusterId, int nextShardId, long nextOperationId) implements MapChange {}
+
+  record PutNode(NodeInfo node) implements MapChange {}
+
+  record RemoveNode(NodeId nodeId) implements MapChange {}
+
+  record PutMetadataGroup(GroupMembership membership) implements MapChange {}
+
+  record PutIndex(IndexMetadata index) implements MapChange {}
+
+  /** Removes an index together with its generations, shards and moves. */
+  record RemoveIndex(IndexId indexId) implements MapChange {}
+
+  record PutPlacement(IndexId indexId, IndexPlacement placement) implements MapChange {}
+
+  record PutGeneration(IndexId indexId, Generation generation) implements MapChange {}
+
+  record RemoveGeneration(IndexId indexId, int number) implements MapChange {}
+
+  record AssignPartition(IndexId indexId, PartitionId partition, ShardId shardId)
+      implements MapChange {}
+
+  record PutShard(ShardInfo shard) implements MapChange {}
+
+  record RemoveShard(ShardId shardId) implements MapChange {}
+
+  record PutMove(MoveInfo move) implements MapChange {}
+
+  record RemoveMove(long moveId) implements MapChange {}
+
+  record PutSchemaChange(SchemaChange change) implements MapChange {}
+
+  record RemoveSchemaChange(long changeId) implements MapChange {}
+}

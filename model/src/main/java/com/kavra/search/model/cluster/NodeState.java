@@ -1,0 +1,16 @@
+package com.kavra.search.model.cluster;
+
+/** A node's standing in the cluster, as decided by the controller. */
+public enum NodeState {
+  /** Eligible to host replicas. */
+  ACTIVE,
+
+  /** An operator asked for its replicas to be moved elsewhere. It still serves them meanwhile. */
+  DRAINING,
+
+  /** Unreachable past the repair delay, so its replicas are being replaced. It may still return. */
+  LOST,
+
+  /** Its name was taken over by a node with a new disk (I11). It never returns. */
+  SUPERSEDED
+}
