@@ -1,9 +1,22 @@
 package com.kavra.search.model.query;
 
+import com.kavra.search.model.codec.JsonCursor;
+
 /** A JSON string, number or boolean of a request. The field's type decides how it is converted. */
 public sealed interface Scalar {
   /** Returns the value as a text or keyword field reads it. */
   String asText();
+
+  /** Reads the string, number or boolean on which {@code cursor} stands. */
+  static Scalar read(JsonCursor cursor) {
+    return switch (cursor.getToken()) {
+      case VALUE_STRING -> new Text(cursor.readString());
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+          cursor.isLong() ? new Integral(cursor.readLong()) : new Decimal(cursor.readDouble());
+      case VALUE_TRUE, VALUE_FALSE -> new Bool(cursor.readBoolean());
+      default -> throw cursor.rejectValue("a string, number or boolean");
+    };
+  }
 
   /** A JSON string. */
   record Text(String value) implements Scalar {

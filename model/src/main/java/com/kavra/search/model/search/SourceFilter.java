@@ -1,10 +1,12 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 
 /**
- * Which part of {@code _source} a response carries. The REST layer applies the patterns; the engine
- * only needs {@code fetch}.
+ * Which part of {@code _source} a response carries.
  *
  * @param fetch false if the response has no {@code _source}
  * @param includes dotted paths with {@code *} wildcards; empty means every field
@@ -14,8 +16,43 @@ public record SourceFilter(boolean fetch, List<String> includes, List<String> ex
   public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
   public static final SourceFilter NONE = new SourceFilter(false, List.of(), List.of());
 
+  private static final int MAX_PATTERN_COUNT = 1024;
+
+  public SourceFilter {
+    int patternCount = includes.size() + excludes.size();
+    if (patternCount > MAX_PATTERN_COUNT) {
+      throw JsonCursor.createError(
+          "[_source] may have at most %d patterns, got %d", MAX_PATTERN_COUNT, patternCount);
+    }
+  }
+
+  /** Reads a boolean, one or more patterns, or an object with includes and excludes. */
+  public static SourceFilter read(JsonCursor cursor) {
+    if (cursor.getToken().isBoolean()) {
+      return cursor.readBoolean() ? ALL : NONE;
+    }
+    if (!cursor.isObject()) {
+      return new SourceFilter(true, cursor.readList(cursor::readString), List.of());
+    }
+    List<String> includes = List.of();
+    List<String> excludes = List.of();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "includes", "include" -> includes = cursor.readList(cursor::readString);
+        case "excludes", "exclude" -> excludes = cursor.readList(cursor::readString);
+        default -> throw JsonCursor.rejectField("_source", key);
+      }
+    }
+    return new SourceFilter(true, includes, excludes);
+  }
+
   /** Returns whether the stored bytes are returned unchanged. */
   public boolean isIdentity() {
     return fetch && includes.isEmpty() && excludes.isEmpty();
+  }
+
+  /** Returns the selected fields of the JSON object {@code source}, with their values as written. */
+  public byte[] apply(byte[] source) {
+    return isIdentity() ? source : new SourceProjection(this, source).project();
   }
 }

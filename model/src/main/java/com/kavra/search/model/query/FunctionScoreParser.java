@@ -1,0 +1,98 @@
+package com.kavra.search.model.query;
+
+import static com.kavra.search.model.codec.JsonCursor.createError;
+import static com.kavra.search.model.codec.JsonCursor.rejectField;
+import static com.kavra.search.model.codec.JsonCursor.require;
+
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.query.ScoreFunction.BoostMode;
+import com.kavra.search.model.query.ScoreFunction.FieldValueFactor;
+import com.kavra.search.model.query.ScoreFunction.Modifier;
+import com.kavra.search.model.query.ScoreFunction.ScoreMode;
+import java.util.List;
+
+/** Parses a {@code function_score} query. */
+final class FunctionScoreParser {
+  private static final int MAX_FUNCTION_COUNT = 128;
+
+  private final JsonCursor cursor;
+  private final QueryParser queryParser;
+
+  FunctionScoreParser(JsonCursor cursor, QueryParser queryParser) {
+    this.cursor = cursor;
+    this.queryParser = queryParser;
+  }
+
+  SearchQuery readFunctionScore() {
+    SearchQuery query = SearchQuery.MATCH_ALL;
+    List<ScoreFunction> functions = List.of();
+    Float weight = null;
+    FieldValueFactor factor = null;
+    ScoreMode scoreMode = ScoreMode.MULTIPLY;
+    BoostMode boostMode = BoostMode.MULTIPLY;
+    float maxBoost = Float.MAX_VALUE;
+    Float minScore = null;
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "query" -> query = queryParser.readQuery();
+        case "functions" -> functions = cursor.readArray(this::readFunction);
+        case "weight" -> weight = QueryParser.readNonNegativeFloat(cursor);
+        case "field_value_factor" -> factor = readFieldValueFactor();
+        case "score_mode" -> scoreMode = cursor.readEnum(ScoreMode.values());
+        case "boost_mode" -> boostMode = cursor.readEnum(BoostMode.values());
+        case "max_boost" -> maxBoost = QueryParser.readNonNegativeFloat(cursor);
+        case "min_score" -> minScore = cursor.readFloat();
+        default -> boost = QueryParser.readBoost(cursor, "function_score", key);
+      }
+    }
+    if (weight != null || factor != null) {
+      if (!functions.isEmpty()) {
+        throw createError("[function_score] may have either [functions] or a single function");
+      }
+      functions = List.of(new ScoreFunction(null, weight == null ? 1 : weight, factor));
+    }
+    if (functions.size() > MAX_FUNCTION_COUNT) {
+      throw createError(
+          "[functions] may have at most %d entries, got %d", MAX_FUNCTION_COUNT, functions.size());
+    }
+    return new SearchQuery.FunctionScore(
+        query, functions, scoreMode, boostMode, maxBoost, minScore, boost);
+  }
+
+  private ScoreFunction readFunction() {
+    SearchQuery filter = null;
+    Float weight = null;
+    FieldValueFactor factor = null;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "filter" -> filter = queryParser.readQuery();
+        case "weight" -> weight = QueryParser.readNonNegativeFloat(cursor);
+        case "field_value_factor" -> factor = readFieldValueFactor();
+        default -> throw rejectField("functions", key);
+      }
+    }
+    if (weight == null && factor == null) {
+      throw createError("each entry of [functions] requires [weight] or [field_value_factor]");
+    }
+    return new ScoreFunction(filter, weight == null ? 1 : weight, factor);
+  }
+
+  private FieldValueFactor readFieldValueFactor() {
+    String field = null;
+    float factor = 1;
+    Modifier modifier = Modifier.NONE;
+    Double missing = null;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "field" -> field = cursor.readString();
+        case "factor" -> factor = cursor.readFloat();
+        case "modifier" -> modifier = cursor.readEnum(Modifier.values());
+        case "missing" -> missing = cursor.readDouble();
+        default -> throw rejectField("field_value_factor", key);
+      }
+    }
+    return new FieldValueFactor(
+        require(field, "field_value_factor", "field"), factor, modifier, missing);
+  }
+}

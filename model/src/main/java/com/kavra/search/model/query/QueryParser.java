@@ -1,0 +1,180 @@
+package com.kavra.search.model.query;
+
+import static com.kavra.search.model.codec.JsonCursor.createError;
+import static com.kavra.search.model.codec.JsonCursor.rejectField;
+import static com.kavra.search.model.codec.JsonCursor.require;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.JsonCursor;
+import java.util.List;
+
+/**
+ * Parses the queries of one request. It handles the compound types itself and counts clauses and
+ * nesting across all of the request's queries.
+ */
+public final class QueryParser {
+  /** The most queries, leaf or compound, in one request. */
+  public static final int MAX_CLAUSE_COUNT = 1024;
+
+  /** The deepest nesting of compound queries. */
+  public static final int MAX_DEPTH = 30;
+
+  private final JsonCursor cursor;
+  private int clauseCount;
+  private int depth;
+
+  public QueryParser(JsonCursor cursor) {
+    this.cursor = cursor;
+  }
+
+  /** Reads the query object on which the cursor stands. */
+  public SearchQuery readQuery() {
+    if (++clauseCount > MAX_CLAUSE_COUNT) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "a request may have at most %d query clauses", MAX_CLAUSE_COUNT);
+    }
+    if (++depth > MAX_DEPTH) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "queries may be nested at most %d levels deep", MAX_DEPTH);
+    }
+    String type = cursor.firstField();
+    if (type == null) {
+      throw createError("query malformed, empty clause found");
+    }
+    SearchQuery query = readBody(type);
+    String extraField = cursor.nextField();
+    if (extraField != null) {
+      throw createError("[%s] malformed query, unexpected field [%s] beside it", type, extraField);
+    }
+    depth--;
+    return query;
+  }
+
+  private SearchQuery readBody(String type) {
+    return switch (type) {
+      case "match", "match_phrase", "match_phrase_prefix" ->
+          new TextQueryParser(cursor, type).readSingleFieldQuery();
+      case "multi_match" -> new TextQueryParser(cursor, type).readMultiMatch();
+      case "term", "prefix", "wildcard" -> TermQueryParser.readSingleValueQuery(cursor, type);
+      case "terms" -> TermQueryParser.readTerms(cursor);
+      case "range" -> TermQueryParser.readRange(cursor);
+      case "exists" -> TermQueryParser.readExists(cursor);
+      case "ids" -> TermQueryParser.readIds(cursor);
+      case "match_all" -> new SearchQuery.MatchAll(readOnlyBoost(type));
+      case "match_none" -> new SearchQuery.MatchNone(readOnlyBoost(type));
+      case "bool" -> readBool();
+      case "constant_score" -> readConstantScore();
+      case "dis_max" -> readDisMax();
+      case "function_score" -> new FunctionScoreParser(cursor, this).readFunctionScore();
+      default -> throw createError("unknown or unsupported query [%s]", type);
+    };
+  }
+
+  private float readOnlyBoost(String type) {
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      boost = readBoost(cursor, type, key);
+    }
+    return boost;
+  }
+
+  private SearchQuery readBool() {
+    List<SearchQuery> must = List.of();
+    List<SearchQuery> filter = List.of();
+    List<SearchQuery> should = List.of();
+    List<SearchQuery> mustNot = List.of();
+    MinimumShouldMatch minimumShouldMatch = null;
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "must" -> must = readClauses();
+        case "filter" -> filter = readClauses();
+        case "should" -> should = readClauses();
+        case "must_not" -> mustNot = readClauses();
+        case "minimum_should_match" ->
+            minimumShouldMatch =
+                cursor.isNull() ? null : MinimumShouldMatch.parse(cursor.readString());
+        case "adjust_pure_negative" -> cursor.readConstant("true");
+        default -> boost = readBoost(cursor, "bool", key);
+      }
+    }
+    return new SearchQuery.Bool(must, filter, should, mustNot, minimumShouldMatch, boost);
+  }
+
+  private List<SearchQuery> readClauses() {
+    return cursor.isNull() ? List.of() : cursor.readList(this::readQuery);
+  }
+
+  private SearchQuery readConstantScore() {
+    SearchQuery filter = null;
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      if (key.equals("filter")) {
+        filter = readQuery();
+      } else {
+        boost = readBoost(cursor, "constant_score", key);
+      }
+    }
+    return new SearchQuery.ConstantScore(require(filter, "constant_score", "filter"), boost);
+  }
+
+  private SearchQuery readDisMax() {
+    List<SearchQuery> queries = null;
+    float tieBreaker = 0;
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "queries" -> queries = readClauses();
+        case "tie_breaker" -> tieBreaker = readTieBreaker(cursor);
+        default -> boost = readBoost(cursor, "dis_max", key);
+      }
+    }
+    return new SearchQuery.DisMax(require(queries, "dis_max", "queries"), tieBreaker, boost);
+  }
+
+  /** Reads the one option that every query type has, and rejects any other {@code key}. */
+  static float readBoost(JsonCursor cursor, String type, String key) {
+    if (!key.equals("boost")) {
+      throw rejectField(type, key);
+    }
+    return readNonNegativeFloat(cursor);
+  }
+
+  static float readNonNegativeFloat(JsonCursor cursor) {
+    float value = cursor.readFloat();
+    if (value < 0) {
+      throw cursor.rejectValue("at least 0");
+    }
+    return value;
+  }
+
+  static float readTieBreaker(JsonCursor cursor) {
+    float tieBreaker = cursor.readFloat();
+    if (tieBreaker < 0 || tieBreaker > 1) {
+      throw cursor.rejectValue("from 0 to 1");
+    }
+    return tieBreaker;
+  }
+
+  /** Enters the body of a query on one field, and returns that field's name. */
+  static String enterField(JsonCursor cursor, String type) {
+    String field = cursor.firstField();
+    if (field == null || field.isEmpty()) {
+      throw createError("[%s] requires a field name", type);
+    }
+    return field;
+  }
+
+  /** Leaves the body that {@link #enterField} entered. */
+  static void leaveField(JsonCursor cursor, String type, String field) {
+    String otherField = cursor.nextField();
+    if (otherField != null) {
+      throw rejectSecondField(type, field, otherField);
+    }
+  }
+
+  static RuntimeException rejectSecondField(String type, String field, String otherField) {
+    return createError(
+        "[%s] query doesn't support multiple fields, found [%s] and [%s]", type, field, otherField);
+  }
+}

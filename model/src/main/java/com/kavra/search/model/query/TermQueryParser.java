@@ -1,0 +1,152 @@
+package com.kavra.search.model.query;
+
+import static com.kavra.search.model.codec.JsonCursor.createError;
+import static com.kavra.search.model.codec.JsonCursor.require;
+import static com.kavra.search.model.query.QueryParser.enterField;
+import static com.kavra.search.model.query.QueryParser.leaveField;
+import static com.kavra.search.model.query.QueryParser.readBoost;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.JsonCursor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the queries whose values are not analyzed. */
+final class TermQueryParser {
+  /** The most values of one {@code terms} or {@code ids} query. */
+  static final int MAX_VALUE_COUNT = 65_536;
+
+  /** The longest prefix or wildcard pattern, in characters. */
+  static final int MAX_PATTERN_LENGTH = 1000;
+
+  private TermQueryParser() {}
+
+  /** Reads a {@code term}, {@code prefix} or {@code wildcard} query. */
+  static SearchQuery readSingleValueQuery(JsonCursor cursor, String type) {
+    String field = enterField(cursor, type);
+    Scalar value = null;
+    boolean caseInsensitive = false;
+    float boost = 1;
+    if (cursor.isObject()) {
+      for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+        if (key.equals("value") || key.equals(type)) {
+          value = Scalar.read(cursor);
+        } else if (key.equals("case_insensitive")) {
+          caseInsensitive = cursor.readBoolean();
+        } else if (key.equals("rewrite") && !type.equals("term")) {
+          cursor.readConstant("constant_score");
+        } else {
+          boost = readBoost(cursor, type, key);
+        }
+      }
+    } else {
+      value = Scalar.read(cursor);
+    }
+    leaveField(cursor, type, field);
+    value = require(value, type, "value");
+    if (type.equals("term")) {
+      return new SearchQuery.Term(field, value, caseInsensitive, boost);
+    }
+    String pattern = value.asText();
+    if (pattern.length() > MAX_PATTERN_LENGTH) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "the [%s] value for field [%s] may have at most %d characters, got %d",
+          type, field, MAX_PATTERN_LENGTH, pattern.length());
+    }
+    return type.equals("prefix")
+        ? new SearchQuery.Prefix(field, pattern, caseInsensitive, boost)
+        : new SearchQuery.Wildcard(field, pattern, caseInsensitive, boost);
+  }
+
+  static SearchQuery readTerms(JsonCursor cursor) {
+    String field = null;
+    List<Scalar> values = List.of();
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      if (cursor.isObject()) {
+        throw createError("[terms] does not support a terms lookup, found one for [%s]", key);
+      } else if (!cursor.isArray()) {
+        boost = readBoost(cursor, "terms", key);
+      } else if (field != null) {
+        throw QueryParser.rejectSecondField("terms", field, key);
+      } else {
+        field = key;
+        values = checkValueCount("terms", cursor.readArray(() -> Scalar.read(cursor)));
+      }
+    }
+    return new SearchQuery.Terms(require(field, "terms", "a field with an array"), values, boost);
+  }
+
+  static SearchQuery readIds(JsonCursor cursor) {
+    List<String> ids = List.of();
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      if (key.equals("values")) {
+        ids = checkValueCount("ids", cursor.readList(cursor::readString));
+      } else {
+        boost = readBoost(cursor, "ids", key);
+      }
+    }
+    return new SearchQuery.Ids(ids, boost);
+  }
+
+  private static <T> List<T> checkValueCount(String type, List<T> values) {
+    if (values.size() > MAX_VALUE_COUNT) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "a [%s] query may have at most %d values, got %d", type, MAX_VALUE_COUNT, values.size());
+    }
+    return values;
+  }
+
+  static SearchQuery readExists(JsonCursor cursor) {
+    String field = null;
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      if (key.equals("field")) {
+        field = cursor.readString();
+      } else {
+        boost = readBoost(cursor, "exists", key);
+      }
+    }
+    return new SearchQuery.Exists(require(field, "exists", "field"), boost);
+  }
+
+  static SearchQuery readRange(JsonCursor cursor) {
+    String field = enterField(cursor, "range");
+    Scalar lower = null;
+    Scalar upper = null;
+    boolean includeLower = true;
+    boolean includeUpper = true;
+    String format = null;
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "gt", "gte" -> {
+          lower = readBound(cursor, lower, key);
+          includeLower = key.equals("gte");
+        }
+        case "lt", "lte" -> {
+          upper = readBound(cursor, upper, key);
+          includeUpper = key.equals("lte");
+        }
+        case "from" -> lower = readBound(cursor, lower, key);
+        case "to" -> upper = readBound(cursor, upper, key);
+        case "include_lower" -> includeLower = cursor.readBoolean();
+        case "include_upper" -> includeUpper = cursor.readBoolean();
+        case "format" -> format = cursor.readString();
+        case "relation" -> cursor.readConstant("intersects");
+        default -> boost = readBoost(cursor, "range", key);
+      }
+    }
+    leaveField(cursor, "range", field);
+    return new SearchQuery.Range(field, lower, includeLower, upper, includeUpper, format, boost);
+  }
+
+  private static @Nullable Scalar readBound(
+      JsonCursor cursor, @Nullable Scalar previous, String key) {
+    if (previous != null) {
+      throw createError("[range] has [%s] and another bound on the same side", key);
+    }
+    return cursor.isNull() ? null : Scalar.read(cursor);
+  }
+}

@@ -1,0 +1,245 @@
+package com.kavra.search.model.search;
+
+import static com.kavra.search.model.codec.JsonCursor.createError;
+import static com.kavra.search.model.codec.JsonCursor.rejectField;
+import static com.kavra.search.model.codec.JsonCursor.require;
+
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.query.QueryParser;
+import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.model.search.Aggregation.Interval;
+import com.kavra.search.model.search.Aggregation.MetricType;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the aggregations of one search. */
+final class AggregationParser {
+  static final int MAX_AGGREGATION_COUNT = 256;
+  static final int MAX_DEPTH = 8;
+  static final int MAX_TERMS_SIZE = 65_535;
+  static final int MAX_RANGE_COUNT = 1024;
+
+  /** An aggregation whose sub-aggregations may still follow in the JSON object. */
+  private interface Builder extends Function<List<Aggregation>, Aggregation> {}
+
+  private record Bounds(double min, double max) {}
+
+  private final JsonCursor cursor;
+  private final QueryParser queryParser;
+  private int aggregationCount;
+  private int depth;
+
+  AggregationParser(JsonCursor cursor, QueryParser queryParser) {
+    this.cursor = cursor;
+    this.queryParser = queryParser;
+  }
+
+  List<Aggregation> readAggregations() {
+    if (++depth > MAX_DEPTH) {
+      throw createError("aggregations may be nested at most %d levels deep", MAX_DEPTH);
+    }
+    List<Aggregation> aggregations = new ArrayList<>();
+    for (String name = cursor.firstField(); name != null; name = cursor.nextField()) {
+      if (++aggregationCount > MAX_AGGREGATION_COUNT) {
+        throw createError("a request may have at most %d aggregations", MAX_AGGREGATION_COUNT);
+      }
+      if (name.isEmpty() || name.chars().anyMatch(c -> c == '[' || c == ']' || c == '>')) {
+        throw createError("invalid aggregation name [%s]: it may not contain [, ] or >", name);
+      }
+      aggregations.add(readAggregation(name));
+    }
+    depth--;
+    return aggregations;
+  }
+
+  private Aggregation readAggregation(String name) {
+    Builder builder = null;
+    List<Aggregation> children = List.of();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      if (key.equals("aggs") || key.equals("aggregations")) {
+        children = readAggregations();
+      } else if (key.equals("meta")) {
+        throw rejectField(name, key);
+      } else if (builder != null) {
+        throw createError("aggregation [%s] has a second type definition, [%s]", name, key);
+      } else {
+        builder = readDefinition(name, key);
+      }
+    }
+    return require(builder, name, "an aggregation type").apply(children);
+  }
+
+  private Builder readDefinition(String name, String type) {
+    return switch (type) {
+      case "terms" -> readTerms(name);
+      case "range" -> readRange(name);
+      case "histogram" -> readHistogram(name);
+      case "filter" -> {
+        SearchQuery filter = queryParser.readQuery();
+        yield children -> new Aggregation.Filter(name, filter, children);
+      }
+      case "min", "max", "sum", "avg", "stats", "value_count" -> readMetric(name, type);
+      default -> throw createError("unknown or unsupported aggregation type [%s]", type);
+    };
+  }
+
+  /** The options of all types that read a field. */
+  private static final class Options {
+    @Nullable String field;
+    @Nullable Scalar missing;
+    @Nullable List<Scalar> include;
+    @Nullable List<Interval> ranges;
+    @Nullable Double interval;
+    List<Scalar> exclude = List.of();
+    List<BucketOrderParser.Criterion> order = List.of();
+    Bounds extendedBounds = new Bounds(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
+    int size = 10;
+    long minDocCount;
+    double offset;
+    boolean keyed;
+
+    String requireField(String type) {
+      return require(field, type, "field");
+    }
+  }
+
+  private void readValueOption(Options options, String type, String key) {
+    switch (key) {
+      case "field" -> options.field = cursor.readString();
+      case "missing" -> options.missing = Scalar.read(cursor);
+      default -> throw rejectField(type, key);
+    }
+  }
+
+  private Builder readMetric(String name, String type) {
+    Options options = new Options();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      readValueOption(options, type, key);
+    }
+    MetricType metricType = MetricType.valueOf(type.toUpperCase(Locale.ROOT));
+    return children -> {
+      if (!children.isEmpty()) {
+        throw createError("aggregation [%s] of type [%s] cannot have sub-aggregations", name, type);
+      }
+      return new Aggregation.Metric(name, metricType, options.requireField(type), options.missing);
+    };
+  }
+
+  private Builder readTerms(String name) {
+    Options options = new Options();
+    options.minDocCount = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "size" -> options.size = cursor.readInt(1, MAX_TERMS_SIZE);
+        case "min_doc_count" -> options.minDocCount = cursor.readInt(0, Integer.MAX_VALUE);
+        case "order" -> options.order = BucketOrderParser.readCriteria(cursor);
+        case "include" -> options.include = cursor.readArray(() -> Scalar.read(cursor));
+        case "exclude" -> options.exclude = cursor.readArray(() -> Scalar.read(cursor));
+        case "show_term_doc_count_error" -> cursor.readConstant("false");
+        // These tune OpenSearch's approximation or its speed. Counts here are always exact.
+        case "shard_size", "execution_hint", "collect_mode" -> cursor.skipValue();
+        default -> readValueOption(options, "terms", key);
+      }
+    }
+    return children ->
+        new Aggregation.Terms(
+            name,
+            options.requireField("terms"),
+            options.size,
+            options.minDocCount,
+            BucketOrderParser.resolveOrder(options.order, new BucketOrder.Count(true), children),
+            options.missing,
+            options.include,
+            options.exclude,
+            children);
+  }
+
+  private Builder readRange(String name) {
+    Options options = new Options();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "ranges" -> options.ranges = cursor.readArray(this::readInterval);
+        case "keyed" -> options.keyed = cursor.readBoolean();
+        default -> readValueOption(options, "range", key);
+      }
+    }
+    List<Interval> ranges = Objects.requireNonNullElse(options.ranges, List.of());
+    if (ranges.isEmpty() || ranges.size() > MAX_RANGE_COUNT) {
+      throw createError(
+          "[ranges] of [%s] must have 1 to %d entries, got %d", name, MAX_RANGE_COUNT, ranges.size());
+    }
+    ranges.sort(Comparator.comparingDouble(Interval::from).thenComparingDouble(Interval::to));
+    return children ->
+        new Aggregation.Range(
+            name, options.requireField("range"), ranges, options.keyed, options.missing, children);
+  }
+
+  private Interval readInterval() {
+    String bucketKey = null;
+    double from = Double.NEGATIVE_INFINITY;
+    double to = Double.POSITIVE_INFINITY;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "key" -> bucketKey = cursor.isNull() ? null : cursor.readString();
+        case "from" -> from = cursor.isNull() ? from : cursor.readDouble();
+        case "to" -> to = cursor.isNull() ? to : cursor.readDouble();
+        default -> throw rejectField("ranges", key);
+      }
+    }
+    return new Interval(bucketKey, from, to);
+  }
+
+  private Builder readHistogram(String name) {
+    Options options = new Options();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "interval" -> options.interval = cursor.readDouble();
+        case "offset" -> options.offset = cursor.readDouble();
+        case "min_doc_count" -> options.minDocCount = cursor.readInt(0, Integer.MAX_VALUE);
+        case "extended_bounds" -> options.extendedBounds = readBounds(options.extendedBounds);
+        case "order" -> options.order = BucketOrderParser.readCriteria(cursor);
+        case "keyed" -> options.keyed = cursor.readBoolean();
+        default -> readValueOption(options, "histogram", key);
+      }
+    }
+    double interval = require(options.interval, "histogram", "interval");
+    if (interval <= 0) {
+      throw createError("[interval] of [%s] must be greater than 0, got [%s]", name, interval);
+    }
+    return children ->
+        new Aggregation.Histogram(
+            name,
+            options.requireField("histogram"),
+            interval,
+            options.offset,
+            options.minDocCount,
+            options.extendedBounds.min(),
+            options.extendedBounds.max(),
+            BucketOrderParser.resolveOrder(options.order, new BucketOrder.Key(false), children),
+            options.keyed,
+            options.missing,
+            children);
+  }
+
+  private Bounds readBounds(Bounds defaults) {
+    double min = defaults.min();
+    double max = defaults.max();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "min" -> min = cursor.readDouble();
+        case "max" -> max = cursor.readDouble();
+        default -> throw rejectField("extended_bounds", key);
+      }
+    }
+    if (Double.isFinite(min) && Double.isFinite(max) && min > max) {
+      throw createError("[extended_bounds] has min [%s] greater than max [%s]", min, max);
+    }
+    return new Bounds(min, max);
+  }
+}

@@ -1,0 +1,141 @@
+package com.kavra.search.model.search;
+
+import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
+import static com.kavra.search.model.ErrorType.TOO_LARGE;
+import static com.kavra.search.model.codec.JsonCursor.rejectField;
+
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.query.QueryParser;
+import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.query.SearchQuery;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the body of a search. A field outside the supported subset is an error that names it. */
+public final class SearchRequestParser {
+  /** The largest body of one search, in bytes. */
+  public static final int MAX_BODY_BYTES = 4 << 20;
+
+  private static final List<SortKey> DEFAULT_SORT = List.of(new SortKey.Score(true));
+
+  private final JsonCursor cursor;
+  private final QueryParser queryParser;
+
+  private SearchQuery query = SearchQuery.MATCH_ALL;
+  private @Nullable SearchQuery postFilter;
+  private int from;
+  private int size = SearchRequest.DEFAULT_SIZE;
+  private List<SortKey> sort = List.of();
+  private List<@Nullable Scalar> searchAfter = List.of();
+  private int trackTotalHitsUpTo = SearchRequest.DEFAULT_TRACK_TOTAL_HITS;
+  private boolean trackScores;
+  private SourceFilter source = SourceFilter.ALL;
+  private boolean version;
+  private boolean seqNoPrimaryTerm;
+  private List<Aggregation> aggregations = List.of();
+  private @Nullable Highlight highlight;
+  private @Nullable Duration timeout;
+
+  private SearchRequestParser(JsonCursor cursor) {
+    this.cursor = cursor;
+    this.queryParser = new QueryParser(cursor);
+  }
+
+  /** Parses a JSON object, and throws a 4xx {@code KavraException} if it is not a valid search. */
+  public static SearchRequest parse(byte[] json) {
+    checkBodySize(json.length);
+    return JsonCursor.parse(json, cursor -> new SearchRequestParser(cursor).readRequest());
+  }
+
+  /** Fails if {@code byteCount} is past {@link #MAX_BODY_BYTES}. */
+  public static void checkBodySize(int byteCount) {
+    if (byteCount > MAX_BODY_BYTES) {
+      throw TOO_LARGE.createException(
+          "a search body may have at most %d bytes, got %d", MAX_BODY_BYTES, byteCount);
+    }
+  }
+
+  private SearchRequest readRequest() {
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      readField(key);
+    }
+    checkPaging();
+    boolean isDefaultSort = sort.equals(DEFAULT_SORT) && searchAfter.isEmpty();
+    return new SearchRequest(
+        query, postFilter, from, size, isDefaultSort ? List.of() : sort, searchAfter,
+        trackTotalHitsUpTo, trackScores, source, version, seqNoPrimaryTerm, aggregations,
+        highlight, timeout);
+  }
+
+  private void readField(String key) {
+    switch (key) {
+      case "query" -> query = queryParser.readQuery();
+      case "post_filter" -> postFilter = queryParser.readQuery();
+      case "from" -> from = readNonNegativeInt(key);
+      case "size" -> size = readNonNegativeInt(key);
+      case "sort" -> sort = SortParser.readSort(cursor);
+      case "search_after" -> searchAfter = cursor.<@Nullable Scalar>readArray(this::readSortValue);
+      case "track_total_hits" -> trackTotalHitsUpTo = readTrackTotalHits();
+      case "track_scores" -> trackScores = cursor.readBoolean();
+      case "_source" -> source = SourceFilter.read(cursor);
+      case "version" -> version = cursor.readBoolean();
+      case "seq_no_primary_term" -> seqNoPrimaryTerm = cursor.readBoolean();
+      case "aggs", "aggregations" ->
+          aggregations = new AggregationParser(cursor, queryParser).readAggregations();
+      case "highlight" -> highlight = HighlightParser.readHighlight(cursor);
+      case "timeout" -> timeout = TimeValues.parse(key, cursor.readString());
+      case "explain", "profile" -> cursor.readConstant("false");
+      default -> throw rejectField("search", key);
+    }
+  }
+
+  private @Nullable Scalar readSortValue() {
+    return cursor.isNull() ? null : Scalar.read(cursor);
+  }
+
+  private int readNonNegativeInt(String key) {
+    int value = cursor.readInt(Integer.MIN_VALUE, Integer.MAX_VALUE);
+    if (value < 0) {
+      throw ILLEGAL_ARGUMENT.createException(
+          "[%s] parameter cannot be negative, found [%d]", key, value);
+    }
+    return value;
+  }
+
+  private int readTrackTotalHits() {
+    return switch (cursor.readString()) {
+      case "true" -> SearchRequest.TRACK_ALL_HITS;
+      case "false" -> SearchRequest.TRACK_NO_HITS;
+      default -> {
+        int limit = cursor.readInt(Integer.MIN_VALUE, Integer.MAX_VALUE);
+        if (limit < SearchRequest.TRACK_NO_HITS) {
+          throw ILLEGAL_ARGUMENT.createException(
+              "[track_total_hits] parameter must be positive or equals to -1, got %d", limit);
+        }
+        yield limit;
+      }
+    };
+  }
+
+  private void checkPaging() {
+    long window = (long) from + size;
+    if (window > SearchRequest.MAX_RESULT_WINDOW) {
+      throw ILLEGAL_ARGUMENT.createException(
+          "Result window is too large, from + size must be less than or equal to: [%d] but was"
+              + " [%d]. Use [search_after] to read further.",
+          SearchRequest.MAX_RESULT_WINDOW, window);
+    }
+    if (searchAfter.isEmpty()) {
+      return;
+    }
+    if (searchAfter.size() != sort.size()) {
+      throw ILLEGAL_ARGUMENT.createException(
+          "[search_after] has %d value(s) but [sort] has %d", searchAfter.size(), sort.size());
+    }
+    if (from != 0) {
+      throw ILLEGAL_ARGUMENT.createException(
+          "[from] must be 0 when [search_after] is used, got [%d]", from);
+    }
+  }
+}
