@@ -19,6 +19,9 @@ public enum ErrorType {
   NOT_FOUND(404, "resource_not_found_exception"),
   INDEX_NOT_FOUND(404, "index_not_found_exception"),
   DOCUMENT_MISSING(404, "document_missing_exception"),
+  METHOD_NOT_ALLOWED(405, "method_not_allowed_exception"),
+  UNSUPPORTED_CONTENT_TYPE(406, "content_type_header_exception"),
+  REQUEST_TIMEOUT(408, "request_timeout_exception"),
   VERSION_CONFLICT(409, "version_conflict_engine_exception"),
   TOO_LARGE(413, "content_too_long_exception"),
 

@@ -1,0 +1,34 @@
+package com.kavra.search.server.http;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+
+/** The futures of one request that end with its connection. Thread-safe. */
+final class Cancellation {
+  @GuardedBy("this")
+  private final List<Future<?>> futures = new ArrayList<>(1);
+
+  @GuardedBy("this")
+  private boolean isCancelled;
+
+  void add(Future<?> future) {
+    synchronized (this) {
+      if (!isCancelled) {
+        futures.add(future);
+        return;
+      }
+    }
+    future.cancel(false);
+  }
+
+  void cancelAll() {
+    List<Future<?>> cancelled;
+    synchronized (this) {
+      isCancelled = true;
+      cancelled = List.copyOf(futures);
+    }
+    cancelled.forEach(future -> future.cancel(false));
+  }
+}

@@ -1,0 +1,351 @@
+package com.kavra.search.server.http;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection. Confined to its event loop.
+ *
+ * <p>Responses leave in request order. Pipelined requests that change nothing run concurrently; any
+ * other request runs alone, as RFC 9112 requires. While the client does not read its responses, or
+ * has {@link #MAX_PIPELINED_COUNT} unanswered, the socket is not read.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  /** The user event that closes a connection unless it has a request in progress. */
+  static final Object CLOSE_IF_IDLE = new Object();
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+  private static final int MAX_PIPELINED_COUNT = 128;
+
+  /** Smaller responses are bounded by the channel's write buffer limit. */
+  private static final int MIN_COUNTED_RESPONSE_BYTES = 64 << 10;
+
+  /** A position in the order of responses. It has an exchange until it has a response. */
+  private static final class PendingRequest {
+    boolean isHeadMethod;
+    boolean keepAlive;
+    boolean isHttp10;
+    boolean expectsContinue;
+    boolean isStarted;
+    @Nullable Exchange exchange;
+    @Nullable FullHttpResponse response;
+  }
+
+  private final ServerContext server;
+  private final Channel channel;
+  private final ArrayDeque<PendingRequest> unanswered = new ArrayDeque<>(2);
+
+  /** The request whose body is arriving. If it was refused, the body is read and dropped. */
+  private @Nullable PendingRequest receiving;
+
+  private @Nullable Future<?> receiveTimer;
+
+  /** Whether a request has passed the access checks. Until then, the receive timer runs. */
+  private boolean isAdmitted;
+
+  /** Whether the last request that this connection will answer has arrived. */
+  private boolean isClosing;
+
+  HttpConnection(ServerContext server, Channel channel) {
+    this.server = server;
+    this.channel = channel;
+    this.isAdmitted = server.config().access().apiKeys() == null;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    updateReceiveTimer();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    try {
+      Throwable decodeFailure = ((HttpObject) message).decoderResult().cause();
+      if (decodeFailure != null) {
+        // The decoder's message may quote a header, and a header may hold a key.
+        abortReceiving(
+            ErrorType.ILLEGAL_ARGUMENT.createException(
+                "malformed HTTP request, or request line or headers longer than %d bytes (%s)",
+                HttpServer.MAX_HEAD_BYTES, decodeFailure.getClass().getSimpleName()));
+      } else if (message instanceof HttpRequest request) {
+        receiveHead(request);
+      } else {
+        receiveContent((HttpContent) message);
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    advance();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    // This event fires from within a write or flush of advance().
+    channel.eventLoop().execute(this::advance);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == CLOSE_IF_IDLE && unanswered.isEmpty() && receiving == null) {
+      channel.writeAndFlush(channel.alloc().buffer(0)).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    isClosing = true;
+    receiving = null;
+    cancelReceiveTimer();
+    for (PendingRequest request; (request = unanswered.poll()) != null; ) {
+      if (request.response != null) {
+        request.response.release();
+      } else if (request.exchange != null && request.isStarted) {
+        request.exchange.cancel();
+      } else if (request.exchange != null) {
+        request.exchange.discard();
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    // A reset connection or a failed TLS handshake is the client's affair.
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOGGER.warn("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+
+  private void receiveHead(HttpRequest head) {
+    if (isClosing) {
+      return;
+    }
+    PendingRequest request = new PendingRequest();
+    request.isHeadMethod = head.method().equals(HttpMethod.HEAD);
+    request.keepAlive = HttpUtil.isKeepAlive(head);
+    request.isHttp10 = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    request.expectsContinue = HttpUtil.is100ContinueExpected(head);
+    isClosing = !request.keepAlive;
+    receiving = request;
+    unanswered.add(request);
+    try {
+      request.exchange =
+          new Exchange(server, channel, RequestHead.check(head, server.router(), server.config()));
+      isAdmitted = true;
+    } catch (KavraException e) {
+      // A client that waits for 100 Continue may or may not send the body after an error.
+      if (request.expectsContinue) {
+        abortReceiving(e);
+      } else {
+        refuse(request, e);
+      }
+    }
+  }
+
+  private void receiveContent(HttpContent content) {
+    PendingRequest request = receiving;
+    if (request == null) {
+      return;
+    }
+    request.expectsContinue = false;
+    if (request.exchange != null) {
+      try {
+        request.exchange.appendBody(content.content());
+      } catch (KavraException e) {
+        refuse(request, e);
+      }
+    }
+    if (content instanceof LastHttpContent) {
+      receiving = null;
+      if (isAdmitted) {
+        cancelReceiveTimer();
+      }
+    }
+  }
+
+  private void refuse(PendingRequest request, KavraException error) {
+    if (request.exchange != null) {
+      request.exchange.discard();
+      request.exchange = null;
+    }
+    if (request.response == null) {
+      request.response = Exchange.renderError(error, channel.alloc());
+    }
+  }
+
+  /** Answers with {@code error} after the earlier responses, and then closes. */
+  private void abortReceiving(KavraException error) {
+    PendingRequest request = receiving;
+    if (request == null && isClosing) {
+      return;
+    }
+    if (request == null || !unanswered.contains(request)) {
+      request = new PendingRequest();
+      unanswered.add(request);
+    }
+    receiving = null;
+    isClosing = true;
+    request.keepAlive = false;
+    refuse(request, error);
+  }
+
+  /** Sends what is ready and starts what may start. Every change of state ends here. */
+  private void advance() {
+    if (!channel.isActive()) {
+      return;
+    }
+    sendResponses();
+    if (channel.isWritable()) {
+      startRequests();
+    }
+    channel.config().setAutoRead(channel.isWritable() && unanswered.size() < MAX_PIPELINED_COUNT);
+    updateReceiveTimer();
+  }
+
+  private void startRequests() {
+    boolean isAnyRunning = false;
+    int position = 0;
+    for (PendingRequest request : unanswered) {
+      Exchange exchange = request.exchange;
+      if (request == receiving || ++position > MAX_PIPELINED_COUNT) {
+        return;
+      }
+      if (exchange == null) {
+        continue;
+      }
+      if (isAnyRunning && !exchange.isReadOnly()) {
+        return;
+      }
+      if (!request.isStarted) {
+        request.isStarted = true;
+        exchange.start(response -> completeRequest(request, response));
+      }
+      if (!exchange.isReadOnly()) {
+        return;
+      }
+      isAnyRunning = true;
+    }
+  }
+
+  private void completeRequest(PendingRequest request, FullHttpResponse response) {
+    request.exchange = null;
+    if (!channel.isActive()) {
+      response.release();
+      return;
+    }
+    request.response = response;
+    advance();
+  }
+
+  private void sendResponses() {
+    boolean needsFlush = false;
+    PendingRequest request;
+    while ((request = unanswered.peek()) != null && request.response != null) {
+      if (request == receiving && !request.keepAlive) {
+        break; // Closing with unread input resets the connection, which would lose the response.
+      }
+      unanswered.remove();
+      writeResponse(request, request.response);
+      needsFlush = true;
+    }
+    if (request != null && request.expectsContinue) {
+      request.expectsContinue = false;
+      channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      needsFlush = true;
+    }
+    if (needsFlush) {
+      channel.flush();
+    }
+  }
+
+  private void writeResponse(PendingRequest request, FullHttpResponse response) {
+    boolean isLast =
+        !request.keepAlive
+            || (server.isDraining().get() && unanswered.isEmpty() && receiving == null);
+    if (isLast) {
+      isClosing = true;
+      response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (request.isHttp10) {
+      response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    if (request.isHeadMethod) {
+      response.content().skipBytes(response.content().readableBytes());
+    }
+    int byteCount = response.content().readableBytes();
+    ChannelFuture written = channel.write(response);
+    if (byteCount >= MIN_COUNTED_RESPONSE_BYTES) {
+      server.budget().record(byteCount);
+      Future<?> timer = scheduleTransferTimeout(channel::close);
+      written.addListener(
+          _ -> {
+            timer.cancel(false);
+            server.budget().release(byteCount);
+          });
+    }
+    written.addListener(
+        isLast ? ChannelFutureListener.CLOSE : ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  /** A request that arrives in one read, as nearly all do, never starts a timer. */
+  private void updateReceiveTimer() {
+    if (receiving == null && isAdmitted) {
+      cancelReceiveTimer();
+    } else if (receiveTimer == null) {
+      receiveTimer = scheduleTransferTimeout(this::expireReceiving);
+    }
+  }
+
+  private void expireReceiving() {
+    if (!isAdmitted) {
+      channel.close();
+      return;
+    }
+    abortReceiving(
+        ErrorType.REQUEST_TIMEOUT.createException(
+            "the request did not arrive completely within %d ms",
+            server.config().limits().transferTimeout().toMillis()));
+    advance();
+  }
+
+  private void cancelReceiveTimer() {
+    if (receiveTimer != null) {
+      receiveTimer.cancel(false);
+      receiveTimer = null;
+    }
+  }
+
+  private Future<?> scheduleTransferTimeout(Runnable action) {
+    long timeoutNanos = server.config().limits().transferTimeout().toNanos();
+    return channel.eventLoop().schedule(action, timeoutNanos, TimeUnit.NANOSECONDS);
+  }
+}

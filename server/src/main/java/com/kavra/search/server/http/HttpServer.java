@@ -1,0 +1,152 @@
+package com.kavra.search.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Serves a {@link Router} over HTTP/1.1. Its threads start when they are first needed. */
+public final class HttpServer implements AutoCloseable {
+  /** The longest request line, and the most bytes of headers. */
+  static final int MAX_HEAD_BYTES = 16 << 10;
+
+  /** How long an idle connection may still send a request after draining has begun. */
+  private static final Duration IDLE_CONNECTION_GRACE = Duration.ofMillis(500);
+
+  private static final int MAX_EVENT_LOOP_COUNT = 16;
+
+  private final EventLoopGroup eventLoops;
+  private final ThreadPoolExecutor largeMessageExecutor;
+  private final ServerContext context;
+  private final ChannelGroup connections;
+  private final Channel listener;
+
+  private HttpServer(HttpServerConfig config, Router router) throws IOException {
+    int halfOfCores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            Math.min(halfOfCores, MAX_EVENT_LOOP_COUNT),
+            new DefaultThreadFactory("http", /* daemon= */ true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    largeMessageExecutor =
+        new ThreadPoolExecutor(
+            halfOfCores,
+            halfOfCores,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("http-large", /* daemon= */ true));
+    largeMessageExecutor.allowCoreThreadTimeOut(true);
+    MemoryBudget budget = new MemoryBudget(config.limits().maxInFlightBytes());
+    context = new ServerContext(config, router, budget, largeMessageExecutor, new AtomicBoolean());
+    connections = new DefaultChannelGroup(eventLoops.next());
+    listener = bind(config.address());
+  }
+
+  /** Returns a server that is listening. */
+  public static HttpServer start(HttpServerConfig config, Router router) throws IOException {
+    return new HttpServer(config, router);
+  }
+
+  public InetSocketAddress getAddress() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  /** Returns the bytes held by unanswered requests and by large unsent responses. */
+  public long getInFlightBytes() {
+    return context.budget().getUsedBytes();
+  }
+
+  /**
+   * Stops accepting connections and waits up to {@code timeout} for the open ones to close. A busy
+   * client gets {@code Connection: close} with its next response, so none of its requests is cut.
+   */
+  public void drain(Duration timeout) {
+    context.isDraining().set(true);
+    listener.close().awaitUninterruptibly();
+    connections.newCloseFuture().awaitUninterruptibly(IDLE_CONNECTION_GRACE.toMillis());
+    connections.forEach(
+        connection -> connection.pipeline().fireUserEventTriggered(HttpConnection.CLOSE_IF_IDLE));
+    connections.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+  }
+
+  /** Closes all connections at once. */
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    largeMessageExecutor.shutdown();
+  }
+
+  private Channel bind(InetSocketAddress address) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(128 << 10, 256 << 10))
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    initializeConnection(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot serve HTTP on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    return bound.channel();
+  }
+
+  private void initializeConnection(Channel channel) {
+    connections.add(channel);
+    if (connections.size() > context.config().limits().maxConnectionCount()) {
+      channel.close();
+      return;
+    }
+    SslContext tls = context.config().tls();
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    HttpDecoderConfig decoderConfig =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES)
+            .setMaxChunkSize(Integer.MAX_VALUE);
+    channel
+        .pipeline()
+        .addLast(
+            new HttpRequestDecoder(decoderConfig),
+            new HttpResponseEncoder(),
+            new HttpConnection(context, channel));
+  }
+}

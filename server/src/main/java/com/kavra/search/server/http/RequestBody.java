@@ -1,0 +1,101 @@
+package com.kavra.search.server.http;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import io.netty.buffer.ByteBuf;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * Collects the body of one request. Memory is reserved as bytes arrive, never on the word of a
+ * {@code Content-Length} alone. Used by one thread at a time.
+ */
+final class RequestBody {
+  /** Stands for the objects of a request, so that empty requests are bounded too. */
+  private static final int OVERHEAD_BYTES = 1024;
+
+  private static final int INFLATE_STEP_BYTES = 8192;
+  private static final byte[] EMPTY = new byte[0];
+
+  private final MemoryBudget budget;
+  private final int maxBytes;
+  private byte[] bytes = EMPTY;
+  private int length;
+  private long reservedBytes;
+
+  RequestBody(MemoryBudget budget, int maxBytes) {
+    this.budget = budget;
+    this.maxBytes = maxBytes;
+  }
+
+  static KavraException rejectSize(int maxBytes) {
+    return ErrorType.TOO_LARGE.createException(
+        "the request body is larger than the limit of %d bytes", maxBytes);
+  }
+
+  /** Appends a chunk; {@code declaredLength} is the length of the whole body, or -1 if unknown. */
+  void append(ByteBuf chunk, long declaredLength) {
+    int chunkLength = chunk.readableBytes();
+    ensureCapacity((long) length + chunkLength, declaredLength < 0 ? maxBytes : declaredLength);
+    chunk.readBytes(bytes, length, chunkLength);
+    length += chunkLength;
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  /** Returns the whole body, decompressed if {@code isGzip}. */
+  byte[] finish(boolean isGzip) {
+    if (isGzip && length > 0) {
+      inflate();
+    }
+    if (length < bytes.length) {
+      bytes = Arrays.copyOf(bytes, length);
+    }
+    return bytes;
+  }
+
+  /** Returns the reserved memory to the budget. Idempotent. */
+  void release() {
+    budget.release(reservedBytes);
+    reservedBytes = 0;
+    bytes = EMPTY;
+    length = 0;
+  }
+
+  private void inflate() {
+    InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
+    bytes = EMPTY;
+    length = 0;
+    try (InputStream input = new GZIPInputStream(compressed, INFLATE_STEP_BYTES)) {
+      byte[] step = new byte[INFLATE_STEP_BYTES];
+      for (int count; (count = input.read(step)) >= 0; length += count) {
+        ensureCapacity((long) length + count, maxBytes);
+        System.arraycopy(step, 0, bytes, length, count);
+      }
+    } catch (IOException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "the request body is not valid gzip: %s", e.getMessage());
+    }
+  }
+
+  private void ensureCapacity(long required, long maxCapacity) {
+    if (required > maxBytes) {
+      throw rejectSize(maxBytes);
+    }
+    if (required <= bytes.length && reservedBytes > 0) {
+      return;
+    }
+    int capacity = (int) Math.max(required, Math.min(bytes.length * 4L, maxCapacity));
+    long additionalBytes = (long) capacity + OVERHEAD_BYTES - reservedBytes;
+    if (additionalBytes > 0) {
+      budget.reserve(additionalBytes, capacity);
+      reservedBytes += additionalBytes;
+    }
+    bytes = Arrays.copyOf(bytes, capacity);
+  }
+}

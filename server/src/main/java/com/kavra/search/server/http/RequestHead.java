@@ -1,0 +1,100 @@
+package com.kavra.search.server.http;
+
+import com.kavra.search.model.ErrorType;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request line and headers that passed every check which needs no body. A refused request
+ * therefore never has its body stored.
+ *
+ * @param bodyLength the declared length, or -1 for a chunked body
+ */
+record RequestHead(
+    String method,
+    RequestTarget target,
+    Router.Endpoint endpoint,
+    Role role,
+    long bodyLength,
+    boolean isGzip) {
+
+  /** Accepted everywhere. {@code human} and {@code error_trace} change nothing here. */
+  private static final Set<String> COMMON_PARAMETERS =
+      Set.of("pretty", "filter_path", "human", "error_trace");
+
+  /** Authenticates, routes and validates {@code request}, or fails with a 4xx. */
+  static RequestHead check(HttpRequest request, Router router, HttpServerConfig config) {
+    Role role = config.access().admit(request);
+    String method = request.method().name();
+    RequestTarget target = RequestTarget.parse(request.uri());
+    Router.Endpoint endpoint = router.resolve(method, target);
+    Route route = endpoint.route();
+    if (!role.includes(route.role())) {
+      throw ErrorType.FORBIDDEN.createException(
+          "[%s %s] requires an API key with role [%s], got [%s]",
+          method, target.path(), formatRole(route.role()), formatRole(role));
+    }
+    for (String name : target.parameters().keySet()) {
+      if (!route.parameters().contains(name) && !COMMON_PARAMETERS.contains(name)) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "request [%s] contains unrecognized parameter: [%s]", target.path(), name);
+      }
+    }
+    long bodyLength =
+        HttpUtil.isTransferEncodingChunked(request) ? -1 : HttpUtil.getContentLength(request, 0L);
+    if (bodyLength > config.limits().maxBodyBytes()) {
+      throw RequestBody.rejectSize(config.limits().maxBodyBytes());
+    }
+    HttpHeaders headers = request.headers();
+    if (bodyLength != 0 && route.acceptsBody()) {
+      checkContentType(headers.get(HttpHeaderNames.CONTENT_TYPE));
+    }
+    boolean isGzip = isGzip(headers.get(HttpHeaderNames.CONTENT_ENCODING));
+    return new RequestHead(method, target, endpoint, role, bodyLength, isGzip);
+  }
+
+  /** Returns whether the request changes nothing, so that it may run beside others like it. */
+  boolean isReadOnly() {
+    return endpoint.route().role() == Role.SEARCH;
+  }
+
+  private static String formatRole(Role role) {
+    return role.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** An HTML form cannot send these types, which is a second defence against other origins. */
+  private static void checkContentType(@Nullable String contentType) {
+    if (contentType == null) {
+      throw ErrorType.UNSUPPORTED_CONTENT_TYPE.createException(
+          "Content-Type header is missing; send [Content-Type: application/json]");
+    }
+    int parameterIndex = contentType.indexOf(';');
+    String mediaType = parameterIndex < 0 ? contentType : contentType.substring(0, parameterIndex);
+    switch (mediaType.strip().toLowerCase(Locale.ROOT)) {
+      case "application/json",
+          "application/x-ndjson",
+          "application/vnd.opensearch+json",
+          "application/vnd.opensearch+x-ndjson" -> {}
+      default ->
+          throw ErrorType.UNSUPPORTED_CONTENT_TYPE.createException(
+              "Content-Type header [%s] is not supported; send [Content-Type: application/json]",
+              contentType);
+    }
+  }
+
+  private static boolean isGzip(@Nullable String encoding) {
+    if (encoding == null || encoding.equalsIgnoreCase("identity")) {
+      return false;
+    }
+    if (!encoding.equalsIgnoreCase("gzip")) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "Content-Encoding [%s] is not supported; use gzip", encoding);
+    }
+    return true;
+  }
+}

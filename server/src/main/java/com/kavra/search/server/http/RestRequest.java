@@ -1,0 +1,118 @@
+package com.kavra.search.server.http;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.search.TimeValues;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** A routed and authorized request. A getter fails with a 400 that names a malformed parameter. */
+public final class RestRequest {
+  private final RequestHead head;
+  private final byte[] body;
+  private final Cancellation cancellation;
+
+  RestRequest(RequestHead head, byte[] body, Cancellation cancellation) {
+    this.head = head;
+    this.body = body;
+    this.cancellation = cancellation;
+  }
+
+  public String getMethod() {
+    return head.method();
+  }
+
+  /** Returns the role of the caller's API key; {@link Role#ADMIN} on a node without keys. */
+  public Role getRole() {
+    return head.role();
+  }
+
+  /** Returns the value of the path variable {@code name}, which every path of the route has. */
+  public String getPathVariable(String name) {
+    return Objects.requireNonNull(findPathVariable(name), name);
+  }
+
+  /** Returns the value of the path variable {@code name}, or null if this path has none. */
+  public @Nullable String findPathVariable(String name) {
+    List<String> template = head.endpoint().template();
+    for (int index = 0; index < template.size(); index++) {
+      String segment = template.get(index);
+      if (segment.charAt(0) == '{'
+          && segment.length() == name.length() + 2
+          && segment.startsWith(name, 1)) {
+        return head.target().segments().get(index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the URL has any parameter. */
+  public boolean hasParameters() {
+    return !head.target().parameters().isEmpty();
+  }
+
+  public @Nullable String findParameter(String name) {
+    return head.target().parameters().get(name);
+  }
+
+  /** Returns a boolean parameter; one without a value, as in {@code ?v}, is true. */
+  public boolean getBoolean(String name, boolean defaultValue) {
+    String value = findParameter(name);
+    if (value == null) {
+      return defaultValue;
+    }
+    return switch (value) {
+      case "", "true" -> true;
+      case "false" -> false;
+      default -> throw rejectParameter(name, "true or false");
+    };
+  }
+
+  public @Nullable Long findLong(String name) {
+    String value = findParameter(name);
+    try {
+      return value == null ? null : Long.valueOf(value);
+    } catch (NumberFormatException e) {
+      throw rejectParameter(name, "an integer");
+    }
+  }
+
+  public Duration getDuration(String name, Duration defaultValue) {
+    String value = findParameter(name);
+    return value == null ? defaultValue : TimeValues.parse(name, value);
+  }
+
+  /** Returns the elements of a comma-separated parameter; none if it is absent. */
+  public List<String> getList(String name) {
+    String value = findParameter(name);
+    return value == null || value.isEmpty() ? List.of() : List.of(value.split(",", -1));
+  }
+
+  /** Returns the error for a parameter whose value is not {@code expected}. */
+  public RuntimeException rejectParameter(String name, String expected) {
+    return ErrorType.ILLEGAL_ARGUMENT.createException(
+        "parameter [%s] must be %s, got [%s]", name, expected, findParameter(name));
+  }
+
+  /** Returns the decompressed body, which the handler may keep; empty if there is none. */
+  public byte[] getBody() {
+    return body;
+  }
+
+  /** Returns the body, or fails if there is none. */
+  public byte[] getRequiredBody() {
+    if (body.length == 0) {
+      throw ErrorType.PARSING.createException("request body is required");
+    }
+    return body;
+  }
+
+  /** Cancels {@code future} if the client disconnects before it has the response. */
+  public <F extends Future<?>> F cancelOnDisconnect(F future) {
+    cancellation.add(future);
+    return future;
+  }
+}

@@ -1,0 +1,15 @@
+package com.kavra.search.server.http;
+
+/** What an API key may do. Each role includes those before it. */
+public enum Role {
+  /** Requests that change nothing. */
+  SEARCH,
+  /** Document writes. */
+  WRITE,
+  /** Changes to indices, aliases and the cluster. */
+  ADMIN;
+
+  boolean includes(Role required) {
+    return compareTo(required) >= 0;
+  }
+}

@@ -1,0 +1,36 @@
+package com.kavra.search.server.http;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Where an endpoint is served and what it accepts. The server rejects any other URL parameter, and
+ * an unexpected body, before the handler runs.
+ *
+ * @param paths templates such as {@code /{index}/_doc/{id}}; a literal segment wins over a variable
+ */
+public record Route(
+    Role role,
+    List<String> methods,
+    List<String> paths,
+    Set<String> parameters,
+    boolean acceptsBody) {
+
+  /** Returns a route without parameters or body; {@code methods} is like {@code "GET POST"}. */
+  public static Route of(Role role, String methods, String... paths) {
+    return new Route(role, List.of(methods.split(" ", -1)), List.of(paths), Set.of(), false);
+  }
+
+  /** Returns this route with more URL parameters. */
+  public Route withParameters(String... names) {
+    Set<String> combined = new HashSet<>(parameters);
+    combined.addAll(List.of(names));
+    return new Route(role, methods, paths, Set.copyOf(combined), acceptsBody);
+  }
+
+  /** Returns this route with an optional JSON body. */
+  public Route withBody() {
+    return new Route(role, methods, paths, parameters, true);
+  }
+}

@@ -1,0 +1,76 @@
+package com.kavra.search.server.http;
+
+import com.kavra.search.model.ErrorType;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Maps methods and paths to handlers. All routes are registered before the server starts. */
+public final class Router {
+  /** A handler at one path template, whose segments name the path variables. */
+  record Endpoint(Route route, List<String> template, RestHandler handler) {}
+
+  private static final class Node {
+    final Map<String, Node> literalChildren = new HashMap<>();
+    final Map<String, Endpoint> endpointsByMethod = new TreeMap<>();
+    @Nullable Node variableChild;
+
+    Node getOrAddChild(String segment) {
+      if (!segment.startsWith("{")) {
+        return literalChildren.computeIfAbsent(segment, _ -> new Node());
+      }
+      if (variableChild == null) {
+        variableChild = new Node();
+      }
+      return variableChild;
+    }
+  }
+
+  private final Node root = new Node();
+
+  /** Serves {@code route} with {@code handler}. */
+  public void register(Route route, RestHandler handler) {
+    for (String path : route.paths()) {
+      List<String> template = RequestTarget.parse(path).segments();
+      Node node = root;
+      for (String segment : template) {
+        node = node.getOrAddChild(segment);
+      }
+      for (String method : route.methods()) {
+        if (node.endpointsByMethod.put(method, new Endpoint(route, template, handler)) != null) {
+          throw new IllegalStateException("route " + method + " " + path + " is registered twice");
+        }
+      }
+    }
+  }
+
+  /** Returns the endpoint for a request, or fails with 400 or 405. */
+  Endpoint resolve(String method, RequestTarget target) {
+    Node node = findNode(root, target.segments(), 0);
+    if (node == null) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "no handler found for uri [%s] and method [%s]", target.path(), method);
+    }
+    Endpoint endpoint = node.endpointsByMethod.get(method);
+    if (endpoint == null) {
+      throw ErrorType.METHOD_NOT_ALLOWED.createException(
+          "Incorrect HTTP method for uri [%s] and method [%s], allowed: %s",
+          target.path(), method, node.endpointsByMethod.keySet());
+    }
+    return endpoint;
+  }
+
+  private static @Nullable Node findNode(Node node, List<String> segments, int segmentIndex) {
+    if (segmentIndex == segments.size()) {
+      return node.endpointsByMethod.isEmpty() ? null : node;
+    }
+    String segment = segments.get(segmentIndex);
+    Node literal = node.literalChildren.get(segment);
+    Node found = literal == null ? null : findNode(literal, segments, segmentIndex + 1);
+    return found != null || node.variableChild == null || segment.isEmpty()
+        ? found
+        : findNode(node.variableChild, segments, segmentIndex + 1);
+  }
+}
