@@ -1,0 +1,194 @@
+package com.kavra.search.benchmark.workload;
+
+import com.kavra.search.benchmark.workload.ListingGenerator.Identity;
+import com.kavra.search.benchmark.workload.Search.HitCount;
+import com.kavra.search.benchmark.workload.Search.Sort;
+import com.kavra.search.benchmark.workload.TextQuery.Mode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Generates a stream of searches. Confined to one thread.
+ *
+ * <p>The words of a search come from the title of a random listing, so they follow the corpus's
+ * term frequencies and usually match something. Filters, sort, page size and hit count are drawn
+ * for each request, so a repeated text is rarely a repeated request.
+ */
+public final class SearchGenerator {
+  private static final int NEW_TEXT_PERCENT = 30;
+  private static final int MAX_NEW_TEXT_ATTEMPTS = 64;
+  private static final Zipf POPULAR_TEXTS = new Zipf(1_000_000, 10);
+  private static final Zipf LATER_PAGES = new Zipf(9, 1);
+  private static final int[] PAGE_SIZES = {10, 10, 20, 20, 24, 30, 40, 50};
+  private static final int RESULT_PAGE_SIZE = 24;
+  private static final int FREQUENT_TERM_COUNT = 30;
+
+  private final ListingGenerator listings;
+  private final SeenTexts seenTexts;
+  private final SplittableRandom random;
+
+  private record Intent(TextQuery.Words query, Identity identity) {}
+
+  public SearchGenerator(ListingGenerator listings, long seed) {
+    this(listings, seed, new SeenTexts());
+  }
+
+  /** Generators that share {@code seenTexts} never send each other's texts as new ones. */
+  public SearchGenerator(ListingGenerator listings, long seed, SeenTexts seenTexts) {
+    this.listings = listings;
+    this.seenTexts = seenTexts;
+    this.random = new SplittableRandom(seed);
+  }
+
+  /** Returns a search of the main job: 70% have a Zipf-distributed text and 30% a new one. */
+  public Search generateSimpleSearch() {
+    return createSimpleSearch(drawMixedIntent());
+  }
+
+  /** Returns a search of the main job whose text was never sent before. */
+  public Search generateDistinctSearch() {
+    return createSimpleSearch(drawNewIntent());
+  }
+
+  /** Returns a storefront page with four facets; 30% ask for one of the pages 2 to 10. */
+  public Search generateResultPage() {
+    Intent intent = drawMixedIntent();
+    int page = random.nextInt(100) < 70 ? 0 : 1 + LATER_PAGES.drawRank(random);
+    return new Search(
+        intent.query(),
+        drawFilters(intent.identity()),
+        drawSort(),
+        page * RESULT_PAGE_SIZE,
+        RESULT_PAGE_SIZE,
+        HitCount.DEFAULT,
+        true);
+  }
+
+  /** Returns an infix wildcard, a one-letter prefix or a facet scan. Each matches most listings. */
+  public Search generateExpensiveSearch() {
+    String word = Vocabulary.getWord(random.nextInt(2_000, Vocabulary.SIZE / 2));
+    TextQuery query =
+        switch (random.nextInt(3)) {
+          case 0 -> new TextQuery.DescriptionInfix(word.substring(1, 3));
+          case 1 -> new TextQuery.DescriptionPrefix(word.substring(0, 1));
+          default -> new TextQuery.MatchAll();
+        };
+    return new Search(
+        query,
+        List.of(drawWidePriceRange()),
+        Sort.POPULARITY_DESCENDING,
+        0,
+        10,
+        HitCount.EXACT,
+        query instanceof TextQuery.MatchAll);
+  }
+
+  /**
+   * Returns a search with the shape of a simple one and the cost of a scan: a phrase of two of the
+   * most frequent description words, which decodes positions for much of the index.
+   */
+  public Search generateDisguisedExpensiveSearch() {
+    int first = random.nextInt(FREQUENT_TERM_COUNT);
+    int second = (first + random.nextInt(1, FREQUENT_TERM_COUNT)) % FREQUENT_TERM_COUNT;
+    TextQuery query = new TextQuery.Words(Mode.DESCRIPTION_PHRASE, new Text(first, second));
+    return new Search(
+        query, List.of(drawWidePriceRange()), Sort.PRICE_ASCENDING, 0, 10, HitCount.DEFAULT, false);
+  }
+
+  private Search createSimpleSearch(Intent intent) {
+    return new Search(
+        intent.query(),
+        drawFilters(intent.identity()),
+        drawSort(),
+        0,
+        PAGE_SIZES[random.nextInt(PAGE_SIZES.length)],
+        random.nextBoolean() ? HitCount.DEFAULT : HitCount.NONE,
+        false);
+  }
+
+  private Intent drawMixedIntent() {
+    if (random.nextInt(100) < NEW_TEXT_PERCENT) {
+      return drawNewIntent();
+    }
+    long textSeed = Seeds.deriveSeed(listings.getSeed(), Long.MIN_VALUE);
+    Intent intent = drawIntent(Seeds.createRandom(textSeed, POPULAR_TEXTS.drawRank(random)));
+    seenTexts.addText(intent.query().words());
+    return intent;
+  }
+
+  private Intent drawNewIntent() {
+    for (int attempt = 0; attempt < MAX_NEW_TEXT_ATTEMPTS; attempt++) {
+      Intent intent = drawIntent(random);
+      if (seenTexts.addText(intent.query().words())) {
+        return intent;
+      }
+    }
+    throw new IllegalStateException(
+        "no new query text in %d attempts; listingCount %d is too small for this many searches"
+            .formatted(MAX_NEW_TEXT_ATTEMPTS, listings.getListingCount()));
+  }
+
+  private Intent drawIntent(RandomGenerator source) {
+    int number = source.nextInt(listings.getListingCount());
+    Text title = listings.generateTitle(number, 0);
+    int lengthDraw = source.nextInt(100);
+    int wordCount = lengthDraw < 25 ? 1 : lengthDraw < 65 ? 2 : lengthDraw < 90 ? 3 : 4;
+    int modeDraw = source.nextInt(100);
+    Mode mode =
+        modeDraw < 55
+            ? Mode.ALL_WORDS
+            : modeDraw < 75
+                ? Mode.SEVERAL_FIELDS
+                : modeDraw < 90 ? Mode.ANY_WORD : Mode.TITLE_PHRASE;
+    IntStream positions;
+    if (mode == Mode.TITLE_PHRASE) {
+      int start = source.nextInt(title.getLength() - wordCount + 1);
+      positions = IntStream.range(start, start + wordCount);
+    } else {
+      positions = source.ints(0, title.getLength()).distinct().limit(wordCount);
+    }
+    Text words = new Text(positions.map(title::getTermId).distinct().toArray());
+    return new Intent(new TextQuery.Words(mode, words), listings.generateIdentity(number));
+  }
+
+  /** Filters 60% of searches, with values that suit the listing that the words came from. */
+  private List<Filter> drawFilters(Identity identity) {
+    List<Filter> filters = new ArrayList<>();
+    boolean isFiltered = random.nextInt(100) < 60;
+    while (isFiltered && filters.isEmpty()) {
+      if (random.nextInt(100) < 50) {
+        int base = identity.basePriceCents() / 100;
+        int minimum = random.nextBoolean() ? 0 : (int) (base * random.nextDouble(0.2, 0.8));
+        int maximum = 1 + (int) (base * random.nextDouble(1.2, 4));
+        filters.add(new Filter.PriceRange(minimum * 100, maximum * 100));
+      }
+      if (random.nextInt(100) < 45) {
+        filters.add(new Filter.MinimumStock(random.nextInt(5) == 0 ? random.nextInt(2, 11) : 1));
+      }
+      if (random.nextInt(100) < 30) {
+        filters.add(new Filter.Category(identity.category()));
+      }
+      if (random.nextInt(100) < 12) {
+        filters.add(new Filter.Brand(identity.brand()));
+      }
+    }
+    return filters;
+  }
+
+  /** Keeps over 80% of listings, with bounds that vary so that no request cache can answer. */
+  private Filter drawWidePriceRange() {
+    return new Filter.PriceRange(random.nextInt(500), random.nextInt(50_000, 500_000));
+  }
+
+  private Sort drawSort() {
+    return switch (random.nextInt(18)) {
+      case 0, 1, 2 -> Sort.PRICE_ASCENDING;
+      case 3 -> Sort.PRICE_DESCENDING;
+      case 4, 5 -> Sort.POPULARITY_DESCENDING;
+      default -> Sort.RELEVANCE;
+    };
+  }
+}

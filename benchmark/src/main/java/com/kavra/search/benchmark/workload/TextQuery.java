@@ -1,0 +1,68 @@
+package com.kavra.search.benchmark.workload;
+
+/** The scoring clause of a {@link Search}. */
+public sealed interface TextQuery {
+  /** Appends the clause in the query DSL. */
+  void appendJson(StringBuilder json);
+
+  /** How the words of a {@link Words} query must occur. */
+  enum Mode {
+    /** Every word in the title. */
+    ALL_WORDS("{\"match\":{\"title\":{\"operator\":\"and\",\"query\":\"", "\"}}}"),
+    /** Any word in the title. */
+    ANY_WORD("{\"match\":{\"title\":\"", "\"}}"),
+    /** Every word in the title or every word in the description; the better field scores. */
+    SEVERAL_FIELDS(
+        "{\"multi_match\":{\"fields\":[\"title^"
+            + Words.TITLE_BOOST
+            + "\",\"description\"],\"operator\":\"and\",\"query\":\"",
+        "\"}}"),
+    /** Adjacent words in the title. */
+    TITLE_PHRASE("{\"match_phrase\":{\"title\":\"", "\"}}"),
+    /** Adjacent words in the description. */
+    DESCRIPTION_PHRASE("{\"match_phrase\":{\"description\":\"", "\"}}");
+
+    private final String jsonPrefix;
+    private final String jsonSuffix;
+
+    Mode(String jsonPrefix, String jsonSuffix) {
+      this.jsonPrefix = jsonPrefix;
+      this.jsonSuffix = jsonSuffix;
+    }
+  }
+
+  /** A keyword query of distinct words. */
+  record Words(Mode mode, Text words) implements TextQuery {
+    /** The boost of the title in {@link Mode#SEVERAL_FIELDS}. */
+    public static final int TITLE_BOOST = 3;
+
+    @Override
+    public void appendJson(StringBuilder json) {
+      words.appendTo(json.append(mode.jsonPrefix)).append(mode.jsonSuffix);
+    }
+  }
+
+  /** Matches listings with a description word that contains {@code infix}. */
+  record DescriptionInfix(String infix) implements TextQuery {
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"wildcard\":{\"description\":\"*").append(infix).append("*\"}}");
+    }
+  }
+
+  /** Matches listings with a description word that starts with {@code prefix}. */
+  record DescriptionPrefix(String prefix) implements TextQuery {
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"prefix\":{\"description\":\"").append(prefix).append("\"}}");
+    }
+  }
+
+  /** Matches every listing. */
+  record MatchAll() implements TextQuery {
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"match_all\":{}}");
+    }
+  }
+}
