@@ -1,0 +1,54 @@
+package com.kavra.search.engine.analysis;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.AnalysisSettings.Definition;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The parameters of one analyzer or token filter.
+ *
+ * @param description names the component in error messages, such as {@code filter [my_stop]}
+ */
+record ComponentParameters(String description, Definition definition) {
+  /** Returns the parameters of a built-in component, which has only a type. */
+  static ComponentParameters ofType(String description, String type) {
+    return new ComponentParameters(
+        description, new Definition(new TreeMap<>(Map.of("type", List.of(type)))));
+  }
+
+  /** Throws a 400 if there is a parameter other than {@code type} and {@code names}. */
+  void checkSupported(String... names) {
+    for (String name : definition.parameters().keySet()) {
+      if (!name.equals("type") && !List.of(names).contains(name)) {
+        throw createError("unsupported parameter [" + name + "]");
+      }
+    }
+  }
+
+  boolean hasParameter(String name) {
+    return definition.parameters().containsKey(name);
+  }
+
+  String getString(String name, String defaultValue) {
+    return definition.getValue(name, defaultValue);
+  }
+
+  List<String> getStrings(String name) {
+    return definition.getValues(name);
+  }
+
+  boolean getBoolean(String name, boolean defaultValue) {
+    String value = getString(name, Boolean.toString(defaultValue));
+    if (!value.equals("true") && !value.equals("false")) {
+      throw createError("[" + name + "] must be true or false, got [" + value + "]");
+    }
+    return value.equals("true");
+  }
+
+  KavraException createError(String reason) {
+    return ErrorType.ILLEGAL_ARGUMENT.createException("%s: %s", description, reason);
+  }
+}

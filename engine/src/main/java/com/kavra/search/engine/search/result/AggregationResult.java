@@ -1,0 +1,97 @@
+package com.kavra.search.engine.search.result;
+
+import com.kavra.search.model.search.Aggregation.MetricType;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A finished aggregation, with its buckets in the order and number that the response shows. */
+public sealed interface AggregationResult {
+  /** Returns the key of the result in the response. */
+  String name();
+
+  /** Returns the prefix that {@code typed_keys} adds to the name, such as {@code sterms}. */
+  String getTypeName();
+
+  /**
+   * A {@code terms} aggregation. Counts are exact, so {@code doc_count_error_upper_bound} is 0.
+   *
+   * @param otherDocCount {@code sum_other_doc_count}
+   */
+  record TermsResult(String name, ValueFormat format, long otherDocCount, List<Bucket> buckets)
+      implements AggregationResult {
+    @Override
+    public String getTypeName() {
+      return switch (format.kind()) {
+        case UNMAPPED, KEYWORD -> "sterms";
+        case INTEGRAL, BOOLEAN, DATE -> "lterms";
+        case DECIMAL -> "dterms";
+      };
+    }
+  }
+
+  /** A {@code histogram} aggregation. Every key is a {@link SortValue.OfDouble}. */
+  record HistogramResult(String name, boolean keyed, List<Bucket> buckets)
+      implements AggregationResult {
+    @Override
+    public String getTypeName() {
+      return "histogram";
+    }
+  }
+
+  /** A {@code range} aggregation. */
+  record RangeResult(String name, boolean keyed, List<RangeBucket> buckets)
+      implements AggregationResult {
+    @Override
+    public String getTypeName() {
+      return "range";
+    }
+  }
+
+  /** A {@code filter} aggregation. */
+  record FilterResult(String name, long docCount, List<AggregationResult> subAggregations)
+      implements AggregationResult {
+    @Override
+    public String getTypeName() {
+      return "filter";
+    }
+  }
+
+  /**
+   * A metric aggregation.
+   *
+   * @param format gives {@code value_as_string}, for every metric but the count
+   */
+  record MetricResult(String name, MetricType type, ValueFormat format, ValueSummary summary)
+      implements AggregationResult {
+    @Override
+    public String getTypeName() {
+      return type.name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
+   * A bucket of a {@code terms} or {@code histogram} aggregation.
+   *
+   * @param keyAsString null unless the field is a date or a boolean
+   */
+  record Bucket(
+      SortValue key,
+      @Nullable String keyAsString,
+      long docCount,
+      List<AggregationResult> subAggregations) {}
+
+  /**
+   * A bucket of a {@code range} aggregation. An open end is infinite, and the response omits it.
+   *
+   * @param fromAsString null unless the field is a date or a boolean and {@code from} is finite
+   */
+  record RangeBucket(
+      String key,
+      double from,
+      @Nullable String fromAsString,
+      double to,
+      @Nullable String toAsString,
+      long docCount,
+      List<AggregationResult> subAggregations) {}
+}

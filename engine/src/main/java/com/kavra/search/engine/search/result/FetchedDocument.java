@@ -1,0 +1,50 @@
+package com.kavra.search.engine.search.result;
+
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored data of one hit.
+ *
+ * @param source the filtered {@code _source}; null if the request does not fetch it
+ * @param highlights fragments by field name, in the order of the request; empty if there are none
+ */
+public record FetchedDocument(
+    String id,
+    long version,
+    long seqNo,
+    byte @Nullable [] source,
+    Map<String, List<String>> highlights) {
+  public static final Codec<FetchedDocument> CODEC =
+      Codec.of(FetchedDocument::write, FetchedDocument::read);
+
+  private static void write(BinaryWriter writer, FetchedDocument document) {
+    writer
+        .writeString(document.id)
+        .writeVarLong(document.version)
+        .writeVarLong(document.seqNo)
+        .writeNullable(document.source, BinaryWriter::writeByteArray)
+        .writeVarInt(document.highlights.size());
+    document.highlights.forEach(
+        (field, fragments) ->
+            writer.writeString(field).writeList(fragments, BinaryWriter::writeString));
+  }
+
+  private static FetchedDocument read(BinaryReader reader) {
+    String id = reader.readString();
+    long version = reader.readVarLong();
+    long seqNo = reader.readVarLong();
+    byte[] source = reader.readNullable(BinaryReader::readByteArray);
+    int fieldCount = reader.readVarInt();
+    Map<String, List<String>> highlights = fieldCount == 0 ? Map.of() : new LinkedHashMap<>();
+    for (int i = 0; i < fieldCount; i++) {
+      highlights.put(reader.readString(), reader.readList(BinaryReader::readString));
+    }
+    return new FetchedDocument(id, version, seqNo, source, highlights);
+  }
+}

@@ -1,0 +1,143 @@
+package com.kavra.search.engine.search.result;
+
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An aggregation over some partitions. It has every non-empty bucket, so that merged counts are
+ * exact (I7).
+ */
+public sealed interface PartialAggregation {
+  Codec<PartialAggregation> CODEC = Codec.of(PartialAggregation::write, PartialAggregation::read);
+
+  /** Returns how the values of the aggregated field are shown. */
+  ValueFormat format();
+
+  /** The state of a metric aggregation. */
+  record Metric(ValueFormat format, ValueSummary summary) implements PartialAggregation {}
+
+  /**
+   * The state of a bucket aggregation.
+   *
+   * @param omittedDocCount the sum of the counts of buckets that cannot be in the response
+   * @param buckets in ascending order of key
+   */
+  record Buckets(ValueFormat format, long omittedDocCount, List<PartialBucket> buckets)
+      implements PartialAggregation {}
+
+  /**
+   * One bucket.
+   *
+   * @param key the term; for a histogram the number of intervals from the offset, as a double; for
+   *     a range or filter aggregation the index of the range or 0
+   */
+  record PartialBucket(SortValue key, long docCount, List<PartialAggregation> subAggregations) {}
+
+  /** Returns the aggregation over this one's documents and the disjoint ones of {@code other}. */
+  default PartialAggregation merge(PartialAggregation other) {
+    ValueFormat mergedFormat = format().merge(other.format());
+    return switch (this) {
+      case Metric metric ->
+          new Metric(mergedFormat, metric.summary().merge(((Metric) other).summary()));
+      case Buckets left -> {
+        Buckets right = (Buckets) other;
+        yield new Buckets(
+            mergedFormat,
+            left.omittedDocCount() + right.omittedDocCount(),
+            mergeBuckets(left.buckets(), right.buckets()));
+      }
+    };
+  }
+
+  /** Merges two lists that belong to the same requested aggregations, element by element. */
+  static List<PartialAggregation> mergeAll(
+      List<PartialAggregation> left, List<PartialAggregation> right) {
+    if (left.isEmpty()) {
+      return left;
+    }
+    List<PartialAggregation> merged = new ArrayList<>(left.size());
+    for (int i = 0; i < left.size(); i++) {
+      merged.add(left.get(i).merge(right.get(i)));
+    }
+    return merged;
+  }
+
+  private static List<PartialBucket> mergeBuckets(
+      List<PartialBucket> left, List<PartialBucket> right) {
+    List<PartialBucket> merged = new ArrayList<>(Math.max(left.size(), right.size()));
+    int leftIndex = 0;
+    int rightIndex = 0;
+    while (leftIndex < left.size() && rightIndex < right.size()) {
+      PartialBucket leftBucket = left.get(leftIndex);
+      PartialBucket rightBucket = right.get(rightIndex);
+      int order = leftBucket.key().compareTo(rightBucket.key());
+      if (order == 0) {
+        merged.add(
+            new PartialBucket(
+                leftBucket.key(),
+                leftBucket.docCount() + rightBucket.docCount(),
+                mergeAll(leftBucket.subAggregations(), rightBucket.subAggregations())));
+      } else {
+        merged.add(order < 0 ? leftBucket : rightBucket);
+      }
+      leftIndex += order <= 0 ? 1 : 0;
+      rightIndex += order >= 0 ? 1 : 0;
+    }
+    merged.addAll(left.subList(leftIndex, left.size()));
+    merged.addAll(right.subList(rightIndex, right.size()));
+    BucketLimits.checkCollectedCount(merged.size());
+    return merged;
+  }
+
+  private static void write(BinaryWriter writer, PartialAggregation aggregation) {
+    ValueFormat.CODEC.write(writer, aggregation.format());
+    switch (aggregation) {
+      case Metric(_, ValueSummary summary) ->
+          writer
+              .writeBoolean(true)
+              .writeVarLong(summary.count())
+              .writeDouble(summary.roundedSum())
+              .writeDouble(summary.sumError())
+              .writeDouble(summary.minimum())
+              .writeDouble(summary.maximum());
+      case Buckets(_, long omittedDocCount, List<PartialBucket> buckets) ->
+          writer
+              .writeBoolean(false)
+              .writeVarLong(omittedDocCount)
+              .writeList(buckets, PartialAggregation::writeBucket);
+    }
+  }
+
+  private static void writeBucket(BinaryWriter writer, PartialBucket bucket) {
+    SortValue.CODEC.write(writer, bucket.key());
+    writer
+        .writeVarLong(bucket.docCount())
+        .writeList(bucket.subAggregations(), PartialAggregation::write);
+  }
+
+  private static PartialAggregation read(BinaryReader reader) {
+    ValueFormat format = ValueFormat.CODEC.read(reader);
+    if (!reader.readBoolean()) {
+      return new Buckets(
+          format, reader.readVarLong(), reader.readList(PartialAggregation::readBucket));
+    }
+    return new Metric(
+        format,
+        new ValueSummary(
+            reader.readVarLong(),
+            reader.readDouble(),
+            reader.readDouble(),
+            reader.readDouble(),
+            reader.readDouble()));
+  }
+
+  private static PartialBucket readBucket(BinaryReader reader) {
+    return new PartialBucket(
+        SortValue.CODEC.read(reader),
+        reader.readVarLong(),
+        reader.readList(PartialAggregation::read));
+  }
+}

@@ -1,0 +1,48 @@
+package com.kavra.search.engine.search.result;
+
+import com.kavra.search.model.codec.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * The result of a search over some partitions. Results over disjoint partitions are combined by
+ * {@link ResultMerger}.
+ *
+ * @param hitCount the number of hits, or a lower bound that exceeds the limit of the count
+ * @param maxScore the highest score; NaN if there are no hits or the search does not track it
+ * @param hits the first {@code from + size} hits, in order
+ * @param aggregations one for each aggregation of the request
+ */
+public record QueryResult(
+    long hitCount,
+    boolean isHitCountExact,
+    float maxScore,
+    List<RankedHit> hits,
+    List<PartialAggregation> aggregations) {
+  public static final Codec<QueryResult> CODEC =
+      Codec.of(
+          (writer, result) ->
+              writer
+                  .writeVarLong(result.hitCount)
+                  .writeBoolean(result.isHitCountExact)
+                  .writeFloat(result.maxScore)
+                  .writeList(result.hits, RankedHit.CODEC::write)
+                  .writeList(result.aggregations, PartialAggregation.CODEC::write),
+          reader ->
+              new QueryResult(
+                  reader.readVarLong(),
+                  reader.readBoolean(),
+                  reader.readFloat(),
+                  reader.readList(RankedHit.CODEC::read),
+                  reader.readList(PartialAggregation.CODEC::read)));
+
+  /** Returns this result with {@code mapping} applied to the source ordinal of every hit. */
+  public QueryResult mapSourceOrdinals(IntUnaryOperator mapping) {
+    List<RankedHit> mappedHits = new ArrayList<>(hits.size());
+    for (RankedHit hit : hits) {
+      mappedHits.add(hit.withSourceOrdinal(mapping.applyAsInt(hit.sourceOrdinal())));
+    }
+    return new QueryResult(hitCount, isHitCountExact, maxScore, mappedHits, aggregations);
+  }
+}

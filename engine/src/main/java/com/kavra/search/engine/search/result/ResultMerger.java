@@ -1,0 +1,116 @@
+package com.kavra.search.engine.search.result;
+
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the results of one request and derives the values of its response. It needs no mapping,
+ * so it also combines results of different indices. Immutable.
+ */
+public final class ResultMerger {
+  private final SearchRequest request;
+
+  public ResultMerger(SearchRequest request) {
+    this.request = request;
+  }
+
+  /** Returns the result of a search over no documents. */
+  public QueryResult createEmptyResult() {
+    return new QueryResult(
+        0, true, Float.NaN, List.of(), AggregationReducer.createEmpty(request.aggregations()));
+  }
+
+  /** Merges results over disjoint partitions. The order and grouping of merges have no effect. */
+  public QueryResult merge(List<QueryResult> results) {
+    if (results.isEmpty()) {
+      return createEmptyResult();
+    }
+    QueryResult merged = results.getFirst();
+    for (int i = 1; i < results.size(); i++) {
+      merged = merge(merged, results.get(i));
+    }
+    return merged;
+  }
+
+  /** Merges two results over disjoint partitions. */
+  public QueryResult merge(QueryResult left, QueryResult right) {
+    boolean isRightHigher = Float.isNaN(left.maxScore()) || right.maxScore() > left.maxScore();
+    return new QueryResult(
+        left.hitCount() + right.hitCount(),
+        left.isHitCountExact() && right.isHitCountExact(),
+        isRightHigher ? right.maxScore() : left.maxScore(),
+        mergeHits(left.hits(), right.hits()),
+        PartialAggregation.mergeAll(left.aggregations(), right.aggregations()));
+  }
+
+  /** Returns the hits from {@code from} on, which are the ones to fetch. */
+  public List<RankedHit> getPage(QueryResult result) {
+    List<RankedHit> hits = result.hits();
+    return hits.subList(Math.min(request.from(), hits.size()), hits.size());
+  }
+
+  /**
+   * Returns whether {@code result} decides {@code hits.total}. It does not if a shard stopped
+   * counting at its share of the limit and the sum is still within the limit.
+   */
+  public boolean isHitCountSufficient(QueryResult result) {
+    return result.isHitCountExact() || result.hitCount() > request.trackTotalHitsUpTo();
+  }
+
+  /** Returns {@code hits.total}, or null if the request does not track it. */
+  public @Nullable TotalHits getTotalHits(QueryResult result) {
+    int limit = request.trackTotalHitsUpTo();
+    if (limit == SearchRequest.TRACK_NO_HITS) {
+      return null;
+    }
+    return limit != SearchRequest.TRACK_ALL_HITS && result.hitCount() > limit
+        ? new TotalHits(limit, false)
+        : new TotalHits(result.hitCount(), result.isHitCountExact());
+  }
+
+  /** Returns the finished aggregations of the result over all partitions. */
+  public List<AggregationResult> reduceAggregations(QueryResult result) {
+    return request.aggregations().isEmpty()
+        ? List.of()
+        : new AggregationReducer().reduceAll(request.aggregations(), result.aggregations());
+  }
+
+  /** Compares two values of {@code key}; the result is negative if {@code left} is first. */
+  public static int compareSortValues(SortKey key, SortValue left, SortValue right) {
+    boolean hasMissing = left instanceof SortValue.Missing || right instanceof SortValue.Missing;
+    boolean isReversed =
+        hasMissing && key instanceof SortKey.Field field ? field.missingFirst() : key.descending();
+    return isReversed ? right.compareTo(left) : left.compareTo(right);
+  }
+
+  /** Compares two hits; the result is negative if {@code left} is first. */
+  public int compareHits(RankedHit left, RankedHit right) {
+    List<SortKey> keys = request.sort();
+    int order = keys.isEmpty() ? Float.compare(right.score(), left.score()) : 0;
+    for (int i = 0; order == 0 && i < keys.size(); i++) {
+      order = compareSortValues(keys.get(i), left.sortValues().get(i), right.sortValues().get(i));
+    }
+    if (order == 0) {
+      order = Long.compare(left.tieKey(), right.tieKey());
+    }
+    return order != 0 ? order : left.indexId().compareTo(right.indexId());
+  }
+
+  private List<RankedHit> mergeHits(List<RankedHit> left, List<RankedHit> right) {
+    int mergedSize = Math.min(request.from() + request.size(), left.size() + right.size());
+    List<RankedHit> merged = new ArrayList<>(mergedSize);
+    int leftIndex = 0;
+    int rightIndex = 0;
+    while (merged.size() < mergedSize) {
+      boolean isLeftFirst =
+          rightIndex == right.size()
+              || (leftIndex < left.size()
+                  && compareHits(left.get(leftIndex), right.get(rightIndex)) <= 0);
+      merged.add(isLeftFirst ? left.get(leftIndex++) : right.get(rightIndex++));
+    }
+    return merged;
+  }
+}

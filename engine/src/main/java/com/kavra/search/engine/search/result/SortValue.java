@@ -1,0 +1,90 @@
+package com.kavra.search.engine.search.result;
+
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+
+/**
+ * A sort value of a hit, or the key of a bucket.
+ *
+ * <p>The natural order is ascending. Numbers of different types compare by value, because one field
+ * can have different types in the indices of one search. Numbers precede strings, which compare by
+ * code point, and {@link Missing} is last.
+ */
+public sealed interface SortValue extends Comparable<SortValue> {
+  Codec<SortValue> CODEC = Codec.of(SortValue::write, SortValue::read);
+
+  /** The value of a long, integer, date or boolean field, or of {@code _doc}. */
+  record OfLong(long value) implements SortValue {}
+
+  /** The value of a float field, or a score. */
+  record OfFloat(float value) implements SortValue {}
+
+  /** The value of a double or scaled_float field. */
+  record OfDouble(double value) implements SortValue {}
+
+  /** The value of a keyword field, or {@code _id}. */
+  record OfString(String value) implements SortValue {}
+
+  /** A keyword field without a value; JSON null in a response. */
+  record Missing() implements SortValue {}
+
+  @Override
+  default int compareTo(SortValue other) {
+    if (this instanceof OfLong(long left) && other instanceof OfLong(long right)) {
+      return Long.compare(left, right);
+    }
+    if (this instanceof OfString(String left) && other instanceof OfString(String right)) {
+      return compareByCodePoint(left, right);
+    }
+    int byType = Integer.compare(getTypeRank(this), getTypeRank(other));
+    return byType != 0 ? byType : Double.compare(toDouble(), other.toDouble());
+  }
+
+  /** Returns a number as a double, and NaN for any other value. */
+  default double toDouble() {
+    return switch (this) {
+      case OfLong(long value) -> (double) value;
+      case OfFloat(float value) -> value;
+      case OfDouble(double value) -> value;
+      case OfString _, Missing _ -> Double.NaN;
+    };
+  }
+
+  /** Compares as the UTF-8 bytes compare, which is the order of terms in the index. */
+  static int compareByCodePoint(String left, String right) {
+    int commonLength = Math.min(left.length(), right.length());
+    for (int i = 0; i < commonLength; i++) {
+      if (left.charAt(i) != right.charAt(i)) {
+        return Integer.compare(left.codePointAt(i), right.codePointAt(i));
+      }
+    }
+    return Integer.compare(left.length(), right.length());
+  }
+
+  private static int getTypeRank(SortValue value) {
+    return value instanceof Missing ? 2 : value instanceof OfString ? 1 : 0;
+  }
+
+  private static void write(BinaryWriter writer, SortValue sortValue) {
+    switch (sortValue) {
+      case OfLong(long value) -> writer.writeByte(0).writeSignedVarLong(value);
+      case OfFloat(float value) -> writer.writeByte(1).writeFloat(value);
+      case OfDouble(double value) -> writer.writeByte(2).writeDouble(value);
+      case OfString(String value) -> writer.writeByte(3).writeString(value);
+      case Missing _ -> writer.writeByte(4);
+    }
+  }
+
+  private static SortValue read(BinaryReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case 0 -> new OfLong(reader.readSignedVarLong());
+      case 1 -> new OfFloat(reader.readFloat());
+      case 2 -> new OfDouble(reader.readDouble());
+      case 3 -> new OfString(reader.readString());
+      case 4 -> new Missing();
+      default -> throw new IllegalArgumentException("unknown sort value tag " + tag);
+    };
+  }
+}

@@ -1,0 +1,62 @@
+package com.kavra.search.engine.search.result;
+
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.mapping.DateFormat;
+import com.kavra.search.model.mapping.FieldMapping;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the values of an aggregated field are shown.
+ *
+ * @param datePattern the format of a date field, else empty
+ */
+public record ValueFormat(Kind kind, String datePattern) {
+  public static final ValueFormat UNMAPPED = new ValueFormat(Kind.UNMAPPED, "");
+
+  static final Codec<ValueFormat> CODEC =
+      Codec.of(
+          (writer, format) -> writer.writeEnum(format.kind).writeString(format.datePattern),
+          reader -> new ValueFormat(reader.readEnum(Kind.values()), reader.readString()));
+
+  /** The families of field types. Where indices disagree, the later constant applies. */
+  public enum Kind {
+    UNMAPPED,
+    BOOLEAN,
+    DATE,
+    INTEGRAL,
+    DECIMAL,
+    KEYWORD
+  }
+
+  /** Returns the format of {@code field}'s values. */
+  public static ValueFormat forField(FieldMapping field) {
+    return switch (field.type()) {
+      case TEXT, KEYWORD -> new ValueFormat(Kind.KEYWORD, "");
+      case LONG, INTEGER, SHORT, BYTE -> new ValueFormat(Kind.INTEGRAL, "");
+      case DOUBLE, FLOAT, SCALED_FLOAT -> new ValueFormat(Kind.DECIMAL, "");
+      case BOOLEAN -> new ValueFormat(Kind.BOOLEAN, "");
+      case DATE ->
+          new ValueFormat(
+              Kind.DATE,
+              Objects.requireNonNullElse(field.options().format(), DateFormat.DEFAULT_PATTERN));
+    };
+  }
+
+  /** Returns the {@code _as_string} form of a finite date or boolean, and otherwise null. */
+  public @Nullable String formatValue(double value) {
+    if (!Double.isFinite(value)) {
+      return null;
+    }
+    return switch (kind) {
+      case BOOLEAN -> Boolean.toString(value != 0);
+      case DATE -> DateFormat.forPattern(datePattern).formatMillis((long) value);
+      case UNMAPPED, INTEGRAL, DECIMAL, KEYWORD -> null;
+    };
+  }
+
+  ValueFormat merge(ValueFormat other) {
+    int order = kind.compareTo(other.kind);
+    return (order != 0 ? order : datePattern.compareTo(other.datePattern)) >= 0 ? this : other;
+  }
+}

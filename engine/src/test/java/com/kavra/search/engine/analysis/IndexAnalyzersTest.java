@@ -1,0 +1,101 @@
+package com.kavra.search.engine.analysis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.IndexSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.apache.lucene.analysis.en.EnglishAnalyzer;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IndexAnalyzersTest {
+  private static final IndexAnalyzers BUILT_IN = IndexAnalyzers.forSettings(AnalysisSettings.EMPTY);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void standardAnalyzerEqualsLuceneOnRandomText(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    TextAnalyzer expected = new TextAnalyzer(new StandardAnalyzer(), false);
+    String frequentCharacters = "abZA019__..,;:''  -#*\"@[`{é";
+    for (int round = 0; round < 20_000; round++) {
+      StringBuilder text = new StringBuilder();
+      for (int length = random.nextInt(16); length > 0; length--) {
+        char character =
+            random.nextInt(5) == 0
+                ? (char) random.nextInt(128)
+                : frequentCharacters.charAt(random.nextInt(frequentCharacters.length()));
+        text.repeat(character, random.nextInt(200) == 0 ? random.nextInt(245, 265) : 1);
+      }
+      assertThat(analyze(BUILT_IN.getAnalyzer("standard"), text.toString()))
+          .as("tokens of [%s]", text)
+          .isEqualTo(analyze(expected, text.toString()));
+    }
+  }
+
+  @Test
+  void englishAnalyzerEqualsLucene() {
+    String text = "The Runner's shoes, and 2 running SOCKS";
+    assertThat(analyze(BUILT_IN.getAnalyzer("english"), text))
+        .isEqualTo(analyze(new TextAnalyzer(new EnglishAnalyzer(), false), text));
+  }
+
+  @Test
+  void customAnalyzerAppliesFiltersInOrder() {
+    IndexAnalyzers analyzers =
+        parse(
+            """
+            {"analyzer": {"shop": {"tokenizer": "standard",
+                "filter": ["lowercase", "asciifolding", "stop", "alias", "stemmer"]}},
+             "filter": {"alias": {"type": "synonym", "synonyms": ["Sofas, couches"]}}}""");
+    assertThat(analyze(analyzers.getAnalyzer("shop"), "The CAFÉ sofas"))
+        .containsExactly("cafe+2", "sofa+1", "couch+0");
+  }
+
+  @Test
+  void arrayValuesAreSeparatedByPositionGap() {
+    assertThat(BUILT_IN.getAnalyzer("standard").listTokens(List.of("Red", "42")))
+        .containsExactly(
+            new Token("red", 0, 3, "<ALPHANUM>", 0, 1), new Token("42", 4, 6, "<NUM>", 101, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"analyzer":{"a":{"tokenizer":"ngram"}}} | unsupported tokenizer [ngram]
+          {"analyzer":{"a":{"filter":["lowercase"]}}} | [tokenizer] is required
+          {"analyzer":{"a":{"tokenizer":"standard","char_filter":"x"}}} | parameter [char_filter]
+          {"filter":{"f":{"type":"stemmer","language":"klingon"}}} | language [klingon]
+          {"filter":{"f":{"type":"synonym","synonyms":["a => b => c"]}}} | filter [f]
+          """)
+  void invalidDefinitionNamesItsCause(String analysis, String expectedMessage) {
+    assertThatThrownBy(() -> parse(analysis))
+        .isInstanceOf(KavraException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private static IndexAnalyzers parse(String analysis) {
+    return IndexAnalyzers.forSettings(
+        IndexSettings.parse(Json.MAPPER.readTree("{\"analysis\":" + analysis + "}")).getAnalysis());
+  }
+
+  private static List<String> analyze(TextAnalyzer analyzer, String text) {
+    List<String> tokens = new ArrayList<>();
+    analyzer.analyze(
+        text,
+        (utf8, offset, length, increment) ->
+            tokens.add(new String(utf8, offset, length, UTF_8) + "+" + increment));
+    return tokens;
+  }
+}
