@@ -32,22 +32,36 @@ public final class DocumentParser {
 
   private final Mapping mapping;
   private final JsonParser parser;
+  private final boolean isLenient;
   private final List<FieldValue> values = new ArrayList<>();
   private final Map<String, List<FieldMapping>> inferredFields = new HashMap<>();
   private @Nullable MappingBuilder dynamicUpdate;
   private boolean hasOnlyMappedScalars = true;
   private int startOffset;
 
-  private DocumentParser(Mapping mapping, JsonParser parser) {
+  private DocumentParser(Mapping mapping, JsonParser parser, boolean isLenient) {
+    this.isLenient = isLenient;
     this.mapping = mapping;
     this.parser = parser;
   }
 
   /** Parses a document or a patch, or throws a 400 that names the field and value at fault. */
   public static ParsedDocument parse(Mapping mapping, byte[] json) {
+    return parse(mapping, json, /* isLenient= */ false);
+  }
+
+  /**
+   * Parses a document that was valid under an earlier mapping. A value that is unmapped, or does
+   * not fit a field that was added since, stays in the source only.
+   */
+  public static ParsedDocument parseStored(Mapping mapping, byte[] json) {
+    return parse(mapping, json, /* isLenient= */ true);
+  }
+
+  private static ParsedDocument parse(Mapping mapping, byte[] json, boolean isLenient) {
     try (JsonParser parser =
         Json.MAPPER.tokenStreamFactory().createParser(ObjectReadContext.empty(), json)) {
-      return new DocumentParser(mapping, parser).parseRoot(json);
+      return new DocumentParser(mapping, parser, isLenient).parseRoot(json);
     } catch (JacksonException e) {
       throw new KavraException(
           ErrorType.MAPPER_PARSING, "failed to parse: " + e.getOriginalMessage(), e);
@@ -59,7 +73,7 @@ public final class DocumentParser {
       throw ErrorType.MAPPER_PARSING.createException("a document must be a JSON object in UTF-8");
     }
     startOffset = getTokenOffset();
-    parseMembers("", /* isInArray= */ false);
+    parseMembers("", /* hasPlainPath= */ true);
     int endOffset = getTokenOffset() + 1;
     if (parser.nextToken() != null) {
       throw ErrorType.MAPPER_PARSING.createException("unexpected content after the document");
@@ -72,21 +86,35 @@ public final class DocumentParser {
         dynamicUpdate == null ? null : dynamicUpdate.build());
   }
 
-  private void parseMembers(String objectPath, boolean isInArray) {
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      parseValue(ObjectMapping.joinPath(objectPath, name), parser.nextToken(), isInArray);
+  private void parseMembers(String objectPath, boolean hasPlainPath) {
+    String name = parser.nextName();
+    hasOnlyMappedScalars &= name != null;
+    for (; name != null; name = parser.nextName()) {
+      String path = ObjectMapping.joinPath(objectPath, name);
+      parseOrSkipValue(path, parser.nextToken(), hasPlainPath && name.indexOf('.') < 0);
     }
   }
 
-  private void parseValue(String path, JsonToken token, boolean isInArray) {
+  private void parseOrSkipValue(String path, JsonToken token, boolean hasPlainPath) {
+    try {
+      parseValue(path, token, hasPlainPath);
+    } catch (KavraException e) {
+      if (!isLenient) {
+        throw e;
+      }
+      parser.skipChildren();
+    }
+  }
+
+  private void parseValue(String path, JsonToken token, boolean hasPlainPath) {
     List<FieldMapping> fields = mapping.findFieldsAt(path);
-    hasOnlyMappedScalars &= !fields.isEmpty();
     if (fields.isEmpty() && !isContentMapped(path)) {
+      hasOnlyMappedScalars = false;
       parser.skipChildren();
     } else if (token == JsonToken.START_ARRAY) {
       hasOnlyMappedScalars = false;
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        parseValue(path, parser.currentToken(), /* isInArray= */ true);
+        parseOrSkipValue(path, parser.currentToken(), /* hasPlainPath= */ false);
       }
     } else if (token == JsonToken.VALUE_NULL) {
       hasOnlyMappedScalars = false;
@@ -97,11 +125,12 @@ public final class DocumentParser {
       if (mapping.findObject(path) == null) {
         getDynamicUpdate().addObject(ObjectMapping.create(path));
       }
-      parseMembers(path, isInArray);
+      parseMembers(path, hasPlainPath);
     } else if (fields.isEmpty()) {
+      hasOnlyMappedScalars = false;
       inferScalar(path, token);
     } else {
-      addScalar(fields, isInArray);
+      addScalar(fields, hasPlainPath);
     }
   }
 
@@ -145,7 +174,7 @@ public final class DocumentParser {
     }
   }
 
-  private void addScalar(List<FieldMapping> fields, boolean isInArray) {
+  private void addScalar(List<FieldMapping> fields, boolean hasPlainPath) {
     String text = parser.getString();
     int offset = getTokenOffset();
     int length =
@@ -161,7 +190,7 @@ public final class DocumentParser {
         checkKeywordLength(field, text);
       }
       long number = field.type().isNumeric() ? encodeNumber(field, text) : 0;
-      values.add(new FieldValue(field, text, number, offset - startOffset, length, isInArray));
+      values.add(new FieldValue(field, text, number, offset - startOffset, length, hasPlainPath));
     }
   }
 

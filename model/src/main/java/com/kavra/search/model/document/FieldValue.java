@@ -9,7 +9,8 @@ import com.kavra.search.model.mapping.FieldMapping;
  * @param number for a numeric field, the encoded value; otherwise 0
  * @param offset the index in the source of the value's JSON token, quotes included
  * @param length the token's length in bytes
- * @param isInArray whether the value, or an object that holds it, is an array element
+ * @param hasPlainPath whether neither the value nor an object that holds it is an array element or
+ *     has a key with a dot, so that a patch with the same keys replaces exactly this value
  */
 public record FieldValue(
-    FieldMapping field, String text, long number, int offset, int length, boolean isInArray) {}
+    FieldMapping field, String text, long number, int offset, int length, boolean hasPlainPath) {}

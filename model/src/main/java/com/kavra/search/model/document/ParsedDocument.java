@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source the JSON object from its first brace to its last
  * @param values the values of mapped fields in source order, each followed by its multi-fields'
- * @param hasOnlyMappedScalars whether every member is a scalar that appears in {@code values}
+ * @param hasOnlyMappedScalars whether every member is a scalar that appears in {@code values}, or
+ *     an object of at least one such member
  * @param dynamicUpdate the fields and objects that must be added to the mapping, with {@link
  *     Mapping#mergeDynamic}, before the document is parsed again and written; or null
  */

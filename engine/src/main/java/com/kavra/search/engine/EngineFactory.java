@@ -1,0 +1,38 @@
+package com.kavra.search.engine;
+
+import com.kavra.search.model.mapping.IndexSchema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the engines of a node's replicas. */
+public interface EngineFactory {
+  /**
+   * Returns the state that was passed to {@link ShardEngine#writeCheckpoint}. Blocks on file I/O.
+   *
+   * @throws IOException if it cannot be read or fails its checksum
+   */
+  byte[] readCheckpointState(Path checkpointDirectory) throws IOException;
+
+  /**
+   * Opens an engine. Blocks on file I/O, and may be called on any thread.
+   *
+   * @param workingDirectory a directory for this engine alone, whose content is deleted first. It
+   *     must be on the file system of the checkpoints, exports and imports, which are hard links.
+   * @param checkpointDirectory the checkpoint to start from, or null to start empty. It is not
+   *     modified, and may be deleted afterwards.
+   * @param schema the schema as of that checkpoint
+   * @param writerExecutor runs tasks on the writer thread
+   * @param layoutListener runs on the writer thread after a flush or merge has replaced leaves. It
+   *     should replace the published snapshot, so that the old leaves are freed.
+   * @throws IOException if a file is missing or fails its checksum
+   */
+  ShardEngine open(
+      Path workingDirectory,
+      @Nullable Path checkpointDirectory,
+      IndexSchema schema,
+      Executor writerExecutor,
+      Runnable layoutListener)
+      throws IOException;
+}

@@ -1,0 +1,39 @@
+package com.kavra.search.engine;
+
+import com.kavra.search.model.PartitionId;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable view of a shard's documents (I5). Each live document is live in exactly one leaf
+ * (I8). Thread-safe, and takes no lock.
+ *
+ * <p>Reference-counted. A snapshot keeps files open and makes the engine keep overwritten values,
+ * so every reference must be released, and nothing obtained from it may be read afterwards.
+ */
+public interface EngineSnapshot {
+  /** Returns the segments, then the chunks of the write buffer. */
+  List<Leaf> getLeaves();
+
+  /** Returns the live document with {@code id} in one of {@code partitions}, if there is one. */
+  @Nullable DocumentAddress find(String id, Predicate<PartitionId> partitions);
+
+  /** Returns the live document with {@code id} in one of {@code partitions}, if there is one. */
+  @Nullable DocumentState getDocument(String id, Predicate<PartitionId> partitions);
+
+  /** Returns the number of live documents in all partitions. */
+  long getLiveDocumentCount();
+
+  /** Returns how many writes have created, deleted or re-analysed a document on this shard. */
+  long getTextChangeCount();
+
+  /** Returns exact statistics of the live documents, which are 0 for an unknown field. */
+  FieldStatistics getFieldStatistics(String fieldName);
+
+  /** Adds a reference and returns true, unless the last one was already released. */
+  boolean tryRetain();
+
+  /** Removes a reference. */
+  void release();
+}

@@ -1,0 +1,64 @@
+package com.kavra.search.engine;
+
+import com.kavra.search.engine.column.DocumentBits;
+import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.model.PartitionId;
+import java.io.IOException;
+import java.util.Set;
+import org.apache.lucene.index.Terms;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One segment or one chunk of the write buffer, as of a snapshot. Documents are numbered from 0.
+ * Thread-safe, and valid while its snapshot is retained.
+ */
+public interface Leaf {
+  /**
+   * Returns the inverted index of a field, or null if it has no term in this leaf. Text fields have
+   * frequencies and positions. Postings and {@code docFreq} include documents that are not live.
+   */
+  @Nullable Terms getTerms(String fieldName) throws IOException;
+
+  /** Returns the token counts of a text or keyword field, or null if no document has the field. */
+  @Nullable FieldLengths getFieldLengths(String fieldName);
+
+  /**
+   * Returns the scope for which terms, lengths, ids and partitions never change, or null for the
+   * buffer chunk that is still growing.
+   */
+  @Nullable CacheScope getCacheScope();
+
+  /** Returns one more than the highest document number. */
+  int getMaxDocument();
+
+  /** Returns the number of live documents. */
+  int getLiveDocumentCount();
+
+  /** Returns a new reader of the live documents. */
+  DocumentBits getLiveDocuments();
+
+  /** Returns a new reader of a column, or null if no document of this leaf has the field. */
+  @Nullable NumericColumn getColumn(String fieldName);
+
+  /** Returns {@code DocumentIds.computeHash} of the document's id. */
+  long getTieKey(int document);
+
+  /** Returns {@code getPartition(document).toOrdinal()} without allocating. */
+  int getPartitionOrdinal(int document);
+
+  default PartitionId getPartition(int document) {
+    return PartitionId.fromOrdinal(getPartitionOrdinal(document));
+  }
+
+  /** Returns a superset of the partitions that have a live document in this leaf. */
+  Set<PartitionId> getPartitions();
+
+  String getId(int document);
+
+  long getVersion(int document);
+
+  long getSequenceNumber(int document);
+
+  /** Returns the UTF-8 JSON of a live document, with every update of this snapshot applied. */
+  byte[] getSource(int document);
+}

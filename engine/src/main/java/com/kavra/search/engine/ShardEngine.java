@@ -1,0 +1,87 @@
+package com.kavra.search.engine;
+
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's documents, versions, tombstones and {@code _seq_no} counters, by partition.
+ *
+ * <p>Confined to the shard's writer thread unless a method says otherwise, and no method blocks on
+ * file I/O. Outcomes depend only on the sequence of calls, never on when flushes and merges ran, so
+ * replicas agree. Futures complete on a background thread.
+ */
+public interface ShardEngine extends AutoCloseable {
+  /** Uses {@code schema}, an extension of the current one, for later writes. */
+  void setSchema(IndexSchema schema);
+
+  /**
+   * Applies one write. A conflict or an invalid document is an outcome, not an exception.
+   *
+   * @param timestampMillis the log entry's time, which a tombstone keeps
+   */
+  OperationOutcome apply(PartitionId partition, WriteOperation operation, long timestampMillis);
+
+  /** Returns the one of {@code partitions} that holds {@code id} or its tombstone, if any does. */
+  @Nullable PartitionId findPartition(String id, Predicate<PartitionId> partitions);
+
+  /** Removes the tombstones of {@code partitions} that were written before {@code limitMillis}. */
+  void expireTombstones(Predicate<PartitionId> partitions, long limitMillis);
+
+  /** Returns a snapshot of every write so far, with one reference that the caller releases. */
+  EngineSnapshot createSnapshot();
+
+  PartitionStatistics getPartitionStatistics(PartitionId partition);
+
+  /** Returns the resource use as of the last snapshot. Thread-safe. */
+  EngineStatistics getStatistics();
+
+  /**
+   * Returns whether the write buffer is at its memory limit. Writes are still applied: it is for
+   * the leader to refuse those that are not {@link WriteOperation#isColumnUpdate}. Thread-safe.
+   */
+  boolean isBufferFull();
+
+  /**
+   * Captures the current content, and writes it with {@code state} to {@code directory}, which is
+   * created and must be empty. When the future completes, the directory holds only regular files,
+   * which are durable and never change. The caller owns it: it may be renamed, copied or deleted.
+   */
+  CompletableFuture<Void> writeCheckpoint(Path directory, byte[] state);
+
+  /** Like {@link #writeCheckpoint}, for the content of one partition. */
+  CompletableFuture<Void> exportPartition(PartitionId partition, Path directory);
+
+  /** Verifies and loads an export in the background, leaving {@code directory} intact. */
+  CompletableFuture<PreparedImport> prepareImport(Path directory);
+
+  /** Adds an import that this engine prepared, replacing any content of that partition. */
+  void attachPartition(PreparedImport preparedImport);
+
+  /** Removes the documents, tombstones and counter of {@code partition}. */
+  void dropPartition(PartitionId partition);
+
+  /** Returns the document or tombstone with {@code id}, or null if the partition has neither. */
+  @Nullable DocumentState getDocumentState(PartitionId partition, String id);
+
+  /**
+   * Stores {@code state} as it is, and advances the partition's counter past its sequence number.
+   */
+  void putDocumentState(PartitionId partition, DocumentState state);
+
+  /** Removes the document or tombstone with {@code id}, leaving no tombstone. */
+  void removeDocumentState(PartitionId partition, String id);
+
+  /** Returns the {@code _seq_no} that the next change to {@code partition} gets. */
+  long getNextSequenceNumber(PartitionId partition);
+
+  /** Raises the next {@code _seq_no} of {@code partition} to at least {@code sequenceNumber}. */
+  void advanceSequenceNumber(PartitionId partition, long sequenceNumber);
+
+  /** Cancels background work. Files are closed when the last snapshot is released. */
+  @Override
+  void close();
+}

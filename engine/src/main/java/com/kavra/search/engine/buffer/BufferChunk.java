@@ -1,0 +1,268 @@
+package com.kavra.search.engine.buffer;
+
+import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.engine.leaf.FileFormat;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.WorkingDirectory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One chunk of the write buffer. The shard's writer thread adds a document by calling {@link
+ * #startFieldValue} for each text or keyword value and then {@link #addDocument}. Any thread may
+ * read the documents added so far.
+ *
+ * <p>A checkpoint stores the chunk in analysed form, so that recovery neither repeats the analysis
+ * nor depends on the mapping at that time.
+ */
+public final class BufferChunk implements LeafContent {
+  /** The number of documents that a chunk can hold. */
+  public static final int MAX_DOCUMENT_COUNT = Occurrences.MAX_DOCUMENT_COUNT;
+
+  /** The extension of a chunk's only file. */
+  public static final String EXTENSION = "buffer";
+
+  private static final FileFormat FORMAT = new FileFormat("KavraBufferChunk", 1);
+
+  private final WorkingDirectory workingDirectory;
+  private final int maxTailTokenCount;
+  private final BufferedDocuments documents = new BufferedDocuments();
+  private final SlicePool pool = new SlicePool();
+  private final List<BufferField> startedFields = new ArrayList<>();
+  private volatile @Nullable BufferField[] fieldsByOrdinal = new BufferField[0];
+  private volatile int[] fieldOrdinals = new int[0];
+
+  /** The file that holds the first {@link #persistedCount} documents. Guarded by this. */
+  private @Nullable LeafFiles persistedFiles;
+
+  private int persistedCount;
+  private volatile long diskBytes;
+
+  /**
+   * Creates an empty chunk.
+   *
+   * @param maxTailTokenCount the tokens that a field collects before it gives them postings
+   */
+  public BufferChunk(WorkingDirectory workingDirectory, int maxTailTokenCount) {
+    this.workingDirectory = workingDirectory;
+    this.maxTailTokenCount = maxTailTokenCount;
+  }
+
+  /** Loads a chunk from {@code files} in the working directory, which it then owns. */
+  public static BufferChunk load(WorkingDirectory workingDirectory, LeafFiles files)
+      throws IOException {
+    BufferChunk chunk = new BufferChunk(workingDirectory, 0);
+    FORMAT.read(workingDirectory.getDirectory(), files.getFileNames().getFirst(), chunk::readFrom);
+    chunk.setPersisted(files, chunk.getDocumentCount());
+    return chunk;
+  }
+
+  /** Returns the field that takes the tokens of a value of the next document. */
+  public BufferField startFieldValue(int fieldOrdinal, boolean hasPositions) {
+    BufferField field = getField(fieldOrdinal);
+    if (field == null) {
+      field = addField(fieldOrdinal, hasPositions);
+    }
+    if (field.startDocument(documents.getCount())) {
+      startedFields.add(field);
+    }
+    return field;
+  }
+
+  /** Completes the next document. */
+  public void addDocument(DocumentKey key, int partitionOrdinal, byte[] sourceRecord) {
+    for (BufferField field : startedFields) {
+      field.finishDocument();
+    }
+    startedFields.clear();
+    documents.add(key, partitionOrdinal, sourceRecord, 0);
+  }
+
+  /** Adds a tombstone as the next document. */
+  public void addTombstone(DocumentKey key, int partitionOrdinal, long deletedAtMillis) {
+    documents.add(key, partitionOrdinal, new byte[0], deletedAtMillis);
+  }
+
+  @Override
+  public int getDocumentCount() {
+    return documents.getCount();
+  }
+
+  @Override
+  public int getLiveDocumentLimit(int documentCount) {
+    return documentCount;
+  }
+
+  @Override
+  public int findDocument(DocumentKey key, int documentCount, IntPredicate filter) {
+    return documents.find(key, documentCount, filter);
+  }
+
+  @Override
+  public byte[] getId(int document) {
+    return documents.get(document).id();
+  }
+
+  @Override
+  public long getIdHash(int document) {
+    return documents.get(document).idHash();
+  }
+
+  @Override
+  public int getPartitionOrdinal(int document) {
+    return documents.get(document).partitionOrdinal();
+  }
+
+  @Override
+  public byte[] readSourceRecord(int document) {
+    return documents.get(document).sourceRecord();
+  }
+
+  @Override
+  public int getSourceRecordLength(int document) {
+    return readSourceRecord(document).length;
+  }
+
+  @Override
+  public long getDeletedAtMillis(int document) {
+    return documents.get(document).deletedAtMillis();
+  }
+
+  @Override
+  public int[] getInvertedFields() {
+    return fieldOrdinals;
+  }
+
+  @Override
+  public @Nullable Terms getTerms(int fieldOrdinal, int documentCount) {
+    BufferField field = getField(fieldOrdinal);
+    return field == null ? null : new BufferTerms(field, documentCount);
+  }
+
+  @Override
+  public @Nullable FieldLengths getFieldLengths(int fieldOrdinal) {
+    return getField(fieldOrdinal);
+  }
+
+  /** The files stay valid until a call with another {@code documentCount}. */
+  @Override
+  public synchronized LeafFiles persist(int documentCount) throws IOException {
+    if (persistedFiles != null && persistedCount == documentCount) {
+      return persistedFiles;
+    }
+    delete();
+    LeafFiles files = new LeafFiles(workingDirectory.createBaseName(), List.of(EXTENSION));
+    try {
+      FORMAT.write(
+          workingDirectory.getDirectory(),
+          files.getFileNames().getFirst(),
+          output -> writeTo(output, documentCount));
+    } catch (IOException e) {
+      workingDirectory.delete(files);
+      throw e;
+    }
+    setPersisted(files, documentCount);
+    return files;
+  }
+
+  /** Does nothing: a chunk is read from memory, never from its file. */
+  @Override
+  public void verifyChecksums() {}
+
+  /** Only the writer thread may call this while the chunk grows. */
+  @Override
+  public long getMemoryBytes() {
+    long totalBytes = documents.getMemoryBytes() + pool.getMemoryBytes();
+    for (BufferField field : fieldsByOrdinal) {
+      totalBytes += field == null ? 0 : field.getMemoryBytes();
+    }
+    return totalBytes;
+  }
+
+  @Override
+  public long getDiskBytes() {
+    return diskBytes;
+  }
+
+  @Override
+  public synchronized void delete() throws IOException {
+    if (persistedFiles != null) {
+      workingDirectory.delete(persistedFiles);
+      persistedFiles = null;
+    }
+  }
+
+  private synchronized void setPersisted(LeafFiles files, int documentCount) throws IOException {
+    persistedFiles = files;
+    persistedCount = documentCount;
+    diskBytes = workingDirectory.computeSize(files);
+  }
+
+  private @Nullable BufferField getField(int fieldOrdinal) {
+    @Nullable BufferField[] fields = fieldsByOrdinal;
+    return fieldOrdinal < fields.length ? fields[fieldOrdinal] : null;
+  }
+
+  private BufferField addField(int fieldOrdinal, boolean hasPositions) {
+    BufferField field = new BufferField(hasPositions, maxTailTokenCount, pool);
+    @Nullable BufferField[] fields =
+        Arrays.copyOf(fieldsByOrdinal, Math.max(fieldsByOrdinal.length, fieldOrdinal + 1));
+    fields[fieldOrdinal] = field;
+    fieldsByOrdinal = fields;
+    int[] ordinals = Arrays.copyOf(fieldOrdinals, fieldOrdinals.length + 1);
+    ordinals[ordinals.length - 1] = fieldOrdinal;
+    fieldOrdinals = ordinals;
+    return field;
+  }
+
+  private void writeTo(DataOutput output, int documentCount) throws IOException {
+    output.writeVInt(documentCount);
+    for (int document = 0; document < documentCount; document++) {
+      BufferedDocuments.Row row = documents.get(document);
+      writeByteArray(output, row.id());
+      output.writeVInt(row.partitionOrdinal());
+      writeByteArray(output, row.sourceRecord());
+      output.writeZLong(row.deletedAtMillis());
+    }
+    int[] ordinals = fieldOrdinals;
+    output.writeVInt(ordinals.length);
+    for (int ordinal : ordinals) {
+      BufferField field = Objects.requireNonNull(getField(ordinal));
+      output.writeVInt(ordinal);
+      output.writeByte((byte) (field.hasPositions() ? 1 : 0));
+      field.writeTo(output, documentCount);
+    }
+  }
+
+  private BufferChunk readFrom(DataInput input) throws IOException {
+    int documentCount = input.readVInt();
+    for (int document = 0; document < documentCount; document++) {
+      DocumentKey key = DocumentKey.of(readByteArray(input));
+      documents.add(key, input.readVInt(), readByteArray(input), input.readZLong());
+    }
+    for (int remainingFields = input.readVInt(); remainingFields > 0; remainingFields--) {
+      addField(input.readVInt(), input.readByte() != 0).readFrom(input, documentCount);
+    }
+    return this;
+  }
+
+  private static void writeByteArray(DataOutput output, byte[] bytes) throws IOException {
+    output.writeVInt(bytes.length);
+    output.writeBytes(bytes, bytes.length);
+  }
+
+  private static byte[] readByteArray(DataInput input) throws IOException {
+    byte[] bytes = new byte[input.readVInt()];
+    input.readBytes(bytes, 0, bytes.length);
+    return bytes;
+  }
+}

@@ -1,0 +1,174 @@
+package com.kavra.search.engine.buffer;
+
+import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.analysis.TokenSink;
+import com.kavra.search.engine.leaf.ByteStringTable;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * The tokens of one text or keyword field in one buffer chunk. New tokens go to an unindexed tail,
+ * which is moved into postings lists when it reaches its limit, so that the cost of reading a term
+ * follows its own frequency and not the size of the chunk. See journal/write-buffer.md.
+ *
+ * <p>The shard's writer thread adds tokens, and any thread may read.
+ */
+public final class BufferField implements FieldLengths, TokenSink {
+  private final boolean hasPositions;
+  private final int maxTailTokenCount;
+  private final ByteStringTable terms = new ByteStringTable();
+  private final SortedTermIds sortedTermIds = new SortedTermIds(terms);
+  private final PostingsLists lists;
+  private volatile UnindexedTail tail = new UnindexedTail(0, 0);
+
+  /** Each document's token count plus 1, and 0 if it lacks the field. */
+  private volatile char[] lengths = new char[0];
+
+  private int currentDocument = -1;
+  private int position;
+  private int tokenCount;
+
+  BufferField(boolean hasPositions, int maxTailTokenCount, SlicePool pool) {
+    this.hasPositions = hasPositions;
+    this.maxTailTokenCount = maxTailTokenCount;
+    this.lists = new PostingsLists(pool);
+  }
+
+  @Override
+  public void addToken(byte[] utf8, int offset, int length, int positionIncrement) {
+    position += positionIncrement;
+    int termId = terms.add(utf8, offset, length);
+    int storedPosition = hasPositions ? Math.max(0, position) : 0;
+    UnindexedTail currentTail = tail;
+    currentTail.append(termId, Occurrences.createEntry(currentDocument, storedPosition));
+    if (storedPosition >= Occurrences.ESCAPED_POSITION) {
+      currentTail.append(termId, ~storedPosition);
+    }
+    tokenCount += positionIncrement > 0 ? 1 : 0;
+  }
+
+  /** Leaves {@code positionCount} positions unused, as between the values of an array. */
+  public void skipPositions(int positionCount) {
+    position += positionCount;
+  }
+
+  @Override
+  public int get(int document) {
+    char[] current = lengths;
+    return document < current.length ? current[document] - 1 : MISSING;
+  }
+
+  /** Starts {@code document} and returns true, unless it is already the current one. */
+  boolean startDocument(int document) {
+    if (document == currentDocument) {
+      return false;
+    }
+    currentDocument = document;
+    position = -1;
+    tokenCount = 0;
+    return true;
+  }
+
+  void finishDocument() {
+    setLength(currentDocument, Math.min(tokenCount, MAX_LENGTH));
+    UnindexedTail currentTail = tail;
+    currentTail.publish();
+    if (currentTail.getTokenCount() >= maxTailTokenCount) {
+      currentTail.invertInto(lists);
+      tail = new UnindexedTail(currentDocument + 1, maxTailTokenCount + maxTailTokenCount / 2);
+    }
+  }
+
+  boolean hasPositions() {
+    return hasPositions;
+  }
+
+  ByteStringTable getTerms() {
+    return terms;
+  }
+
+  SortedTermIds getSortedTermIds() {
+    return sortedTermIds;
+  }
+
+  /** Sets {@code entries} to a term's occurrences in the first {@code documentCount} documents. */
+  void readOccurrences(int termId, int documentCount, IntsRefBuilder entries) {
+    // The tail is read first: the lists then hold at least everything before it.
+    UnindexedTail currentTail = tail;
+    lists.copyList(termId, entries);
+    if (documentCount > currentTail.getFirstDocument()) {
+      truncate(entries, currentTail.getFirstDocument());
+      currentTail.scan(termId, entries);
+    }
+    truncate(entries, documentCount);
+  }
+
+  long getMemoryBytes() {
+    return terms.getMemoryBytes()
+        + lists.getMemoryBytes()
+        + tail.getMemoryBytes()
+        + (long) lengths.length * Character.BYTES;
+  }
+
+  /** Writes the lengths and occurrences of the first {@code documentCount} documents. */
+  void writeTo(DataOutput output, int documentCount) throws IOException {
+    for (int document = 0; document < documentCount; document++) {
+      output.writeZInt(get(document));
+    }
+    int termCount = terms.getCount();
+    output.writeVInt(termCount);
+    BytesRef term = new BytesRef();
+    IntsRefBuilder entries = new IntsRefBuilder();
+    for (int termId = 0; termId < termCount; termId++) {
+      terms.get(termId, term);
+      output.writeVInt(term.length);
+      output.writeBytes(term.bytes, term.offset, term.length);
+      readOccurrences(termId, documentCount, entries);
+      output.writeVInt(entries.length());
+      for (int i = 0; i < entries.length(); i++) {
+        output.writeInt(entries.intAt(i));
+      }
+    }
+  }
+
+  /** Fills this empty field from the output of {@link #writeTo}. */
+  void readFrom(DataInput input, int documentCount) throws IOException {
+    for (int document = 0; document < documentCount; document++) {
+      setLength(document, input.readZInt());
+    }
+    for (int remainingTerms = input.readVInt(); remainingTerms > 0; remainingTerms--) {
+      byte[] term = new byte[input.readVInt()];
+      input.readBytes(term, 0, term.length);
+      int termId = terms.add(term, 0, term.length);
+      for (int remainingEntries = input.readVInt(); remainingEntries > 0; remainingEntries--) {
+        lists.append(termId, input.readInt());
+      }
+    }
+    tail = new UnindexedTail(documentCount, 0);
+  }
+
+  private void setLength(int document, int length) {
+    char[] current = lengths;
+    if (document >= current.length) {
+      current = Arrays.copyOf(current, Math.max(document + 1, current.length * 2));
+      lengths = current;
+    }
+    current[document] = (char) (length + 1);
+  }
+
+  /** Removes the entries of the documents from {@code documentLimit} on. */
+  private static void truncate(IntsRefBuilder entries, int documentLimit) {
+    for (int i = entries.length() - 1; i >= 0; i--) {
+      int document = Occurrences.getDocument(entries.intAt(i));
+      if (document >= documentLimit) {
+        entries.setLength(i);
+      } else if (document >= 0) {
+        return;
+      }
+    }
+  }
+}

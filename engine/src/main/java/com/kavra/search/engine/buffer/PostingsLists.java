@@ -1,0 +1,87 @@
+package com.kavra.search.engine.buffer;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * One append-only list of {@link Occurrences} entries for each term of a field. A list is a chain
+ * of growing slices, each followed by the address of the next. One thread appends, and any thread
+ * may read.
+ */
+final class PostingsLists {
+  private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final int MIN_SLICE_LENGTH = 3;
+  private static final int MAX_SLICE_LENGTH = 255;
+
+  private static final int FIRST_ADDRESS = 0;
+  private static final int WRITE_ADDRESS = 1;
+  private static final int LINK_ADDRESS = 2;
+  private static final int ENTRY_COUNT = 3;
+  private static final int HEADER_LENGTH = 4;
+
+  private final SlicePool pool;
+  private volatile int[] headers = new int[0];
+
+  PostingsLists(SlicePool pool) {
+    this.pool = pool;
+  }
+
+  void append(int termId, int entry) {
+    int header = termId * HEADER_LENGTH;
+    int[] current = headers;
+    if (header >= current.length) {
+      current = Arrays.copyOf(current, Math.max(header + HEADER_LENGTH, current.length * 2));
+      headers = current;
+    }
+    int entryCount = current[header + ENTRY_COUNT];
+    int address = current[header + WRITE_ADDRESS];
+    if (address == current[header + LINK_ADDRESS]) {
+      address = addSlice(current, header, entryCount);
+    }
+    pool.set(address, entry);
+    current[header + WRITE_ADDRESS] = address + 1;
+    ELEMENT.setRelease(current, header + ENTRY_COUNT, entryCount + 1);
+  }
+
+  /** Replaces the content of {@code entries} with the list of {@code termId}. */
+  void copyList(int termId, IntsRefBuilder entries) {
+    int header = termId * HEADER_LENGTH;
+    int[] current = headers;
+    entries.clear();
+    if (header >= current.length) {
+      return;
+    }
+    int entryCount = (int) ELEMENT.getAcquire(current, header + ENTRY_COUNT);
+    entries.growNoCopy(entryCount);
+    entries.setLength(entryCount);
+    int address = current[header + FIRST_ADDRESS];
+    for (int copiedCount = 0; copiedCount < entryCount; ) {
+      int length = Math.min(getSliceLength(copiedCount), entryCount - copiedCount);
+      pool.copySlice(address, entries.ints(), copiedCount, length);
+      copiedCount += length;
+      address = pool.get(address + length);
+    }
+  }
+
+  long getMemoryBytes() {
+    return (long) headers.length * Integer.BYTES;
+  }
+
+  private int addSlice(int[] current, int header, int entryCount) {
+    int length = getSliceLength(entryCount);
+    int address = pool.allocate(length + 1);
+    if (entryCount == 0) {
+      current[header + FIRST_ADDRESS] = address;
+    } else {
+      pool.set(current[header + LINK_ADDRESS], address);
+    }
+    current[header + LINK_ADDRESS] = address + length;
+    return address;
+  }
+
+  private static int getSliceLength(int precedingEntryCount) {
+    return Math.clamp(precedingEntryCount, MIN_SLICE_LENGTH, MAX_SLICE_LENGTH);
+  }
+}

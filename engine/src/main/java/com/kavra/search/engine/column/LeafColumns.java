@@ -1,0 +1,198 @@
+package com.kavra.search.engine.column;
+
+import static com.kavra.search.engine.column.VersionedArray.ABSENT;
+import static com.kavra.search.engine.column.VersionedArray.LATEST;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything about a leaf's documents that can change: status, version, {@code _seq_no} and column
+ * values. One thread writes: the one that builds the leaf, and after that the shard's writer. Any
+ * thread may read, as of the {@code version} (an {@link UndoLog} position) of an open snapshot.
+ */
+public final class LeafColumns {
+  private final UndoLog undoLog;
+  private final VersionedBits liveDocuments;
+  private final VersionedBits tombstones;
+
+  /** The version of document d is at 2d and its sequence number at 2d + 1: one cache line. */
+  private final VersionedArray revisions;
+
+  private volatile @Nullable MutableColumn[] columnsByOrdinal = new MutableColumn[0];
+  private final int expectedDocumentCount;
+  private int liveCount;
+  private int tombstoneCount;
+
+  /** Creates empty columns. {@code expectedDocumentCount} is 0 if it is not known. */
+  public LeafColumns(UndoLog undoLog, int expectedDocumentCount) {
+    this.undoLog = undoLog;
+    this.expectedDocumentCount = expectedDocumentCount;
+    liveDocuments = new VersionedBits(undoLog);
+    tombstones = new VersionedBits(undoLog);
+    revisions = new VersionedArray(undoLog, MutableColumn.BLOCK_SHIFT, 0);
+    revisions.ensureCapacity(Math.multiplyExact(expectedDocumentCount, 2));
+  }
+
+  public DocumentStatus getStatus(int document, long version) {
+    if (liveDocuments.contains(document, version)) {
+      return DocumentStatus.LIVE;
+    }
+    return tombstones.contains(document, version) ? DocumentStatus.TOMBSTONE : DocumentStatus.DEAD;
+  }
+
+  /** Changes the status of a document in a leaf that snapshots may read. */
+  public void setStatus(int document, DocumentStatus status) {
+    updateCounts(document, status);
+    liveDocuments.set(document, status == DocumentStatus.LIVE);
+    tombstones.set(document, status == DocumentStatus.TOMBSTONE);
+  }
+
+  public long getDocumentVersion(int document, long version) {
+    return revisions.get(document * 2, version);
+  }
+
+  public long getSequenceNumber(int document, long version) {
+    return revisions.get(document * 2 + 1, version);
+  }
+
+  /** Changes the version and sequence number of a document that snapshots may read. */
+  public void setRevision(int document, long documentVersion, long sequenceNumber) {
+    revisions.set(document * 2, documentVersion);
+    revisions.set(document * 2 + 1, sequenceNumber);
+  }
+
+  /** Sets the version and sequence number of a document that no snapshot reads yet. */
+  public void initializeRevision(int document, long documentVersion, long sequenceNumber) {
+    revisions.initialize(document * 2, documentVersion);
+    revisions.initialize(document * 2 + 1, sequenceNumber);
+  }
+
+  public VersionedBits getLiveDocuments() {
+    return liveDocuments;
+  }
+
+  public VersionedBits getTombstones() {
+    return tombstones;
+  }
+
+  public int getLiveCount() {
+    return liveCount;
+  }
+
+  public int getTombstoneCount() {
+    return tombstoneCount;
+  }
+
+  /** Returns one more than the highest field ordinal that has a column. */
+  public int getOrdinalLimit() {
+    return columnsByOrdinal.length;
+  }
+
+  public @Nullable MutableColumn getColumn(int fieldOrdinal) {
+    @Nullable MutableColumn[] columns = columnsByOrdinal;
+    return fieldOrdinal < columns.length ? columns[fieldOrdinal] : null;
+  }
+
+  public MutableColumn getOrCreateColumn(int fieldOrdinal) {
+    MutableColumn column = getColumn(fieldOrdinal);
+    if (column == null) {
+      column = new MutableColumn(undoLog);
+      column.ensureCapacity(expectedDocumentCount);
+      @Nullable MutableColumn[] columns =
+          Arrays.copyOf(columnsByOrdinal, Math.max(getOrdinalLimit(), fieldOrdinal + 1));
+      columns[fieldOrdinal] = column;
+      columnsByOrdinal = columns;
+    }
+    return column;
+  }
+
+  /**
+   * Adds documents of {@code source} as of {@code version} to these unpublished columns.
+   *
+   * @param documentMap the new number of each document, or -1. New numbers of live documents
+   *     increase, and are above those of earlier calls.
+   */
+  public void addDocuments(LeafColumns source, long version, int[] documentMap) {
+    for (int document = 0; document < documentMap.length; document++) {
+      if (documentMap[document] >= 0) {
+        copyStatusAndRevision(source, version, document, documentMap[document]);
+      }
+    }
+    for (int ordinal = 0; ordinal < source.getOrdinalLimit(); ordinal++) {
+      MutableColumn sourceColumn = source.getColumn(ordinal);
+      if (sourceColumn != null) {
+        addValues(ordinal, sourceColumn, version, documentMap);
+      }
+    }
+  }
+
+  /** Copies the latest state of a document that {@link #addDocuments} added earlier. */
+  public void refreshDocument(LeafColumns source, int sourceDocument, int document) {
+    copyStatusAndRevision(source, LATEST, sourceDocument, document);
+    for (int ordinal = 0; ordinal < source.getOrdinalLimit(); ordinal++) {
+      MutableColumn sourceColumn = source.getColumn(ordinal);
+      if (sourceColumn != null) {
+        int literalFormat = sourceColumn.getLiteralFormat(sourceDocument, LATEST);
+        if (literalFormat != MutableColumn.UNCHANGED) {
+          long value = sourceColumn.getFlatValue(sourceDocument, LATEST);
+          getOrCreateColumn(ordinal).overwrite(document, value, literalFormat);
+        }
+      }
+    }
+  }
+
+  public long getMemoryBytes() {
+    long totalBytes =
+        liveDocuments.getMemoryBytes() + tombstones.getMemoryBytes() + revisions.getMemoryBytes();
+    for (MutableColumn column : columnsByOrdinal) {
+      totalBytes += column == null ? 0 : column.getMemoryBytes();
+    }
+    return totalBytes;
+  }
+
+  /** Sets the status of a document in columns that no snapshot reads yet. */
+  void initializeStatus(int document, DocumentStatus status) {
+    updateCounts(document, status);
+    liveDocuments.initialize(document, status == DocumentStatus.LIVE);
+    tombstones.initialize(document, status == DocumentStatus.TOMBSTONE);
+  }
+
+  private void updateCounts(int document, DocumentStatus status) {
+    DocumentStatus previous = getStatus(document, LATEST);
+    liveCount +=
+        (status == DocumentStatus.LIVE ? 1 : 0) - (previous == DocumentStatus.LIVE ? 1 : 0);
+    tombstoneCount +=
+        (status == DocumentStatus.TOMBSTONE ? 1 : 0)
+            - (previous == DocumentStatus.TOMBSTONE ? 1 : 0);
+  }
+
+  private void copyStatusAndRevision(
+      LeafColumns source, long version, int sourceDocument, int document) {
+    initializeStatus(document, source.getStatus(sourceDocument, version));
+    initializeRevision(
+        document,
+        source.getDocumentVersion(sourceDocument, version),
+        source.getSequenceNumber(sourceDocument, version));
+  }
+
+  private void addValues(int ordinal, MutableColumn source, long version, int[] documentMap) {
+    NumericColumn values = source.openReader(version, documentMap.length);
+    for (int document = 0; document < documentMap.length; document++) {
+      int newDocument = documentMap[document];
+      if (newDocument < 0) {
+        continue;
+      }
+      long value = values.get(document);
+      if (value != ABSENT) {
+        MutableColumn column = getOrCreateColumn(ordinal);
+        column.addFlatValue(newDocument, value);
+        column.initializeLiteralFormat(newDocument, source.getLiteralFormat(document, version));
+      } else if (values.hasValue(document)) {
+        long[] overflowValues = values.getValues(document);
+        getOrCreateColumn(ordinal)
+            .addOverflowValues(newDocument, overflowValues, overflowValues.length);
+      }
+    }
+  }
+}

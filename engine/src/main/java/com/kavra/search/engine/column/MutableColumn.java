@@ -1,0 +1,161 @@
+package com.kavra.search.engine.column;
+
+import static com.kavra.search.engine.column.VersionedArray.ABSENT;
+
+import java.util.Arrays;
+
+/**
+ * The values of one numeric, date or boolean field in one leaf, as the writer thread sees them.
+ *
+ * <p>A document with one value keeps it in a flat array, where {@link #update} overwrites it. Other
+ * values (those in JSON arrays, and {@code Long.MIN_VALUE}) are immutable overflow values. Block
+ * bounds only widen, so they hold for every snapshot.
+ *
+ * <p>An updated value also has a 4-bit literal format, which says how to write it into the source.
+ */
+public final class MutableColumn {
+  /** The base 2 logarithm of the number of documents that share a minimum and a maximum. */
+  public static final int BLOCK_SHIFT = 6;
+
+  /** The literal format of a value that was not updated, so that the stored source is current. */
+  public static final int UNCHANGED = 0;
+
+  private static final int FORMAT_BITS = 4;
+  private static final int FORMAT_MASK = (1 << FORMAT_BITS) - 1;
+  private static final int FORMATS_PER_WORD = Long.SIZE / FORMAT_BITS;
+  private static final int FORMAT_BLOCK_SHIFT = 4;
+
+  private final VersionedArray flatValues;
+  private final VersionedArray literalFormats;
+  private volatile OverflowValues overflow = OverflowValues.EMPTY;
+
+  /** The minimum of block b is at 2b and its maximum at 2b + 1. */
+  private volatile long[] bounds = new long[0];
+
+  /** Every live document below this number has a value. */
+  private volatile int densePrefixLength;
+
+  public MutableColumn(UndoLog undoLog) {
+    flatValues = new VersionedArray(undoLog, BLOCK_SHIFT, ABSENT);
+    literalFormats = new VersionedArray(undoLog, FORMAT_BLOCK_SHIFT, 0);
+  }
+
+  /** Allocates the flat array for {@code documentCount} documents. */
+  public void ensureCapacity(int documentCount) {
+    flatValues.ensureCapacity(documentCount);
+  }
+
+  /** Adds the only value of a new document. Documents are added in increasing order. */
+  public void addFlatValue(int document, long value) {
+    if (value == ABSENT) {
+      addOverflowValues(document, new long[] {value}, 1);
+      return;
+    }
+    widenBounds(document, value);
+    flatValues.initialize(document, value);
+    extendDensePrefix(document);
+  }
+
+  /** Adds all values of a new document, which cannot be updated in place afterwards. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+  public void addOverflowValues(int document, long[] values, int valueCount) {
+    for (int i = 0; i < valueCount; i++) {
+      widenBounds(document, values[i]);
+    }
+    overflow = overflow.append(document, values, valueCount);
+    extendDensePrefix(document);
+  }
+
+  /** Records that the next document is not live, so the column stays dense without its value. */
+  void skipDeadDocument(int document) {
+    extendDensePrefix(document);
+  }
+
+  /**
+   * Returns the value in the flat array as of {@code version}, or {@link VersionedArray#ABSENT}.
+   */
+  public long getFlatValue(int document, long version) {
+    return flatValues.get(document, version);
+  }
+
+  /** Returns the literal format as of {@code version}. */
+  public int getLiteralFormat(int document, long version) {
+    long word = literalFormats.get(document / FORMATS_PER_WORD, version);
+    return (int) (word >>> (document * FORMAT_BITS)) & FORMAT_MASK;
+  }
+
+  /** Replaces the flat value of a document that has one. */
+  public void update(int document, long value, int literalFormat) {
+    widenBounds(document, value);
+    flatValues.set(document, value);
+    literalFormats.set(document / FORMATS_PER_WORD, computeFormatWord(document, literalFormat));
+  }
+
+  /** Like {@link #update}, for a column that no snapshot reads yet. */
+  void overwrite(int document, long value, int literalFormat) {
+    widenBounds(document, value);
+    flatValues.initialize(document, value);
+    initializeLiteralFormat(document, literalFormat);
+  }
+
+  /** Sets a literal format in a column that no snapshot reads yet. */
+  void initializeLiteralFormat(int document, int literalFormat) {
+    if (literalFormat != UNCHANGED) {
+      literalFormats.initialize(
+          document / FORMATS_PER_WORD, computeFormatWord(document, literalFormat));
+    }
+  }
+
+  /**
+   * Returns the values as of log position {@code version}.
+   *
+   * @param liveDocumentLimit a number that all live documents are below
+   */
+  public NumericColumn openReader(long version, int liveDocumentLimit) {
+    return new NumericColumn(
+        flatValues.openReader(version), overflow, bounds, densePrefixLength >= liveDocumentLimit);
+  }
+
+  public long getMemoryBytes() {
+    return flatValues.getMemoryBytes()
+        + literalFormats.getMemoryBytes()
+        + overflow.getMemoryBytes()
+        + (long) bounds.length * Long.BYTES;
+  }
+
+  private long computeFormatWord(int document, int literalFormat) {
+    int shift = document * FORMAT_BITS;
+    long word = literalFormats.get(document / FORMATS_PER_WORD);
+    return (word & ~((long) FORMAT_MASK << shift)) | (long) literalFormat << shift;
+  }
+
+  private void extendDensePrefix(int document) {
+    if (densePrefixLength == document) {
+      densePrefixLength = document + 1;
+    }
+  }
+
+  private void widenBounds(int document, long value) {
+    int index = (document >>> BLOCK_SHIFT) * 2;
+    long[] current = bounds;
+    if (index >= current.length) {
+      current = growBounds(current, index + 2);
+    }
+    if (value < current[index]) {
+      current[index] = value;
+    }
+    if (value > current[index + 1]) {
+      current[index + 1] = value;
+    }
+  }
+
+  private long[] growBounds(long[] current, int minimumLength) {
+    long[] grown = Arrays.copyOf(current, Math.max(minimumLength, current.length * 2));
+    for (int i = current.length; i < grown.length; i += 2) {
+      grown[i] = Long.MAX_VALUE;
+      grown[i + 1] = Long.MIN_VALUE;
+    }
+    bounds = grown;
+    return grown;
+  }
+}

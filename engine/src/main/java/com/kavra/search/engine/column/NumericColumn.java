@@ -1,0 +1,111 @@
+package com.kavra.search.engine.column;
+
+/**
+ * The order-preserving values of one numeric, date or boolean field in one leaf, as of a snapshot.
+ * Cheap to create, and not thread-safe.
+ *
+ * <p>While {@link #isMultiValued} is false, {@link #get} and {@link #gather} say everything: they
+ * return a document's value or {@link #ABSENT}. Otherwise {@link #ABSENT} means that {@link
+ * #getValueCount} and {@link #getValue} must be asked.
+ */
+public final class NumericColumn {
+  /** What {@link #get} returns for a document that has no value in the flat array. */
+  public static final long ABSENT = VersionedArray.ABSENT;
+
+  /** The number of documents in a block. */
+  public static final int BLOCK_SIZE = 1 << MutableColumn.BLOCK_SHIFT;
+
+  private final VersionedArray.Reader flatValues;
+  private final OverflowValues overflow;
+  private final long[] bounds;
+  private final boolean isDense;
+  private int locatedDocument = -1;
+  private int overflowStart;
+  private int overflowEnd;
+
+  NumericColumn(
+      VersionedArray.Reader flatValues, OverflowValues overflow, long[] bounds, boolean isDense) {
+    this.flatValues = flatValues;
+    this.overflow = overflow;
+    this.bounds = bounds;
+    this.isDense = isDense;
+  }
+
+  /** Returns true only if every live document has a value. */
+  public boolean isDense() {
+    return isDense;
+  }
+
+  /** Returns whether a document may have values that {@link #get} does not return. */
+  public boolean isMultiValued() {
+    return overflow.count() > 0;
+  }
+
+  /** Returns the only value of {@code document}, or {@link #ABSENT}. */
+  public long get(int document) {
+    return flatValues.get(document);
+  }
+
+  /** Sets {@code values[i] = get(documents[i])} for i below {@code count}. */
+  public void gather(int[] documents, int count, long[] values) {
+    flatValues.gather(documents, count, values);
+  }
+
+  /** Sets {@code values[i] = get(block * 64 + i)} for i below 64. */
+  public void readBlock(int block, long[] values) {
+    flatValues.readBlock(block, values);
+  }
+
+  public boolean hasValue(int document) {
+    return getValueCount(document) > 0;
+  }
+
+  /** Returns the number of values of {@code document}, duplicates included. */
+  public int getValueCount(int document) {
+    if (flatValues.get(document) != ABSENT) {
+      return 1;
+    }
+    locateOverflow(document);
+    return overflowEnd - overflowStart;
+  }
+
+  /** Returns a value of {@code document}. Values ascend with {@code valueIndex}. */
+  public long getValue(int document, int valueIndex) {
+    long value = flatValues.get(document);
+    if (value != ABSENT) {
+      return value;
+    }
+    locateOverflow(document);
+    return overflow.values()[overflowStart + valueIndex];
+  }
+
+  /** Returns all values of {@code document} in ascending order. */
+  public long[] getValues(int document) {
+    long[] values = new long[getValueCount(document)];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = getValue(document, i);
+    }
+    return values;
+  }
+
+  /** Returns a lower bound of the values in {@code block}, or Long.MAX_VALUE if it has none. */
+  public long getBlockMinimum(int block) {
+    return block * 2 < bounds.length ? bounds[block * 2] : Long.MAX_VALUE;
+  }
+
+  /** Returns an upper bound of the values in {@code block}, or Long.MIN_VALUE if it has none. */
+  public long getBlockMaximum(int block) {
+    return block * 2 < bounds.length ? bounds[block * 2 + 1] : Long.MIN_VALUE;
+  }
+
+  private void locateOverflow(int document) {
+    if (document != locatedDocument) {
+      locatedDocument = document;
+      overflowStart = overflow.findStart(document);
+      overflowEnd = overflowStart;
+      while (overflowEnd < overflow.count() && overflow.documents()[overflowEnd] == document) {
+        overflowEnd++;
+      }
+    }
+  }
+}

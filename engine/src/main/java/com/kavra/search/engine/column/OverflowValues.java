@@ -1,0 +1,45 @@
+package com.kavra.search.engine.column;
+
+import java.util.Arrays;
+
+/**
+ * The values of a column that are not in its flat array, sorted by document and then by value.
+ *
+ * <p>An instance is an immutable view. {@link #append} extends the arrays that it shares with
+ * earlier views, so it may be called only on the newest one.
+ */
+record OverflowValues(int[] documents, long[] values, int count) {
+  static final OverflowValues EMPTY = new OverflowValues(new int[0], new long[0], 0);
+
+  /** Returns a view that also holds the first {@code addedCount} of {@code added}. */
+  OverflowValues append(int document, long[] added, int addedCount) {
+    int newCount = count + addedCount;
+    boolean fits = newCount <= documents.length;
+    int capacity = newCount + (newCount >>> 1);
+    int[] newDocuments = fits ? documents : Arrays.copyOf(documents, capacity);
+    long[] newValues = fits ? values : Arrays.copyOf(values, capacity);
+    Arrays.fill(newDocuments, count, newCount, document);
+    System.arraycopy(added, 0, newValues, count, addedCount);
+    Arrays.sort(newValues, count, newCount);
+    return new OverflowValues(newDocuments, newValues, newCount);
+  }
+
+  /** Returns the index of the first value that belongs to {@code document} or to a later one. */
+  int findStart(int document) {
+    int low = 0;
+    int high = count;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (documents[middle] < document) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  long getMemoryBytes() {
+    return (long) documents.length * (Integer.BYTES + Long.BYTES);
+  }
+}

@@ -1,0 +1,255 @@
+package com.kavra.search.engine.column;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
+/**
+ * A growable flat array of longs that one thread overwrites in place while other threads read it as
+ * of an earlier {@link UndoLog} position. Entries take 4 bytes until a value needs 8.
+ *
+ * <p>Entries are grouped in blocks, and each block has the position of its newest undo record (its
+ * head). The writer stores the undo record, then the head, then the value. A reader loads the
+ * value, then the head. So a reader that saw a value newer than its snapshot also sees a head at or
+ * past the snapshot's position, and reverts the block from the log. See journal/columns.md.
+ */
+public final class VersionedArray {
+  /** An entry value that fits the 4-byte form, for callers to mark a missing value with. */
+  public static final long ABSENT = Long.MIN_VALUE;
+
+  /** The version at which a {@link Reader} sees every change. */
+  public static final long LATEST = Long.MAX_VALUE;
+
+  private static final VarHandle HEAD = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final int[] NO_INTS = {};
+  private static final long[] NO_LONGS = {};
+
+  /** Replaced as a whole to grow or widen. A replaced instance is never written again. */
+  private record Storage(boolean isWide, int[] narrow, long[] wide, long[] heads) {
+    int getCapacity() {
+      return isWide ? wide.length : narrow.length;
+    }
+
+    long get(int index) {
+      return isWide ? wide[index] : widen(narrow[index]);
+    }
+  }
+
+  private final UndoLog undoLog;
+  private final int blockShift;
+  private final long defaultValue;
+  private volatile Storage storage = new Storage(false, NO_INTS, NO_LONGS, NO_LONGS);
+
+  /**
+   * Creates an array whose entries are all {@code defaultValue}, which is 0 or {@link #ABSENT}.
+   *
+   * @param blockShift the base 2 logarithm of the entries in a block, at most 6
+   */
+  public VersionedArray(UndoLog undoLog, int blockShift, long defaultValue) {
+    this.undoLog = undoLog;
+    this.blockShift = blockShift;
+    this.defaultValue = defaultValue;
+  }
+
+  /**
+   * Returns the latest value. On another thread than the writer, the result is unspecified for an
+   * entry that is being changed.
+   */
+  public long get(int index) {
+    Storage current = storage;
+    return index < current.getCapacity() ? current.get(index) : defaultValue;
+  }
+
+  /** Returns one value as of log position {@code version}. A {@link Reader} is faster for many. */
+  public long get(int index, long version) {
+    Storage current = storage;
+    if (index >= current.getCapacity()) {
+      return defaultValue;
+    }
+    long value = current.get(index);
+    if (version == LATEST) {
+      return value;
+    }
+    VarHandle.loadLoadFence();
+    return current.heads[index >>> blockShift] < version ? value : openReader(version).get(index);
+  }
+
+  /** Changes an entry that snapshots may read. */
+  public void set(int index, long value) {
+    Storage current = reserve(index, value);
+    long oldValue = current.get(index);
+    if (oldValue != value) {
+      int block = index >>> blockShift;
+      int offset = index - (block << blockShift);
+      HEAD.setRelease(current.heads, block, undoLog.append(current.heads[block], offset, oldValue));
+      VarHandle.storeStoreFence();
+      store(current, index, value);
+    }
+  }
+
+  /** Sets an entry that no snapshot reads yet, with no undo record. */
+  public void initialize(int index, long value) {
+    store(reserve(index, value), index, value);
+  }
+
+  /** Allocates {@code capacity} entries at once, so that setting them does not over-allocate. */
+  public void ensureCapacity(int capacity) {
+    Storage current = storage;
+    if (capacity > current.getCapacity()) {
+      storage = copy(current, capacity, current.isWide);
+    }
+  }
+
+  /** Returns a reader of the values as of log position {@code version}. */
+  public Reader openReader(long version) {
+    return new Reader(this, version);
+  }
+
+  public long getMemoryBytes() {
+    Storage current = storage;
+    return (long) current.narrow.length * Integer.BYTES
+        + ((long) current.wide.length + current.heads.length) * Long.BYTES;
+  }
+
+  private Storage reserve(int index, long value) {
+    Storage current = storage;
+    int capacity = current.getCapacity();
+    boolean isWide = current.isWide || widen(narrow(value)) != value;
+    if (index < capacity && isWide == current.isWide) {
+      return current;
+    }
+    Storage replacement =
+        copy(current, index < capacity ? capacity : Math.max(index + 1, capacity * 2), isWide);
+    storage = replacement;
+    return replacement;
+  }
+
+  private Storage copy(Storage source, int minimumCapacity, boolean isWide) {
+    int blockCount = Math.ceilDiv(minimumCapacity, 1 << blockShift);
+    int capacity = blockCount << blockShift;
+    int oldCapacity = source.getCapacity();
+    long[] heads = Arrays.copyOf(source.heads, blockCount);
+    if (!isWide) {
+      int[] narrow = Arrays.copyOf(source.narrow, capacity);
+      Arrays.fill(narrow, oldCapacity, capacity, narrow(defaultValue));
+      return new Storage(false, narrow, NO_LONGS, heads);
+    }
+    long[] wide = new long[capacity];
+    for (int i = 0; i < oldCapacity; i++) {
+      wide[i] = source.get(i);
+    }
+    Arrays.fill(wide, oldCapacity, capacity, defaultValue);
+    return new Storage(true, NO_INTS, wide, heads);
+  }
+
+  private static void store(Storage target, int index, long value) {
+    if (target.isWide) {
+      target.wide[index] = value;
+    } else {
+      target.narrow[index] = narrow(value);
+    }
+  }
+
+  private static int narrow(long value) {
+    return value == ABSENT ? Integer.MIN_VALUE : (int) value;
+  }
+
+  private static long widen(int value) {
+    return value == Integer.MIN_VALUE ? ABSENT : value;
+  }
+
+  /** Reads one version of the array. Not thread-safe: it caches the last block that it reverted. */
+  public static final class Reader {
+    private final UndoLog undoLog;
+    private final int blockShift;
+    private final long defaultValue;
+    private final long version;
+    private final boolean isWide;
+    private final int[] narrow;
+    private final long[] wide;
+    private final long[] heads;
+    private final int capacity;
+    private long[] revertedValues = NO_LONGS;
+    private int revertedBlock = -1;
+
+    private Reader(VersionedArray array, long version) {
+      Storage storage = array.storage;
+      this.undoLog = array.undoLog;
+      this.blockShift = array.blockShift;
+      this.defaultValue = array.defaultValue;
+      this.version = version;
+      this.isWide = storage.isWide;
+      this.narrow = storage.narrow;
+      this.wide = storage.wide;
+      this.heads = storage.heads;
+      this.capacity = storage.getCapacity();
+    }
+
+    public long get(int index) {
+      long value = loadLatest(index);
+      // Orders the load of the value before the load of the head.
+      VarHandle.loadLoadFence();
+      return isChanged(index) ? getReverted(index) : value;
+    }
+
+    /** Sets {@code values[i]} to the entry at {@code indexes[i]}, for i below {@code count}. */
+    public void gather(int[] indexes, int count, long[] values) {
+      for (int i = 0; i < count; i++) {
+        values[i] = loadLatest(indexes[i]);
+      }
+      // One fence for the batch, so that the cache misses above overlap.
+      VarHandle.loadLoadFence();
+      for (int i = 0; i < count; i++) {
+        if (isChanged(indexes[i])) {
+          values[i] = getReverted(indexes[i]);
+        }
+      }
+    }
+
+    /** Copies the entries of block number {@code block} to the start of {@code values}. */
+    public void readBlock(int block, long[] values) {
+      int blockSize = 1 << blockShift;
+      int start = block << blockShift;
+      if (start >= capacity) {
+        Arrays.fill(values, 0, blockSize, defaultValue);
+        return;
+      }
+      if (isWide) {
+        System.arraycopy(wide, start, values, 0, blockSize);
+      } else {
+        for (int i = 0; i < blockSize; i++) {
+          values[i] = widen(narrow[start + i]);
+        }
+      }
+      VarHandle.loadLoadFence();
+      long head = (long) HEAD.getAcquire(heads, block);
+      if (head >= version) {
+        undoLog.revertBlock(head, version, values);
+      }
+    }
+
+    private long loadLatest(int index) {
+      if (index >= capacity) {
+        return defaultValue;
+      }
+      return isWide ? wide[index] : widen(narrow[index]);
+    }
+
+    private boolean isChanged(int index) {
+      int block = index >>> blockShift;
+      return block < heads.length && heads[block] >= version;
+    }
+
+    private long getReverted(int index) {
+      int block = index >>> blockShift;
+      if (block != revertedBlock) {
+        if (revertedValues.length == 0) {
+          revertedValues = new long[1 << blockShift];
+        }
+        readBlock(block, revertedValues);
+        revertedBlock = block;
+      }
+      return revertedValues[index - (block << blockShift)];
+    }
+  }
+}

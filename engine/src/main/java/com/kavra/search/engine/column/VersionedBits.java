@@ -1,0 +1,54 @@
+package com.kavra.search.engine.column;
+
+/** A set of documents that one thread changes while others read earlier versions of it. */
+public final class VersionedBits {
+  /** Four words a block keeps undo chains short: a block covers 256 documents. */
+  private static final int BLOCK_SHIFT = 2;
+
+  private final VersionedArray words;
+
+  public VersionedBits(UndoLog undoLog) {
+    words = new VersionedArray(undoLog, BLOCK_SHIFT, 0);
+  }
+
+  /** Returns the state of {@code document} as of log position {@code version}. */
+  public boolean contains(int document, long version) {
+    return (words.get(document >>> 6, version) >>> document & 1) != 0;
+  }
+
+  /** Returns the first member at or after {@code document} and below {@code limit}, else -1. */
+  public int findNext(int document, int limit) {
+    for (int next = document; next < limit; next = (next | 63) + 1) {
+      long remainingBits = words.get(next >>> 6) >>> next;
+      if (remainingBits != 0) {
+        int member = next + Long.numberOfTrailingZeros(remainingBits);
+        return member < limit ? member : -1;
+      }
+    }
+    return -1;
+  }
+
+  /** Changes the state of a document whose word snapshots may read. */
+  public void set(int document, boolean isMember) {
+    words.set(document >>> 6, computeWord(document, isMember));
+  }
+
+  /** Sets the state of a document in a set that no snapshot reads yet. */
+  public void initialize(int document, boolean isMember) {
+    words.initialize(document >>> 6, computeWord(document, isMember));
+  }
+
+  /** Returns the members as of log position {@code version}. */
+  public DocumentBits openReader(long version, int documentCount) {
+    return new DocumentBits(words.openReader(version), documentCount);
+  }
+
+  public long getMemoryBytes() {
+    return words.getMemoryBytes();
+  }
+
+  private long computeWord(int document, boolean isMember) {
+    long word = words.get(document >>> 6);
+    return isMember ? word | 1L << document : word & ~(1L << document);
+  }
+}

@@ -1,0 +1,47 @@
+package com.kavra.search.engine.leaf;
+
+import java.io.IOException;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.ChecksumIndexInput;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOFunction;
+
+/** Frames a file with a header that names its format and version, and a checksum footer. */
+public record FileFormat(String name, int version) {
+  /** Creates {@code fileName} with the content that {@code body} writes. */
+  public void write(Directory directory, String fileName, IOConsumer<IndexOutput> body)
+      throws IOException {
+    try (IndexOutput output = directory.createOutput(fileName, IOContext.DEFAULT)) {
+      CodecUtil.writeHeader(output, name, version);
+      body.accept(output);
+      CodecUtil.writeFooter(output);
+    }
+  }
+
+  /** Verifies the checksum of {@code fileName}, and only then parses it with {@code body}. */
+  public <T> T read(Directory directory, String fileName, IOFunction<IndexInput, T> body)
+      throws IOException {
+    verifyChecksum(directory, fileName);
+    try (IndexInput input = directory.openInput(fileName, IOContext.DEFAULT)) {
+      checkHeader(input);
+      return body.apply(input);
+    }
+  }
+
+  /** Reads the header, and throws unless it names this format and version. */
+  public void checkHeader(IndexInput input) throws IOException {
+    CodecUtil.checkHeader(input, name, version, version);
+  }
+
+  /** Verifies the footer of any framed file, Lucene's own included. */
+  public static void verifyChecksum(Directory directory, String fileName) throws IOException {
+    try (ChecksumIndexInput input = directory.openChecksumInput(fileName)) {
+      input.seek(Math.max(0, input.length() - CodecUtil.footerLength()));
+      CodecUtil.checkFooter(input);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package com.kavra.search.engine.leaf;
+
+/**
+ * The layout of a leaf's id table: open addressing with linear probing, one int a slot. The low
+ * bits of an entry hold a document number plus 1, and the other bits a fingerprint of the id's
+ * hash, so that most mismatches need no access to the id. Part of the stored format.
+ */
+public record IdSlots(int slotCount, int documentMask) {
+  /** The entry of a slot that holds no document. */
+  public static final int EMPTY = 0;
+
+  /** Returns a layout that is half full with {@code documentCount} documents. */
+  public static IdSlots forCapacity(int documentCount) {
+    int atLeastOne = Math.max(1, documentCount);
+    return new IdSlots(
+        Math.multiplyExact(atLeastOne, 2), -1 >>> Integer.numberOfLeadingZeros(atLeastOne));
+  }
+
+  /** Uses the high half of the hash, because its low bits are equal within a partition. */
+  public int getFirstSlot(long idHash) {
+    return (int) ((idHash >>> 32) * slotCount >>> 32);
+  }
+
+  public int getNextSlot(int slot) {
+    return slot + 1 == slotCount ? 0 : slot + 1;
+  }
+
+  public int createEntry(long idHash, int document) {
+    return ((int) idHash & ~documentMask) | (document + 1);
+  }
+
+  public boolean matchesFingerprint(int entry, long idHash) {
+    return ((entry ^ (int) idHash) & ~documentMask) == 0;
+  }
+
+  public int getDocument(int entry) {
+    return (entry & documentMask) - 1;
+  }
+}

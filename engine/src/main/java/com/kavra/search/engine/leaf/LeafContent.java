@@ -1,0 +1,73 @@
+package com.kavra.search.engine.leaf;
+
+import com.kavra.search.engine.FieldLengths;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.apache.lucene.index.Terms;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a leaf that is never modified for a document once it is added: id, partition, source
+ * record and inverted index. Fields are identified by their ordinal in the mapping.
+ *
+ * <p>Thread-safe. A buffer chunk grows while it is read, so readers pass the {@code documentCount}
+ * of their snapshot.
+ */
+public interface LeafContent {
+  /** Returned by {@link #findDocument} if there is no match. */
+  int NOT_FOUND = -1;
+
+  /** Returns the number of documents and tombstones added so far. */
+  int getDocumentCount();
+
+  /** Returns a number that all documents that are not tombstones are below. */
+  int getLiveDocumentLimit(int documentCount);
+
+  /** Returns a document with {@code key} that {@code filter} accepts, or {@link #NOT_FOUND}. */
+  int findDocument(DocumentKey key, int documentCount, IntPredicate filter);
+
+  byte[] getId(int document);
+
+  long getIdHash(int document);
+
+  int getPartitionOrdinal(int document);
+
+  /** Returns the encoded source record, which is empty for a tombstone. Do not modify it. */
+  byte[] readSourceRecord(int document);
+
+  /** Returns the length of {@link #readSourceRecord} without reading it. */
+  int getSourceRecordLength(int document);
+
+  /** Returns when the tombstone numbered {@code document} was written. */
+  long getDeletedAtMillis(int document);
+
+  /** Returns the ordinals of the text and keyword fields. Do not modify the array. */
+  int[] getInvertedFields();
+
+  @Nullable Terms getTerms(int fieldOrdinal, int documentCount) throws IOException;
+
+  @Nullable FieldLengths getFieldLengths(int fieldOrdinal);
+
+  /** Returns files of the working directory that hold the first {@code documentCount} documents. */
+  LeafFiles persist(int documentCount) throws IOException;
+
+  /** Throws if a file of this content fails its checksum. */
+  void verifyChecksums() throws IOException;
+
+  /** Returns the heap bytes in use. */
+  long getMemoryBytes();
+
+  /** Returns the total size of this content's files. */
+  long getDiskBytes();
+
+  /** Closes and deletes this content's files. */
+  void delete() throws IOException;
+
+  /** A set of files named {@code baseName.extension}. */
+  record LeafFiles(String baseName, List<String> extensions) {
+    public List<String> getFileNames() {
+      return extensions.stream().map(extension -> baseName + "." + extension).toList();
+    }
+  }
+}

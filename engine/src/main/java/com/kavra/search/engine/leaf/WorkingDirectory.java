@@ -1,0 +1,94 @@
+package com.kavra.search.engine.leaf;
+
+import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * The directory of an open engine's leaf files. Nothing in it is needed after a restart: a
+ * checkpoint has its own hard links. Thread-safe.
+ */
+public final class WorkingDirectory {
+  private final Path path;
+  private final Directory directory;
+  private final String namePrefix;
+  private final AtomicLong nextLeafNumber = new AtomicLong();
+
+  /** Creates {@code path}, or deletes its content. */
+  public WorkingDirectory(Path path) throws IOException {
+    IOUtils.rm(path);
+    this.path = path;
+    this.directory = openDirectory(path);
+    // An earlier engine on this path may still be deleting its files, so names must not repeat.
+    this.namePrefix = "_" + Long.toUnsignedString(System.nanoTime(), Character.MAX_RADIX) + "-";
+  }
+
+  /** Returns a Lucene view of {@code path}, which is created if necessary. */
+  public static Directory openDirectory(Path path) throws IOException {
+    MMapDirectory directory = new MMapDirectory(path, NoLockFactory.INSTANCE);
+    directory.setGroupingFunction(MMapDirectory.NO_GROUPING);
+    return directory;
+  }
+
+  public Directory getDirectory() {
+    return directory;
+  }
+
+  /** Returns a base name that no file has. */
+  public String createBaseName() {
+    return namePrefix + nextLeafNumber.getAndIncrement();
+  }
+
+  /**
+   * Links {@code files} from {@code sourceDirectory} into this directory, under a new base name.
+   */
+  public LeafFiles linkFrom(Path sourceDirectory, LeafFiles files) throws IOException {
+    LeafFiles linked = new LeafFiles(createBaseName(), files.extensions());
+    link(sourceDirectory, files, path, linked);
+    return linked;
+  }
+
+  /**
+   * Links {@code files} from this directory into {@code targetDirectory} under {@code baseName}.
+   */
+  public LeafFiles linkTo(Path targetDirectory, LeafFiles files, String baseName)
+      throws IOException {
+    LeafFiles linked = new LeafFiles(baseName, files.extensions());
+    link(path, files, targetDirectory, linked);
+    return linked;
+  }
+
+  /** Deletes those of {@code files} that exist. */
+  public void delete(LeafFiles files) throws IOException {
+    for (String fileName : files.getFileNames()) {
+      Files.deleteIfExists(path.resolve(fileName));
+    }
+  }
+
+  /** Returns the total size of {@code files}. */
+  public long computeSize(LeafFiles files) throws IOException {
+    long totalBytes = 0;
+    for (String fileName : files.getFileNames()) {
+      totalBytes += directory.fileLength(fileName);
+    }
+    return totalBytes;
+  }
+
+  private static void link(
+      Path sourceDirectory, LeafFiles source, Path targetDirectory, LeafFiles target)
+      throws IOException {
+    List<String> sourceNames = source.getFileNames();
+    List<String> targetNames = target.getFileNames();
+    for (int i = 0; i < sourceNames.size(); i++) {
+      Files.createLink(
+          targetDirectory.resolve(targetNames.get(i)), sourceDirectory.resolve(sourceNames.get(i)));
+    }
+  }
+}
