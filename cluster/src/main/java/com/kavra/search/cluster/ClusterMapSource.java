@@ -18,6 +18,13 @@ public interface ClusterMapSource {
   CompletableFuture<ClusterMap> refreshMap();
 
   /**
+   * Like {@link #refreshMap}, but fails with a 503 unless a majority of the metadata group
+   * confirmed that the result has every change acknowledged before this call. Precedes every 404
+   * for an index.
+   */
+  CompletableFuture<ClusterMap> confirmLatestMap();
+
+  /**
    * Completes with the first map whose version exceeds {@code version}, or with the current map
    * once {@code timeout} has elapsed. Sends nothing: the controller pushes each new map.
    */

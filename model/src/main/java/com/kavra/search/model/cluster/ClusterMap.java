@@ -148,6 +148,11 @@ public final class ClusterMap {
     return getRequired(shards, shardId);
   }
 
+  /** Returns whether a shard existed and was removed, as opposed to being newer than this map. */
+  public boolean isShardDeleted(ShardId shardId) {
+    return shardId.value() < nextShardId && !shards.containsKey(shardId);
+  }
+
   /** Returns whether {@code nodeId} hosts a replica of any shard or of the metadata group. */
   public boolean hostsAnyReplica(NodeId nodeId) {
     return metadataGroup.isHostedBy(nodeId)

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.search.NamePatterns;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,32 +87,12 @@ public final class IndexNameResolver {
     return ErrorType.INDEX_NOT_FOUND.createException("no such index [%s]", name);
   }
 
-  /** Returns whether {@code name} matches {@code pattern}, in which {@code *} matches any text. */
-  public static boolean matchesPattern(String pattern, String name) {
-    if (!isPattern(pattern)) {
-      return pattern.equals(name);
-    }
-    List<String> literals = Splitter.on('*').splitToList(pattern.equals("_all") ? "*" : pattern);
-    if (!name.startsWith(literals.getFirst())) {
-      return false;
-    }
-    int position = literals.getFirst().length();
-    for (String literal : literals.subList(1, literals.size() - 1)) {
-      int matchStart = name.indexOf(literal, position);
-      if (matchStart < 0) {
-        return false;
-      }
-      position = matchStart + literal.length();
-    }
-    return name.substring(position).endsWith(literals.getLast());
-  }
-
   private List<IndexMetadata> findMatches(String term) {
     if (!isPattern(term)) {
       return findIndices(term);
     }
     return indicesByNameOrAlias.entrySet().stream()
-        .filter(entry -> matchesPattern(term, entry.getKey()))
+        .filter(entry -> term.equals("_all") || NamePatterns.matches(term, entry.getKey()))
         .flatMap(entry -> entry.getValue().stream())
         .toList();
   }
