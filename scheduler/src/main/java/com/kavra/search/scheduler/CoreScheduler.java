@@ -115,14 +115,18 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public boolean isSaturated(SearchClass searchClass) {
-    if (searchClass == SearchClass.EXPENSIVE) {
-      return expensiveQueue.isFull();
-    }
-    int queuedCount = searchWorkers.getQueuedCount();
-    long expectedDelayNanos = queuedCount / workerCount * stepNanos.getMean();
-    return loadShedder.shouldReject(expectedDelayNanos, System.nanoTime())
-        || queuedCount >= SIMPLE_CAPACITY;
+  public boolean shouldShedLoad() {
+    return loadShedder.shouldReject(estimateQueueDelayNanos(), System.nanoTime());
+  }
+
+  @Override
+  public long estimateQueueDelayNanos() {
+    return searchWorkers.getQueuedCount() / workerCount * stepNanos.getMean();
+  }
+
+  @Override
+  public int getWorkerCount() {
+    return workerCount;
   }
 
   @Override
@@ -166,7 +170,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   private boolean offerSimple(TaskEntry entry) {
-    if (isSaturated(SearchClass.SIMPLE)) {
+    if (searchWorkers.getQueuedCount() >= SIMPLE_CAPACITY) {
       return false;
     }
     searchWorkers.enqueue(entry);

@@ -53,7 +53,7 @@ final class ExpensiveQueue {
 
   /** Adds a search that was classified as expensive. Returns false if there is no room. */
   synchronized boolean offerAdmitted(TaskEntry entry) {
-    if (isFull()) {
+    if (admitted.size() >= admittedCapacity) {
       return false;
     }
     admitted.add(entry);
@@ -101,10 +101,6 @@ final class ExpensiveQueue {
     demoted.removeIf(entry -> entry.endIfCancelled() && cancelled.add(entry));
     updateSize();
     return cancelled;
-  }
-
-  synchronized boolean isFull() {
-    return admitted.size() >= admittedCapacity;
   }
 
   /** Returns the number of waiting tasks, without taking the lock. */

@@ -17,11 +17,21 @@ public interface Scheduler {
   void submit(SearchTask task, SearchClass searchClass, int affinityKey);
 
   /**
-   * Returns whether a task of {@code searchClass} would be rejected now. This lets a caller refuse
-   * a search before it spends anything on it.
+   * Returns whether a new simple search should be rejected. The check is the caller's, so that it
+   * comes before any work, and so that the later phases of an accepted search are not rejected.
    */
-  default boolean isSaturated(SearchClass searchClass) {
+  default boolean shouldShedLoad() {
     return false;
+  }
+
+  /** Returns how long a simple task would wait for a worker if it were submitted now. */
+  default long estimateQueueDelayNanos() {
+    return 0;
+  }
+
+  /** Returns the number of tasks that can run at once. */
+  default int getWorkerCount() {
+    return 1;
   }
 
   /**

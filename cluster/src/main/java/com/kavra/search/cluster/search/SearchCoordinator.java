@@ -1,0 +1,34 @@
+package com.kavra.search.cluster.search;
+
+import com.kavra.search.cluster.search.get.GetRequest;
+import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.cluster.search.query.SearchResponse;
+import com.kavra.search.model.search.ParsedSearch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Answers reads on behalf of the whole cluster. Every answer includes all writes that were
+ * acknowledged before the call (I5), and covers each partition exactly once (I6). A read that
+ * cannot meet this fails with a {@code KavraException}; there are no partial results.
+ *
+ * <p>Thread-safe, and never blocks. Futures complete on a search worker or an I/O thread.
+ * Cancelling the future that {@link #search} returned cancels the search on every node.
+ */
+public interface SearchCoordinator {
+  /** Throws a 429 if this node is overloaded. Cheap enough to call before parsing a request. */
+  void checkAdmission();
+
+  /**
+   * Runs a search, or a count, which is a search for no hits.
+   *
+   * @param indexExpression comma-separated index names, aliases and patterns
+   */
+  CompletableFuture<SearchResponse> search(String indexExpression, ParsedSearch search);
+
+  /**
+   * Reads documents by id. The future does not fail: it has one result for each request, in order,
+   * and a failure such as an unknown index is the result of the requests that it affects.
+   */
+  CompletableFuture<List<GetResult>> getDocuments(List<GetRequest> requests);
+}
