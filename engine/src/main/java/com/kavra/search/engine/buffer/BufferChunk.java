@@ -6,6 +6,7 @@ import com.kavra.search.engine.leaf.FileFormat;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -153,9 +154,13 @@ public final class BufferChunk implements LeafContent {
     return getField(fieldOrdinal);
   }
 
-  /** The files stay valid until a call with another {@code documentCount}. */
   @Override
-  public synchronized LeafFiles persist(int documentCount) throws IOException {
+  public synchronized LeafFiles linkFiles(int documentCount, Path targetDirectory, String baseName)
+      throws IOException {
+    return workingDirectory.linkTo(targetDirectory, persist(documentCount), baseName);
+  }
+
+  private synchronized LeafFiles persist(int documentCount) throws IOException {
     if (persistedFiles != null && persistedCount == documentCount) {
       return persistedFiles;
     }

@@ -5,6 +5,7 @@ import com.kavra.search.engine.analysis.TokenSink;
 import com.kavra.search.engine.leaf.ByteStringTable;
 import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BytesRef;
@@ -41,6 +42,9 @@ public final class BufferField implements FieldLengths, TokenSink {
   @Override
   public void addToken(byte[] utf8, int offset, int length, int positionIncrement) {
     position += positionIncrement;
+    if (length > IndexWriter.MAX_TERM_LENGTH) {
+      return;
+    }
     int termId = terms.add(utf8, offset, length);
     int storedPosition = hasPositions ? Math.max(0, position) : 0;
     UnindexedTail currentTail = tail;

@@ -68,6 +68,15 @@ public final class LeafColumns {
     revisions.initialize(document * 2 + 1, sequenceNumber);
   }
 
+  /** Records that the next document is a tombstone, which needs no column values. */
+  public void skipDocument(int document) {
+    for (MutableColumn column : columnsByOrdinal) {
+      if (column != null) {
+        column.skipDeadDocument(document);
+      }
+    }
+  }
+
   public VersionedBits getLiveDocuments() {
     return liveDocuments;
   }

@@ -2,6 +2,7 @@ package com.kavra.search.engine.leaf;
 
 import com.kavra.search.engine.FieldLengths;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.lucene.index.Terms;
@@ -49,8 +50,8 @@ public interface LeafContent {
 
   @Nullable FieldLengths getFieldLengths(int fieldOrdinal);
 
-  /** Returns files of the working directory that hold the first {@code documentCount} documents. */
-  LeafFiles persist(int documentCount) throws IOException;
+  /** Creates hard links to files that hold the first {@code documentCount} documents. */
+  LeafFiles linkFiles(int documentCount, Path targetDirectory, String baseName) throws IOException;
 
   /** Throws if a file of this content fails its checksum. */
   void verifyChecksums() throws IOException;
@@ -67,7 +68,11 @@ public interface LeafContent {
   /** A set of files named {@code baseName.extension}. */
   record LeafFiles(String baseName, List<String> extensions) {
     public List<String> getFileNames() {
-      return extensions.stream().map(extension -> baseName + "." + extension).toList();
+      return extensions.stream().map(this::getFileName).toList();
+    }
+
+    public String getFileName(String extension) {
+      return baseName + "." + extension;
     }
   }
 }

@@ -72,6 +72,13 @@ public final class WorkingDirectory {
     }
   }
 
+  /** Throws unless each of {@code files} has the checksum in its footer. */
+  public void verifyChecksums(LeafFiles files) throws IOException {
+    for (String fileName : files.getFileNames()) {
+      FileFormat.verifyChecksum(directory, fileName);
+    }
+  }
+
   /** Returns the total size of {@code files}. */
   public long computeSize(LeafFiles files) throws IOException {
     long totalBytes = 0;

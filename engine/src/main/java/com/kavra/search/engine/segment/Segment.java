@@ -1,0 +1,249 @@
+package com.kavra.search.engine.segment;
+
+import static com.kavra.search.engine.segment.SegmentMetadata.ID_LENGTH_BITS;
+import static com.kavra.search.engine.segment.SegmentMetadata.ROW_ID_OFFSET;
+import static com.kavra.search.engine.segment.SegmentMetadata.ROW_PARTITION_OFFSET;
+import static com.kavra.search.engine.segment.SegmentMetadata.ROW_RECORD_LENGTH_OFFSET;
+
+import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.engine.leaf.FileFormat;
+import com.kavra.search.engine.leaf.IdSlots;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.source.SourceDictionary;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.apache.lucene.codecs.FieldsProducer;
+import org.apache.lucene.index.SegmentReadState;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, memory-mapped leaf: Lucene postings, an id table and compressed source records. It
+ * holds almost nothing on the heap. {@link SegmentMetadata} gives the layout. Thread-safe.
+ */
+public final class Segment implements LeafContent {
+  private final WorkingDirectory workingDirectory;
+  private final LeafFiles files;
+  private final List<Closeable> resources;
+  private final SegmentMetadata metadata;
+  private final MappedFile documents;
+  private final MappedFile source;
+  private final IdSlots idSlots;
+  private final long rowWidth;
+  private final long hashesOffset;
+  private final long idTableOffset;
+  private final long deletionTimesOffset;
+  private final long diskBytes;
+  private final int[] fieldOrdinals;
+  private final @Nullable Terms[] termsByOrdinal;
+  private final @Nullable FieldLengths[] lengthsByOrdinal;
+
+  private Segment(WorkingDirectory workingDirectory, LeafFiles files, List<Closeable> resources)
+      throws IOException {
+    this.workingDirectory = workingDirectory;
+    this.files = files;
+    this.resources = resources;
+    Directory directory = workingDirectory.getDirectory();
+    metadata =
+        SegmentMetadata.METADATA_FORMAT.read(
+            directory,
+            files.getFileName(SegmentMetadata.METADATA_EXTENSION),
+            SegmentMetadata::readFrom);
+    documents = mapFile(SegmentMetadata.DOCUMENTS_FORMAT, SegmentMetadata.DOCUMENTS_EXTENSION);
+    source = mapFile(SegmentMetadata.SOURCE_FORMAT, SegmentMetadata.SOURCE_EXTENSION);
+    idSlots = metadata.getIdSlots();
+    rowWidth = metadata.getRowWidth();
+    hashesOffset = metadata.getHashesOffset();
+    idTableOffset = metadata.getIdTableOffset();
+    deletionTimesOffset = metadata.getDeletionTimesOffset();
+    diskBytes = workingDirectory.computeSize(files);
+    fieldOrdinals = metadata.fields().stream().mapToInt(SegmentMetadata.Field::ordinal).toArray();
+    int ordinalLimit = Arrays.stream(fieldOrdinals).max().orElse(-1) + 1;
+    termsByOrdinal = new Terms[ordinalLimit];
+    lengthsByOrdinal = new FieldLengths[ordinalLimit];
+    if (ordinalLimit > 0) {
+      openFields(directory);
+    }
+  }
+
+  /** Opens {@code files} in the working directory, which the segment then owns. */
+  public static Segment open(WorkingDirectory workingDirectory, LeafFiles files)
+      throws IOException {
+    List<Closeable> resources = new ArrayList<>();
+    try {
+      return new Segment(workingDirectory, files, resources);
+    } catch (IOException | RuntimeException e) {
+      IOUtils.closeWhileHandlingException(resources);
+      throw e;
+    }
+  }
+
+  public SourceDictionary getDictionary() {
+    return metadata.dictionary();
+  }
+
+  @Override
+  public int getDocumentCount() {
+    return metadata.documentCount();
+  }
+
+  @Override
+  public int getLiveDocumentLimit(int documentCount) {
+    return metadata.liveDocumentLimit();
+  }
+
+  @Override
+  public int findDocument(DocumentKey key, int documentCount, IntPredicate filter) {
+    for (int slot = idSlots.getFirstSlot(key.hash()); ; slot = idSlots.getNextSlot(slot)) {
+      int entry = documents.readInt(idTableOffset + (long) slot * Integer.BYTES);
+      if (entry == IdSlots.EMPTY) {
+        return NOT_FOUND;
+      }
+      int document = idSlots.getDocument(entry);
+      if (idSlots.matchesFingerprint(entry, key.hash())
+          && filter.test(document)
+          && Arrays.equals(getId(document), key.id())) {
+        return document;
+      }
+    }
+  }
+
+  @Override
+  public byte[] getId(int document) {
+    long location = documents.readLong(document * rowWidth);
+    int idLength = getIdLength(location);
+    return idLength <= metadata.idWidth()
+        ? documents.readBytes(document * rowWidth + ROW_ID_OFFSET, idLength)
+        : source.readBytes(location >>> ID_LENGTH_BITS, idLength);
+  }
+
+  @Override
+  public long getIdHash(int document) {
+    return documents.readLong(hashesOffset + (long) document * Long.BYTES);
+  }
+
+  @Override
+  public int getPartitionOrdinal(int document) {
+    return documents.readInt(document * rowWidth + ROW_PARTITION_OFFSET);
+  }
+
+  @Override
+  public byte[] readSourceRecord(int document) {
+    return getDictionary()
+        .decompress(readCompressedRecord(document), getSourceRecordLength(document));
+  }
+
+  @Override
+  public int getSourceRecordLength(int document) {
+    return documents.readInt(document * rowWidth + ROW_RECORD_LENGTH_OFFSET);
+  }
+
+  @Override
+  public long getDeletedAtMillis(int document) {
+    long tombstoneIndex = (long) document - metadata.liveDocumentLimit();
+    return documents.readLong(deletionTimesOffset + tombstoneIndex * Long.BYTES);
+  }
+
+  @Override
+  public int[] getInvertedFields() {
+    return fieldOrdinals;
+  }
+
+  @Override
+  public @Nullable Terms getTerms(int fieldOrdinal, int documentCount) {
+    return fieldOrdinal < termsByOrdinal.length ? termsByOrdinal[fieldOrdinal] : null;
+  }
+
+  @Override
+  public @Nullable FieldLengths getFieldLengths(int fieldOrdinal) {
+    return fieldOrdinal < lengthsByOrdinal.length ? lengthsByOrdinal[fieldOrdinal] : null;
+  }
+
+  @Override
+  public LeafFiles linkFiles(int documentCount, Path targetDirectory, String baseName)
+      throws IOException {
+    return workingDirectory.linkTo(targetDirectory, files, baseName);
+  }
+
+  @Override
+  public void verifyChecksums() throws IOException {
+    workingDirectory.verifyChecksums(files);
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return 0;
+  }
+
+  @Override
+  public long getDiskBytes() {
+    return diskBytes;
+  }
+
+  @Override
+  public void delete() throws IOException {
+    IOUtils.close(resources);
+    workingDirectory.delete(files);
+  }
+
+  byte[] readCompressedRecord(int document) {
+    long location = documents.readLong(document * rowWidth);
+    int idLength = getIdLength(location);
+    long start = (location >>> ID_LENGTH_BITS) + (idLength > metadata.idWidth() ? idLength : 0);
+    long end = documents.readLong((document + 1) * rowWidth) >>> ID_LENGTH_BITS;
+    return source.readBytes(start, (int) (end - start));
+  }
+
+  private static int getIdLength(long location) {
+    return (int) location & ((1 << ID_LENGTH_BITS) - 1);
+  }
+
+  private MappedFile mapFile(FileFormat format, String extension) throws IOException {
+    MappedFile file =
+        MappedFile.open(workingDirectory.getDirectory(), files.getFileName(extension), format);
+    resources.add(file);
+    return file;
+  }
+
+  private void openFields(Directory directory) throws IOException {
+    SegmentReadState state =
+        new SegmentReadState(
+            directory,
+            metadata.createSegmentInfo(directory, files.baseName()),
+            metadata.createFieldInfos(),
+            IOContext.DEFAULT);
+    FieldsProducer postings = metadata.getPostingsFormat().fieldsProducer(state);
+    resources.add(postings);
+    long offset = metadata.getLengthsOffset();
+    int limit = metadata.liveDocumentLimit();
+    for (SegmentMetadata.Field field : metadata.fields()) {
+      termsByOrdinal[field.ordinal()] = postings.terms(field.getLuceneName());
+      lengthsByOrdinal[field.ordinal()] =
+          new StoredLengths(documents, offset, field.lengthWidth(), limit);
+      offset += (long) limit * field.lengthWidth();
+    }
+  }
+
+  private record StoredLengths(MappedFile file, long offset, int width, int liveDocumentLimit)
+      implements FieldLengths {
+    @Override
+    public int get(int document) {
+      if (document >= liveDocumentLimit) {
+        return MISSING;
+      }
+      return width == 1
+          ? file.readUnsignedByte(offset + document) - 1
+          : file.readUnsignedShort(offset + 2L * document) - 1;
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package com.kavra.search.engine.segment;
+
+import static com.kavra.search.engine.segment.SegmentMetadata.ID_LENGTH_BITS;
+
+import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.leaf.IdSlots;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
+import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.segment.DocumentSelection.Input;
+import com.kavra.search.engine.source.SourceCompressor;
+import com.kavra.search.engine.source.SourceDictionary;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.lucene.codecs.FieldsConsumer;
+import org.apache.lucene.index.SegmentWriteState;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.TrackingDirectoryWrapper;
+import org.apache.lucene.util.InfoStream;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a {@link DocumentSelection} as one segment. Flushes, merges and exports differ only in
+ * their selection. Runs on a background thread, and does not fsync: a checkpoint does.
+ */
+public final class SegmentWriter {
+  private static final String POSTINGS_FORMAT_NAME = "Lucene104";
+  private static final int MAX_ID_WIDTH = 48;
+  private static final int MAX_ONE_BYTE_LENGTH = 254;
+
+  private final DocumentSelection selection;
+  private final TrackingDirectoryWrapper directory;
+  private final String baseName;
+  private final Runnable cancellationCheck;
+
+  private SegmentWriter(
+      WorkingDirectory workingDirectory, DocumentSelection selection, Runnable cancellationCheck) {
+    this.selection = selection;
+    this.directory = new TrackingDirectoryWrapper(workingDirectory.getDirectory());
+    this.baseName = workingDirectory.createBaseName();
+    this.cancellationCheck = cancellationCheck;
+  }
+
+  /**
+   * Writes and opens a segment, or leaves no file behind.
+   *
+   * @param sharedDictionary the dictionary to use, unless the selection can train a better one
+   * @param cancellationCheck called often; it throws to stop the work
+   */
+  public static Segment write(
+      WorkingDirectory workingDirectory,
+      DocumentSelection selection,
+      @Nullable SourceDictionary sharedDictionary,
+      Runnable cancellationCheck)
+      throws IOException {
+    // Otherwise a damaged input would get a valid checksum in the output.
+    for (Input input : selection.getInputs()) {
+      input.content().verifyChecksums();
+    }
+    SegmentWriter writer = new SegmentWriter(workingDirectory, selection, cancellationCheck);
+    try {
+      writer.writeFiles(writer.createMetadata(sharedDictionary));
+      return Segment.open(workingDirectory, writer.listCreatedFiles());
+    } catch (IOException | RuntimeException e) {
+      workingDirectory.delete(writer.listCreatedFiles());
+      throw e;
+    }
+  }
+
+  private LeafFiles listCreatedFiles() {
+    return new LeafFiles(
+        baseName,
+        directory.getCreatedFiles().stream()
+            .map(fileName -> fileName.substring(baseName.length() + 1))
+            .sorted()
+            .toList());
+  }
+
+  private SegmentMetadata createMetadata(@Nullable SourceDictionary sharedDictionary)
+      throws IOException {
+    IntSummaryStatistics idLengths = new IntSummaryStatistics();
+    IntSummaryStatistics recordLengths = new IntSummaryStatistics();
+    selection.visitAll(
+        (content, document) -> {
+          idLengths.accept(content.getId(document).length);
+          recordLengths.accept(content.getSourceRecordLength(document));
+        });
+    long sampleBytes = Math.min(recordLengths.getSum(), SourceDictionary.MAX_SAMPLE_BYTES);
+    return new SegmentMetadata(
+        StringHelper.randomId(),
+        selection.getDocumentCount(),
+        selection.getLiveDocumentLimit(),
+        Math.min(idLengths.getMax(), MAX_ID_WIDTH),
+        describeFields(),
+        POSTINGS_FORMAT_NAME,
+        sharedDictionary != null && sharedDictionary.getSampleBytes() * 2L > sampleBytes
+            ? sharedDictionary
+            : trainDictionary(recordLengths.getSum()));
+  }
+
+  /** Trains on records spread evenly over the selection. */
+  private SourceDictionary trainDictionary(long totalRecordBytes) throws IOException {
+    long stride = Math.max(1, totalRecordBytes / SourceDictionary.MAX_SAMPLE_BYTES);
+    List<byte[]> samples = new ArrayList<>();
+    selection.visitLiveDocuments(
+        (content, document) -> {
+          if ((content.getIdHash(document) >>> Integer.SIZE) % stride == 0) {
+            samples.add(content.readSourceRecord(document));
+          }
+        });
+    return SourceDictionary.train(samples);
+  }
+
+  private List<SegmentMetadata.Field> describeFields() throws IOException {
+    if (selection.getLiveDocumentLimit() == 0) {
+      return List.of();
+    }
+    Map<Integer, Boolean> hasPositionsByOrdinal = new TreeMap<>();
+    for (Input input : selection.getInputs()) {
+      for (int ordinal : input.content().getInvertedFields()) {
+        Terms terms = input.content().getTerms(ordinal, input.documentMap().length);
+        hasPositionsByOrdinal.merge(
+            ordinal, terms != null && terms.hasPositions(), Boolean::logicalOr);
+      }
+    }
+    List<SegmentMetadata.Field> fields = new ArrayList<>();
+    for (Map.Entry<Integer, Boolean> entry : hasPositionsByOrdinal.entrySet()) {
+      int ordinal = entry.getKey();
+      IntSummaryStatistics lengths = new IntSummaryStatistics();
+      selection.visitLiveDocuments(
+          (content, document) -> lengths.accept(getLength(content, ordinal, document)));
+      if (lengths.getMax() != FieldLengths.MISSING) {
+        int lengthWidth = lengths.getMax() <= MAX_ONE_BYTE_LENGTH ? 1 : 2;
+        fields.add(new SegmentMetadata.Field(ordinal, entry.getValue(), lengthWidth));
+      }
+    }
+    return fields;
+  }
+
+  private void writeFiles(SegmentMetadata metadata) throws IOException {
+    SegmentMetadata.METADATA_FORMAT.write(
+        directory, baseName + "." + SegmentMetadata.METADATA_EXTENSION, metadata::writeTo);
+    SegmentMetadata.DOCUMENTS_FORMAT.write(
+        directory,
+        baseName + "." + SegmentMetadata.DOCUMENTS_EXTENSION,
+        documents -> {
+          SegmentMetadata.SOURCE_FORMAT.write(
+              directory,
+              baseName + "." + SegmentMetadata.SOURCE_EXTENSION,
+              source -> writeRowsAndSource(metadata, documents, source));
+          writeIdTable(metadata.getIdSlots(), documents);
+          selection.visitTombstones(
+              (content, document) -> documents.writeLong(content.getDeletedAtMillis(document)));
+          for (SegmentMetadata.Field field : metadata.fields()) {
+            writeLengths(field, documents);
+          }
+        });
+    if (!metadata.fields().isEmpty()) {
+      writePostings(metadata);
+    }
+  }
+
+  private void writeRowsAndSource(SegmentMetadata metadata, IndexOutput rows, IndexOutput source)
+      throws IOException {
+    long sourceStart = source.getFilePointer();
+    byte[] padding = new byte[metadata.getRowWidth()];
+    SourceCompressor compressor = metadata.dictionary().createCompressor();
+    selection.visitAll(
+        (content, document) -> {
+          cancellationCheck.run();
+          byte[] id = content.getId(document);
+          int inlineLength = id.length <= metadata.idWidth() ? id.length : 0;
+          rows.writeLong((source.getFilePointer() - sourceStart) << ID_LENGTH_BITS | id.length);
+          rows.writeInt(content.getPartitionOrdinal(document));
+          rows.writeInt(content.getSourceRecordLength(document));
+          rows.writeBytes(id, inlineLength);
+          rows.writeBytes(padding, metadata.idWidth() - inlineLength);
+          source.writeBytes(id, id.length - inlineLength);
+          if (content instanceof Segment segment
+              && segment.getDictionary() == metadata.dictionary()) {
+            byte[] compressed = segment.readCompressedRecord(document);
+            source.writeBytes(compressed, compressed.length);
+          } else {
+            compressor.compress(content.readSourceRecord(document), source);
+          }
+        });
+    rows.writeLong((source.getFilePointer() - sourceStart) << ID_LENGTH_BITS);
+    rows.writeBytes(padding, padding.length - Long.BYTES);
+  }
+
+  private void writeIdTable(IdSlots layout, IndexOutput output) throws IOException {
+    LongArrayList hashes = new LongArrayList(selection.getDocumentCount());
+    selection.visitAll((content, document) -> hashes.add(content.getIdHash(document)));
+    int[] slots = new int[layout.slotCount()];
+    for (int document = 0; document < hashes.size(); document++) {
+      long hash = hashes.getLong(document);
+      output.writeLong(hash);
+      int slot = layout.getFirstSlot(hash);
+      while (slots[slot] != IdSlots.EMPTY) {
+        slot = layout.getNextSlot(slot);
+      }
+      slots[slot] = layout.createEntry(hash, document);
+    }
+    for (int entry : slots) {
+      output.writeInt(entry);
+    }
+  }
+
+  private void writeLengths(SegmentMetadata.Field field, IndexOutput output) throws IOException {
+    selection.visitLiveDocuments(
+        (content, document) -> {
+          int storedLength = getLength(content, field.ordinal(), document) + 1;
+          if (field.lengthWidth() == 1) {
+            output.writeByte((byte) storedLength);
+          } else {
+            output.writeShort((short) storedLength);
+          }
+        });
+  }
+
+  private void writePostings(SegmentMetadata metadata) throws IOException {
+    SegmentWriteState state =
+        new SegmentWriteState(
+            InfoStream.NO_OUTPUT,
+            directory,
+            metadata.createSegmentInfo(directory, baseName),
+            metadata.createFieldInfos(),
+            /* segUpdates= */ null,
+            IOContext.DEFAULT);
+    try (FieldsConsumer consumer = metadata.getPostingsFormat().fieldsConsumer(state)) {
+      consumer.write(
+          new MergedFields(selection.getInputs(), metadata.fields(), cancellationCheck),
+          /* norms= */ null);
+    }
+  }
+
+  private static int getLength(LeafContent content, int fieldOrdinal, int document) {
+    FieldLengths lengths = content.getFieldLengths(fieldOrdinal);
+    return lengths == null ? FieldLengths.MISSING : lengths.get(document);
+  }
+}

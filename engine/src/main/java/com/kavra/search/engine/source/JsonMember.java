@@ -1,0 +1,89 @@
+package com.kavra.search.engine.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.kavra.search.model.codec.Json;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The byte range of one member of a JSON object: its name from {@code start}, then its value. */
+record JsonMember(byte[] json, int start, int valueStart, int end) {
+
+  /** Returns the members, by name and in order, of the valid object in a range of {@code json}. */
+  static Map<String, JsonMember> listMembers(byte[] json, int objectStart, int objectEnd) {
+    Map<String, JsonMember> members = new LinkedHashMap<>();
+    int offset = skipSeparators(json, skipSeparators(json, objectStart) + 1);
+    while (offset < objectEnd && json[offset] == '"') {
+      int nameEnd = skipString(json, offset);
+      int valueStart = skipSeparators(json, nameEnd);
+      int end = skipValue(json, valueStart);
+      members.put(
+          decodeString(json, offset, nameEnd), new JsonMember(json, offset, valueStart, end));
+      offset = skipSeparators(json, end);
+    }
+    return members;
+  }
+
+  boolean isObject() {
+    return json[valueStart] == '{';
+  }
+
+  byte[] copyValue() {
+    return Arrays.copyOfRange(json, valueStart, end);
+  }
+
+  /** Compares values, not their text: {@code 1.50} equals {@code 1.5}, but not {@code 1}. */
+  boolean hasEqualValue(JsonMember other) {
+    if (Arrays.equals(json, valueStart, end, other.json, other.valueStart, other.end)) {
+      return true;
+    }
+    if (json[valueStart] == '"' && other.json[other.valueStart] == '"') {
+      return decodeString(json, valueStart, end)
+          .equals(decodeString(other.json, other.valueStart, other.end));
+    }
+    return Json.MAPPER.readTree(copyValue()).equals(Json.MAPPER.readTree(other.copyValue()));
+  }
+
+  private static String decodeString(byte[] json, int start, int end) {
+    String text = new String(json, start + 1, end - start - 2, UTF_8);
+    if (text.indexOf('\\') < 0) {
+      return text;
+    }
+    return Json.MAPPER.readValue(json, start, end - start, String.class);
+  }
+
+  /** Skips white space, colons and commas. */
+  private static int skipSeparators(byte[] json, int start) {
+    int offset = start;
+    while (json[offset] <= ' ' || json[offset] == ':' || json[offset] == ',') {
+      offset++;
+    }
+    return offset;
+  }
+
+  private static int skipString(byte[] json, int start) {
+    int offset = start + 1;
+    while (json[offset] != '"') {
+      offset += json[offset] == '\\' ? 2 : 1;
+    }
+    return offset + 1;
+  }
+
+  private static int skipValue(byte[] json, int start) {
+    int offset = start;
+    int depth = 0;
+    while (true) {
+      byte next = json[offset];
+      if (depth == 0 && (next == ',' || next == '}' || next <= ' ')) {
+        return offset;
+      }
+      if (next == '{' || next == '[') {
+        depth++;
+      } else if (next == '}' || next == ']') {
+        depth--;
+      }
+      offset = next == '"' ? skipString(json, offset) : offset + 1;
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package com.kavra.search.engine.source;
+
+import com.kavra.search.model.codec.BinaryWriter;
+import java.util.Arrays;
+import java.util.Map;
+
+/**
+ * Applies a partial update to a document's JSON: objects merge recursively, and any other value
+ * replaces the old one. It works on bytes, so every value keeps the text that it was written with.
+ */
+public final class SourceMerger {
+  /** The merged JSON, and whether any value differs from the original's. */
+  public record Result(byte[] json, boolean isChanged) {}
+
+  private final byte[] source;
+  private final Splicer splicer;
+  private boolean isChanged;
+
+  private SourceMerger(byte[] source) {
+    this.source = source;
+    this.splicer = new Splicer(source, 0);
+  }
+
+  /** Merges two valid JSON objects. {@code source} ends with its closing brace. */
+  public static Result merge(byte[] source, byte[] patch) {
+    SourceMerger merger = new SourceMerger(source);
+    merger.mergeObject(0, source.length, JsonMember.listMembers(patch, 0, patch.length));
+    return new Result(merger.splicer.toByteArray(), merger.isChanged);
+  }
+
+  private void mergeObject(int objectStart, int objectEnd, Map<String, JsonMember> changes) {
+    Map<String, JsonMember> members = JsonMember.listMembers(source, objectStart, objectEnd);
+    members.forEach(
+        (name, member) -> {
+          JsonMember change = changes.remove(name);
+          if (change != null) {
+            mergeMember(member, change);
+          }
+        });
+    if (changes.isEmpty()) {
+      return;
+    }
+    BinaryWriter added = new BinaryWriter();
+    for (JsonMember change : changes.values()) {
+      added
+          .writeByte(',')
+          .writeRawBytes(change.json(), change.start(), change.end() - change.start());
+    }
+    int skippedCommaCount = members.isEmpty() ? 1 : 0;
+    byte[] addedBytes = Arrays.copyOfRange(added.getBuffer(), skippedCommaCount, added.getSize());
+    splicer.replace(objectEnd - 1, objectEnd - 1, addedBytes);
+    isChanged = true;
+  }
+
+  private void mergeMember(JsonMember member, JsonMember change) {
+    if (member.isObject() && change.isObject()) {
+      mergeObject(
+          member.valueStart(),
+          member.end(),
+          JsonMember.listMembers(change.json(), change.valueStart(), change.end()));
+    } else {
+      splicer.replace(member.valueStart(), member.end(), change.copyValue());
+      isChanged = isChanged || !member.hasEqualValue(change);
+    }
+  }
+}

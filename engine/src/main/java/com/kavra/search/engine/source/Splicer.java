@@ -1,0 +1,43 @@
+package com.kavra.search.engine.source;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects replacements of byte ranges, and applies them with a single copy. */
+final class Splicer {
+  private record Replacement(int start, int end, byte[] bytes) {}
+
+  private final byte[] original;
+  private final int originalStart;
+  private final List<Replacement> replacements = new ArrayList<>();
+  private int resultLength;
+
+  /** Starts from the bytes of {@code original} at and after {@code originalStart}. */
+  Splicer(byte[] original, int originalStart) {
+    this.original = original;
+    this.originalStart = originalStart;
+    this.resultLength = original.length - originalStart;
+  }
+
+  /** Replaces a range of the original. Ranges are given in order and do not overlap. */
+  void replace(int start, int end, byte[] bytes) {
+    replacements.add(new Replacement(start, end, bytes));
+    resultLength += bytes.length - (end - start);
+  }
+
+  byte[] toByteArray() {
+    byte[] result = new byte[resultLength];
+    int readOffset = originalStart;
+    int writeOffset = 0;
+    for (Replacement replacement : replacements) {
+      int keptLength = replacement.start - readOffset;
+      System.arraycopy(original, readOffset, result, writeOffset, keptLength);
+      writeOffset += keptLength;
+      System.arraycopy(replacement.bytes, 0, result, writeOffset, replacement.bytes.length);
+      writeOffset += replacement.bytes.length;
+      readOffset = replacement.end;
+    }
+    System.arraycopy(original, readOffset, result, writeOffset, original.length - readOffset);
+    return result;
+  }
+}

@@ -1,0 +1,161 @@
+package com.kavra.search.engine.storage;
+
+import static com.kavra.search.engine.column.VersionedArray.ABSENT;
+import static com.kavra.search.engine.column.VersionedArray.LATEST;
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.ColumnValue;
+import com.kavra.search.engine.buffer.BufferChunk;
+import com.kavra.search.engine.column.DocumentStatus;
+import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.column.MutableColumn;
+import com.kavra.search.engine.column.VersionedBits;
+import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.model.document.ParsedDocument;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds, updates and removes documents and tombstones unconditionally, and keeps the partition
+ * totals in step. Confined to the writer thread.
+ */
+final class DocumentStore {
+  /** How the values of a column update relate to the document's. */
+  enum ColumnComparison {
+    /** The document has no single value to overwrite in one of the fields. */
+    NOT_UPDATABLE,
+    DIFFERENT,
+    EQUAL
+  }
+
+  private final LeafSet leaves;
+  private final PartitionTotals totals;
+  private final Runnable freezeListener;
+  private Mapping mapping;
+  private DocumentIndexer indexer;
+  private long textChangeCount;
+
+  DocumentStore(
+      LeafSet leaves,
+      PartitionTotals totals,
+      IndexSchema schema,
+      long textChangeCount,
+      Runnable freezeListener) {
+    this.leaves = leaves;
+    this.totals = totals;
+    this.freezeListener = freezeListener;
+    this.mapping = schema.mapping();
+    this.indexer = new DocumentIndexer(schema);
+    this.textChangeCount = textChangeCount;
+  }
+
+  void setSchema(IndexSchema schema) {
+    indexer = new DocumentIndexer(schema);
+    mapping = schema.mapping();
+  }
+
+  Mapping getMapping() {
+    return mapping;
+  }
+
+  long getTextChangeCount() {
+    return textChangeCount;
+  }
+
+  @Nullable CurrentDocument find(DocumentKey key, int partitionOrdinal) {
+    return leaves.find(key, ordinal -> ordinal == partitionOrdinal);
+  }
+
+  /** Adds a document for an id that has neither a document nor a tombstone in the partition. */
+  void addDocument(
+      DocumentKey key, int partitionOrdinal, ParsedDocument parsed, long version, long seqNo) {
+    OpenLeaf leaf = leaves.getGrowingLeaf();
+    BufferChunk chunk = (BufferChunk) leaf.getContent();
+    int document = chunk.getDocumentCount();
+    byte[] sourceRecord = indexer.addValues(parsed, chunk, leaf.getColumns());
+    chunk.addDocument(key, partitionOrdinal, sourceRecord);
+    totals.addDocument(chunk, document, 1);
+    activate(leaf, document, DocumentStatus.LIVE, version, seqNo);
+  }
+
+  /** Adds a tombstone for an id that has neither a document nor a tombstone in the partition. */
+  void addTombstone(
+      DocumentKey key, int partitionOrdinal, long deletedAtMillis, long version, long seqNo) {
+    OpenLeaf leaf = leaves.getGrowingLeaf();
+    BufferChunk chunk = (BufferChunk) leaf.getContent();
+    int document = chunk.getDocumentCount();
+    chunk.addTombstone(key, partitionOrdinal, deletedAtMillis);
+    leaf.getColumns().skipDocument(document);
+    totals.getOrCreate(partitionOrdinal).addTombstone(1);
+    activate(leaf, document, DocumentStatus.TOMBSTONE, version, seqNo);
+  }
+
+  /** Removes a document or tombstone, if {@code current} is not null. */
+  void remove(@Nullable CurrentDocument current) {
+    if (current == null) {
+      return;
+    }
+    if (current.isLive()) {
+      totals.addDocument(current.leaf().getContent(), current.document(), -1);
+    } else {
+      totals.getOrCreate(current.getPartitionOrdinal()).addTombstone(-1);
+    }
+    current.leaf().markDead(current.document());
+  }
+
+  ColumnComparison compareColumns(CurrentDocument current, List<ColumnValue> values) {
+    LeafColumns columns = current.leaf().getColumns();
+    boolean isEqual = true;
+    for (ColumnValue value : values) {
+      MutableColumn column = columns.getColumn(value.fieldOrdinal());
+      long oldValue = column == null ? ABSENT : column.getFlatValue(current.document(), LATEST);
+      if (oldValue == ABSENT) {
+        return ColumnComparison.NOT_UPDATABLE;
+      }
+      isEqual &= oldValue == value.value();
+    }
+    return isEqual ? ColumnComparison.EQUAL : ColumnComparison.DIFFERENT;
+  }
+
+  /** Overwrites values that {@link #compareColumns} found updatable. */
+  void updateColumns(CurrentDocument current, List<ColumnValue> values, long version, long seqNo) {
+    LeafColumns columns = current.leaf().getColumns();
+    for (ColumnValue value : values) {
+      requireNonNull(columns.getColumn(value.fieldOrdinal()))
+          .update(current.document(), value.value(), value.literalFormat());
+    }
+    columns.setRevision(current.document(), version, seqNo);
+    current.leaf().recordChange(current.document());
+  }
+
+  void expireTombstones(IntPredicate partitionFilter, long limitMillis) {
+    for (OpenLeaf leaf : leaves.getLeaves()) {
+      LeafContent content = leaf.getContent();
+      VersionedBits tombstones = leaf.getColumns().getTombstones();
+      int limit = leaf.getColumns().getTombstoneCount() == 0 ? 0 : content.getDocumentCount();
+      for (int document = tombstones.findNext(0, limit);
+          document >= 0;
+          document = tombstones.findNext(document + 1, limit)) {
+        if (content.getDeletedAtMillis(document) < limitMillis
+            && partitionFilter.test(content.getPartitionOrdinal(document))) {
+          remove(new CurrentDocument(leaf, document));
+        }
+      }
+    }
+  }
+
+  private void activate(
+      OpenLeaf leaf, int document, DocumentStatus status, long version, long seqNo) {
+    leaf.addPartition(leaf.getContent().getPartitionOrdinal(document));
+    leaf.getColumns().initializeRevision(document, version, seqNo);
+    leaf.getColumns().setStatus(document, status);
+    textChangeCount++;
+    if (leaves.freezeIfFull(leaf.getContent().getSourceRecordLength(document))) {
+      freezeListener.run();
+    }
+  }
+}

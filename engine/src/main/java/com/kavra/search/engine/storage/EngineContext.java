@@ -1,0 +1,30 @@
+package com.kavra.search.engine.storage;
+
+import com.kavra.search.engine.column.UndoLog;
+import com.kavra.search.engine.leaf.WorkingDirectory;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * What the parts of one engine share.
+ *
+ * @param indexingExecutor runs flushes and merges, and may be paused
+ * @param backgroundExecutor runs checkpoints, exports, imports and file deletion
+ */
+record EngineContext(
+    EngineSettings settings,
+    WorkingDirectory workingDirectory,
+    UndoLog undoLog,
+    Executor writerExecutor,
+    Executor indexingExecutor,
+    Executor backgroundExecutor,
+    AtomicBoolean closed) {
+
+  /** Throws if the engine was closed, to stop background work. */
+  void checkNotClosed() {
+    if (closed.get()) {
+      throw new CancellationException("the engine was closed");
+    }
+  }
+}

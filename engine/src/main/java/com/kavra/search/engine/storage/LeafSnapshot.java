@@ -1,0 +1,113 @@
+package com.kavra.search.engine.storage;
+
+import com.kavra.search.engine.DocumentAddress;
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.FieldStatistics;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.ReferenceCount;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The engine's leaves as of one undo log position. It holds a reference to each of them. */
+final class LeafSnapshot implements EngineSnapshot {
+  private final List<LeafView> views;
+  private final List<Leaf> leaves;
+  private final Mapping mapping;
+  private final long version;
+  private final FieldTotals fieldTotals;
+  private final long textChangeCount;
+  private final long liveDocumentCount;
+  private final ReferenceCount references;
+
+  LeafSnapshot(
+      List<LeafView> views,
+      Mapping mapping,
+      long version,
+      FieldTotals fieldTotals,
+      long textChangeCount) {
+    this.views = views;
+    this.leaves = Collections.unmodifiableList(views);
+    this.mapping = mapping;
+    this.version = version;
+    this.fieldTotals = fieldTotals;
+    this.textChangeCount = textChangeCount;
+    long liveCount = 0;
+    for (LeafView view : views) {
+      view.getOpenLeaf().retain();
+      liveCount += view.getLiveDocumentCount();
+    }
+    this.liveDocumentCount = liveCount;
+    this.references = new ReferenceCount(() -> views.forEach(view -> view.getOpenLeaf().release()));
+  }
+
+  List<LeafView> getViews() {
+    return views;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  ReferenceCount getReferences() {
+    return references;
+  }
+
+  @Override
+  public List<Leaf> getLeaves() {
+    return leaves;
+  }
+
+  @Override
+  public @Nullable DocumentAddress find(String id, Predicate<PartitionId> partitions) {
+    DocumentKey key = DocumentKey.of(id);
+    for (int leafIndex = views.size() - 1; leafIndex >= 0; leafIndex--) {
+      int document = views.get(leafIndex).findLiveDocument(key, partitions);
+      if (document != LeafContent.NOT_FOUND) {
+        return new DocumentAddress(leafIndex, document);
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public @Nullable DocumentState getDocument(String id, Predicate<PartitionId> partitions) {
+    DocumentAddress address = find(id, partitions);
+    return address == null
+        ? null
+        : views.get(address.leafIndex()).getDocumentState(address.document());
+  }
+
+  @Override
+  public long getLiveDocumentCount() {
+    return liveDocumentCount;
+  }
+
+  @Override
+  public long getTextChangeCount() {
+    return textChangeCount;
+  }
+
+  @Override
+  public FieldStatistics getFieldStatistics(String fieldName) {
+    FieldMapping field = mapping.findField(fieldName);
+    return field == null ? new FieldStatistics(0, 0) : fieldTotals.get(field.ordinal());
+  }
+
+  @Override
+  public boolean tryRetain() {
+    return references.tryRetain();
+  }
+
+  @Override
+  public void release() {
+    references.release();
+  }
+}

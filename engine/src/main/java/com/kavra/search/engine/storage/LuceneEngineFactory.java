@@ -1,0 +1,66 @@
+package com.kavra.search.engine.storage;
+
+import com.kavra.search.engine.EngineFactory;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.column.UndoLog;
+import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.storage.CheckpointReader.LoadedContent;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Opens a node's engines, which share its executors and its buffer limit. Thread-safe. */
+public final class LuceneEngineFactory implements EngineFactory {
+  private final Executor indexingExecutor;
+  private final Executor backgroundExecutor;
+  private final EngineSettings settings;
+  private final AtomicLong frozenBytes = new AtomicLong();
+
+  /**
+   * Creates a factory.
+   *
+   * @param indexingExecutor runs flushes and merges. Holding its tasks back pauses indexing.
+   * @param backgroundExecutor runs checkpoints, exports, imports and file deletion
+   */
+  public LuceneEngineFactory(
+      Executor indexingExecutor, Executor backgroundExecutor, EngineSettings settings) {
+    this.indexingExecutor = indexingExecutor;
+    this.backgroundExecutor = backgroundExecutor;
+    this.settings = settings;
+  }
+
+  @Override
+  public byte[] readCheckpointState(Path checkpointDirectory) throws IOException {
+    return CheckpointReader.readManifest(checkpointDirectory).state();
+  }
+
+  /** {@code writerExecutor} must queue a task, not run it inside the call that submits it. */
+  @Override
+  public ShardEngine open(
+      Path workingDirectory,
+      @Nullable Path checkpointDirectory,
+      IndexSchema schema,
+      Executor writerExecutor,
+      Runnable layoutListener)
+      throws IOException {
+    EngineContext context =
+        new EngineContext(
+            settings,
+            new WorkingDirectory(workingDirectory),
+            new UndoLog(),
+            writerExecutor,
+            indexingExecutor,
+            backgroundExecutor,
+            new AtomicBoolean());
+    LoadedContent content =
+        checkpointDirectory == null
+            ? new LoadedContent(List.of(), List.of(), 0)
+            : CheckpointReader.load(context, checkpointDirectory);
+    return new LuceneShardEngine(context, content, schema, frozenBytes, layoutListener);
+  }
+}

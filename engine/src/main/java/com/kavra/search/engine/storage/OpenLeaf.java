@@ -1,0 +1,179 @@
+package com.kavra.search.engine.storage;
+
+import com.google.common.collect.ImmutableSet;
+import com.kavra.search.engine.CacheScope;
+import com.kavra.search.engine.buffer.BufferChunk;
+import com.kavra.search.engine.column.DocumentStatus;
+import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.ReferenceCount;
+import com.kavra.search.model.PartitionId;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A buffer chunk or a segment, with its columns. Its files are deleted when the engine, the last
+ * snapshot and the last background task have released it.
+ *
+ * <p>The content, the columns and the reference count are thread-safe to read. The rest belongs to
+ * the writer thread.
+ */
+final class OpenLeaf implements CacheScope {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OpenLeaf.class);
+
+  private final LeafContent content;
+  private final LeafColumns columns;
+  private final ReferenceCount references;
+  private final Queue<Runnable> closeListeners = new ConcurrentLinkedQueue<>();
+
+  /** A superset of the partitions that have a document or tombstone here. */
+  private final IntSet partitionOrdinals;
+
+  private @Nullable Set<PartitionId> cachedPartitions;
+
+  private long frozenNanos = System.nanoTime();
+
+  /** Not null while a flush or merge copies this leaf. */
+  private @Nullable ChangedDocuments changedDocuments;
+
+  OpenLeaf(
+      LeafContent content, LeafColumns columns, IntSet partitionOrdinals, Executor closeExecutor) {
+    this.content = content;
+    this.columns = columns;
+    this.partitionOrdinals = new IntOpenHashSet(partitionOrdinals);
+    this.references = new ReferenceCount(() -> closeOn(closeExecutor));
+  }
+
+  LeafContent getContent() {
+    return content;
+  }
+
+  LeafColumns getColumns() {
+    return columns;
+  }
+
+  boolean isBuffered() {
+    return content instanceof BufferChunk;
+  }
+
+  /** Returns the number of live documents and tombstones. */
+  int getCurrentCount() {
+    return columns.getLiveCount() + columns.getTombstoneCount();
+  }
+
+  /** Returns an immutable superset of the partitions that have a document or tombstone here. */
+  Set<PartitionId> getPartitions() {
+    if (cachedPartitions == null) {
+      cachedPartitions =
+          partitionOrdinals
+              .intStream()
+              .sorted()
+              .mapToObj(PartitionId::fromOrdinal)
+              .collect(ImmutableSet.toImmutableSet());
+    }
+    return cachedPartitions;
+  }
+
+  boolean hasPartition(int partitionOrdinal) {
+    return partitionOrdinals.contains(partitionOrdinal);
+  }
+
+  void addPartition(int partitionOrdinal) {
+    if (partitionOrdinals.add(partitionOrdinal)) {
+      cachedPartitions = null;
+    }
+  }
+
+  /** Marks every document and tombstone of a partition as dead. */
+  void removePartition(int partitionOrdinal) {
+    if (hasPartition(partitionOrdinal)) {
+      forgetPartition(partitionOrdinal);
+      for (int document = 0; document < content.getDocumentCount(); document++) {
+        if (content.getPartitionOrdinal(document) == partitionOrdinal) {
+          markDead(document);
+        }
+      }
+    }
+  }
+
+  /** Records that a partition has no document or tombstone here. */
+  void forgetPartition(int partitionOrdinal) {
+    partitionOrdinals.remove(partitionOrdinal);
+    cachedPartitions = null;
+  }
+
+  long getFrozenNanos() {
+    return frozenNanos;
+  }
+
+  /** Records that this buffer chunk now waits for a flush. */
+  void markFrozen() {
+    frozenNanos = System.nanoTime();
+  }
+
+  void markDead(int document) {
+    columns.setStatus(document, DocumentStatus.DEAD);
+    recordChange(document);
+  }
+
+  /** Must follow every change to a document's columns, so that a running merge keeps it (I8). */
+  void recordChange(int document) {
+    if (changedDocuments != null) {
+      changedDocuments.add(document);
+    }
+  }
+
+  boolean isMerging() {
+    return changedDocuments != null;
+  }
+
+  /** Starts to record changes for a flush or merge. The leaf must no longer grow. */
+  ChangedDocuments startMerge() {
+    changedDocuments = new ChangedDocuments(content.getDocumentCount());
+    return changedDocuments;
+  }
+
+  void finishMerge() {
+    changedDocuments = null;
+  }
+
+  void retain() {
+    references.retain();
+  }
+
+  void release() {
+    references.release();
+  }
+
+  @Override
+  public void addCloseListener(Runnable listener) {
+    closeListeners.add(listener);
+  }
+
+  /** Unmapping and deleting large files takes too long for a search worker or the writer. */
+  private void closeOn(Executor executor) {
+    try {
+      executor.execute(this::close);
+    } catch (RejectedExecutionException _) {
+      close();
+    }
+  }
+
+  private void close() {
+    closeListeners.forEach(Runnable::run);
+    try {
+      content.delete();
+    } catch (IOException e) {
+      LOGGER.warn("Could not delete the files of an unused leaf; the next start removes them", e);
+    }
+  }
+}

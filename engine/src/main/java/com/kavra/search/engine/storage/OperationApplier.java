@@ -1,0 +1,164 @@
+package com.kavra.search.engine.storage;
+
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.engine.source.SourceMerger;
+import com.kavra.search.engine.storage.DocumentStore.ColumnComparison;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.ParsedDocument;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteResult;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one {@link WriteOperation} with OpenSearch's rules for versions, conflicts, upserts and
+ * no-ops. Everything that can fail happens before the first change. Confined to the writer thread.
+ */
+final class OperationApplier {
+  private final DocumentStore store;
+  private final PartitionCounters partition;
+  private final WriteOperation operation;
+  private final DocumentKey key;
+  private final @Nullable CurrentDocument current;
+  private final boolean isLive;
+
+  private OperationApplier(
+      DocumentStore store, PartitionCounters partition, WriteOperation operation) {
+    this.store = store;
+    this.partition = partition;
+    this.operation = operation;
+    this.key = DocumentKey.of(operation.id());
+    this.current = store.find(key, partition.getPartitionOrdinal());
+    this.isLive = current != null && current.isLive();
+  }
+
+  static OperationOutcome apply(
+      DocumentStore store,
+      PartitionCounters partition,
+      WriteOperation operation,
+      long timestampMillis) {
+    OperationApplier applier = new OperationApplier(store, partition, operation);
+    try {
+      return switch (operation.action()) {
+        case WriteAction.Update update -> applier.applyUpdate(update);
+        case WriteAction.Index index -> applier.applyIndex(index.source());
+        case WriteAction.Create create -> applier.applyCreate(create.source());
+        case WriteAction.Delete _ -> applier.applyDelete(timestampMillis);
+      };
+    } catch (KavraException e) {
+      return new OperationOutcome.Failure(e);
+    }
+  }
+
+  private OperationOutcome applyIndex(byte[] source) {
+    return replaceDocument(source, computeNextVersion());
+  }
+
+  private OperationOutcome applyCreate(byte[] source) {
+    if (current != null && isLive) {
+      throw createConflict(
+          "document already exists (current version [" + current.getVersion() + "])");
+    }
+    return applyIndex(source);
+  }
+
+  /** Deleting a missing document leaves a tombstone too, which external versions rely on. */
+  private OperationOutcome applyDelete(long timestampMillis) {
+    long version = computeNextVersion();
+    long seqNo = partition.takeSequenceNumber();
+    store.remove(current);
+    store.addTombstone(key, partition.getPartitionOrdinal(), timestampMillis, version, seqNo);
+    return new OperationOutcome.Success(
+        isLive ? WriteResult.DELETED : WriteResult.NOT_FOUND, version, seqNo);
+  }
+
+  private OperationOutcome applyUpdate(WriteAction.Update update) {
+    if (current == null || !isLive) {
+      if (update.upsert() == null) {
+        throw ErrorType.DOCUMENT_MISSING.createException("[%s]: document missing", operation.id());
+      }
+      return applyIndex(update.upsert());
+    }
+    long version = computeNextVersion();
+    ColumnComparison comparison =
+        operation.columnValues().isEmpty()
+            ? ColumnComparison.NOT_UPDATABLE
+            : store.compareColumns(current, operation.columnValues());
+    if (comparison != ColumnComparison.DIFFERENT) {
+      // Equal column values can come from different JSON values, so the source decides.
+      SourceMerger.Result merged =
+          SourceMerger.merge(current.readSource(store.getMapping()), update.patch());
+      if (update.detectNoop() && !merged.isChanged()) {
+        return new OperationOutcome.Success(
+            WriteResult.NOOP, current.getVersion(), current.getSequenceNumber());
+      }
+      if (comparison == ColumnComparison.NOT_UPDATABLE) {
+        return replaceDocument(merged.json(), version);
+      }
+    }
+    long seqNo = partition.takeSequenceNumber();
+    store.updateColumns(current, operation.columnValues(), version, seqNo);
+    return new OperationOutcome.Success(WriteResult.UPDATED, version, seqNo);
+  }
+
+  private OperationOutcome replaceDocument(byte[] source, long version) {
+    ParsedDocument parsed = DocumentParser.parse(store.getMapping(), source);
+    long seqNo = partition.takeSequenceNumber();
+    store.remove(current);
+    store.addDocument(key, partition.getPartitionOrdinal(), parsed, version, seqNo);
+    return new OperationOutcome.Success(
+        isLive ? WriteResult.UPDATED : WriteResult.CREATED, version, seqNo);
+  }
+
+  /** Returns the version that the write gets, or throws if its condition does not hold. */
+  private long computeNextVersion() {
+    long currentVersion = current == null ? 0 : current.getVersion();
+    switch (operation.condition()) {
+      case WriteCondition.None _ -> {}
+      case WriteCondition.IfSeqNo condition -> checkSequenceNumber(condition);
+      case WriteCondition.ExternalVersion(long version, boolean allowEqual) -> {
+        if (version < 0) {
+          throw ErrorType.VALIDATION.createException(
+              "version must not be negative, got %d", version);
+        }
+        if (current != null
+            && (allowEqual ? version < currentVersion : version <= currentVersion)) {
+          throw createConflict(
+              "current version [%d] is higher %s the one provided [%d]"
+                  .formatted(currentVersion, allowEqual ? "than" : "or equal to", version));
+        }
+        return version;
+      }
+    }
+    if (currentVersion == Long.MAX_VALUE) {
+      throw createConflict("current version [" + currentVersion + "] cannot be incremented");
+    }
+    return currentVersion + 1;
+  }
+
+  private void checkSequenceNumber(WriteCondition.IfSeqNo condition) {
+    if (current != null
+        && isLive
+        && current.getSequenceNumber() == condition.seqNo()
+        && condition.primaryTerm() == WriteCondition.PRIMARY_TERM) {
+      return;
+    }
+    String found =
+        current != null && isLive
+            ? "current document has seqNo [%d] and primary term [%d]"
+                .formatted(current.getSequenceNumber(), WriteCondition.PRIMARY_TERM)
+            : "but no document was found";
+    throw createConflict(
+        "required seqNo [%d], primary term [%d]. %s"
+            .formatted(condition.seqNo(), condition.primaryTerm(), found));
+  }
+
+  private KavraException createConflict(String cause) {
+    return ErrorType.VERSION_CONFLICT.createException(
+        "[%s]: version conflict, %s", operation.id(), cause);
+  }
+}

@@ -1,0 +1,73 @@
+package com.kavra.search.engine.storage;
+
+import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.leaf.LeafContent;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counters of every partition, and their field totals over the whole shard. Confined to the
+ * writer thread.
+ */
+final class PartitionTotals {
+  private final Int2ObjectMap<PartitionCounters> countersByOrdinal = new Int2ObjectOpenHashMap<>();
+  private final FieldTotals shardTotals = new FieldTotals();
+  private @Nullable FieldTotals publishedTotals;
+
+  @Nullable PartitionCounters find(int partitionOrdinal) {
+    return countersByOrdinal.get(partitionOrdinal);
+  }
+
+  PartitionCounters getOrCreate(int partitionOrdinal) {
+    PartitionCounters counters = find(partitionOrdinal);
+    if (counters == null) {
+      counters = new PartitionCounters(partitionOrdinal, new FieldTotals());
+      countersByOrdinal.put(partitionOrdinal, counters);
+    }
+    return counters;
+  }
+
+  Collection<PartitionCounters> getAll() {
+    return countersByOrdinal.values();
+  }
+
+  /** Adds a partition that is not present. */
+  void add(PartitionCounters counters) {
+    countersByOrdinal.put(counters.getPartitionOrdinal(), counters);
+    shardTotals.addAll(counters.getFieldTotals(), 1);
+    publishedTotals = null;
+  }
+
+  void remove(int partitionOrdinal) {
+    PartitionCounters counters = countersByOrdinal.remove(partitionOrdinal);
+    if (counters != null) {
+      shardTotals.addAll(counters.getFieldTotals(), -1);
+      publishedTotals = null;
+    }
+  }
+
+  /** Adds ({@code sign} 1) or subtracts (-1) one live document. */
+  void addDocument(LeafContent content, int document, int sign) {
+    PartitionCounters counters = getOrCreate(content.getPartitionOrdinal(document));
+    counters.addDocument(content.getSourceRecordLength(document), sign);
+    for (int fieldOrdinal : content.getInvertedFields()) {
+      FieldLengths lengths = content.getFieldLengths(fieldOrdinal);
+      int tokenCount = lengths == null ? 0 : lengths.get(document);
+      if (tokenCount > 0) {
+        counters.getFieldTotals().addDocument(fieldOrdinal, tokenCount, sign);
+        shardTotals.addDocument(fieldOrdinal, tokenCount, sign);
+      }
+    }
+    publishedTotals = null;
+  }
+
+  /** Returns a copy of the shard's totals that is never modified. */
+  FieldTotals publishShardTotals() {
+    if (publishedTotals == null) {
+      publishedTotals = shardTotals.copy();
+    }
+    return publishedTotals;
+  }
+}

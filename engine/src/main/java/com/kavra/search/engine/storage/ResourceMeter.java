@@ -1,0 +1,77 @@
+package com.kavra.search.engine.storage;
+
+import com.kavra.search.engine.EngineStatistics;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Publishes one engine's resource use, and counts its frozen chunks against the node's buffer
+ * limit. The writer thread measures, and any thread may read.
+ */
+final class ResourceMeter {
+  private record Measurement(EngineStatistics statistics, boolean hasBacklog, long backlogNanos) {}
+
+  private final EngineContext context;
+  private final LeafSet leaves;
+  private final AtomicLong nodeFrozenBytes;
+  private long countedFrozenBytes;
+  private volatile Measurement measurement = new Measurement(EngineStatistics.EMPTY, false, 0);
+
+  ResourceMeter(EngineContext context, LeafSet leaves, AtomicLong nodeFrozenBytes) {
+    this.context = context;
+    this.leaves = leaves;
+    this.nodeFrozenBytes = nodeFrozenBytes;
+  }
+
+  /** Growing chunks do not count: an idle shard's would never be freed. */
+  boolean isBufferFull() {
+    return nodeFrozenBytes.get() >= context.settings().bufferLimitBytes();
+  }
+
+  EngineStatistics getStatistics() {
+    Measurement current = measurement;
+    EngineStatistics statistics = current.statistics;
+    return new EngineStatistics(
+        statistics.bufferDocumentCount(),
+        statistics.bufferBytes(),
+        current.hasBacklog
+            ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - current.backlogNanos)
+            : 0,
+        statistics.segmentCount(),
+        statistics.columnBytes(),
+        statistics.diskBytes());
+  }
+
+  void measure() {
+    if (leaves.getFrozenBytes() != countedFrozenBytes) {
+      nodeFrozenBytes.addAndGet(leaves.getFrozenBytes() - countedFrozenBytes);
+      countedFrozenBytes = leaves.getFrozenBytes();
+    }
+    long bufferDocumentCount = 0;
+    long bufferBytes = countedFrozenBytes;
+    int segmentCount = 0;
+    long columnBytes = context.undoLog().getMemoryBytes();
+    long diskBytes = 0;
+    OpenLeaf oldestFrozen = null;
+    for (OpenLeaf leaf : leaves.getLeaves()) {
+      diskBytes += leaf.getContent().getDiskBytes();
+      if (!leaf.isBuffered()) {
+        segmentCount++;
+        columnBytes += leaf.getColumns().getMemoryBytes();
+        continue;
+      }
+      bufferDocumentCount += leaf.getContent().getDocumentCount();
+      if (leaves.isGrowing(leaf)) {
+        bufferBytes += leaf.getContent().getMemoryBytes() + leaf.getColumns().getMemoryBytes();
+      } else if (oldestFrozen == null) {
+        oldestFrozen = leaf;
+      }
+    }
+    measurement =
+        new Measurement(
+            new EngineStatistics(
+                bufferDocumentCount, bufferBytes, 0, segmentCount, columnBytes, diskBytes),
+            oldestFrozen != null,
+            oldestFrozen == null ? 0 : oldestFrozen.getFrozenNanos());
+  }
+}
