@@ -40,7 +40,7 @@
     <output.directory>target</output.directory>
     <excludedGroups>long</excludedGroups>
     <test.jvm.options>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-modules=jdk.incubator.vector</test.jvm.options>
-    <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF -Xep:OperatorPrecedence:OFF -Xep:ReferenceEquality:OFF</errorprone.options>
+    <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF -Xep:InvalidParam:OFF -Xep:InlineFormatString:OFF -Xep:OperatorPrecedence:OFF -Xep:ReferenceEquality:OFF</errorprone.options>
   </properties>
 
   <dependencyManagement>
@@ -224,6 +224,11 @@
         <version>1.14.1</version>
       </dependency>
       <dependency>
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.20.0</version>
+      </dependency>
+      <dependency>
         <groupId>me.tongfei</groupId>
         <artifactId>progressbar</artifactId>
         <version>0.10.2</version>
@@ -280,6 +285,8 @@
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
         <configuration>
+          <!-- Test jars must exist for dependency resolution even when tests are skipped. -->
+          <skip>false</skip>
           <archive>
             <manifest>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
@@ -299,6 +306,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <kavra.project.directory>${maven.multiModuleProjectDirectory}</kavra.project.directory>
+            <kavra.home>${maven.multiModuleProjectDirectory}</kavra.home>
           </systemPropertyVariables>
         </configuration>
       </plugin>

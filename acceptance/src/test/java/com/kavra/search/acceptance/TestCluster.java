@@ -1,0 +1,87 @@
+package com.kavra.search.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.cli.local.FreePorts;
+import com.kavra.search.cli.local.LocalCluster;
+import com.kavra.search.cli.local.LocalClusterSettings;
+import com.kavra.search.cli.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/** A cluster of real node processes on free loopback ports, killed when the test ends. */
+public final class TestCluster implements AutoCloseable {
+  /** Ports for nodes that a test adds later. */
+  private static final int SPARE_NODE_COUNT = 16;
+
+  private final LocalCluster cluster;
+
+  private TestCluster(LocalCluster cluster) {
+    this.cluster = cluster;
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  public static TestCluster start(Path directory, int nodeCount) throws IOException {
+    return start(directory, nodeCount, Map.of());
+  }
+
+  /** Starts nodes whose configuration includes {@code nodeProperties}. */
+  public static TestCluster start(Path directory, int nodeCount, Map<String, String> nodeProperties)
+      throws IOException {
+    var settings =
+        new LocalClusterSettings(findBasePort(nodeCount), "1g", List.of(), nodeProperties);
+    var testCluster = new TestCluster(LocalCluster.configure(directory, settings));
+    testCluster.cluster.start(nodeCount);
+    return testCluster;
+  }
+
+  /** Returns a base port below the ephemeral range, random so that concurrent runs differ. */
+  public static int findBasePort(int nodeCount) {
+    return FreePorts.findBasePort(
+        new Random().ints(100, 2000, 31_000), nodeCount + SPARE_NODE_COUNT);
+  }
+
+  /** Returns the cluster, for adding, removing and restarting nodes. */
+  public LocalCluster getLocalCluster() {
+    return cluster;
+  }
+
+  public LocalNode getNode(int nodeIndex) {
+    return cluster.getNode(nodeIndex);
+  }
+
+  public RestClient getClient(int nodeIndex) {
+    return getNode(nodeIndex).getClient();
+  }
+
+  /** Waits until every group has all its replicas and no partition is moving. */
+  public void waitUntilGreen() {
+    String path = "/_cluster/health?wait_for_status=green&wait_for_no_relocating_shards=true";
+    LocalNode node = cluster.getNodes().stream().filter(LocalNode::isRunning).findFirst().get();
+    node.getClient().get(path + "&timeout=100s").requireSuccess();
+  }
+
+  /** Sends {@code signalName}, such as STOP or CONT, to a running node. */
+  public void sendSignal(int nodeIndex, String signalName)
+      throws IOException, InterruptedException {
+    long pid = getNode(nodeIndex).findProcess().orElseThrow().pid();
+    Process kill = new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + pid).start();
+    assertThat(kill.waitFor()).as("exit code of kill -%s", signalName).isZero();
+  }
+
+  /** Kills every node at the same moment. */
+  public void killAll() {
+    List<LocalNode> nodes = cluster.getNodes();
+    nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+    nodes.forEach(LocalNode::kill);
+  }
+
+  @Override
+  public void close() {
+    killAll();
+  }
+}

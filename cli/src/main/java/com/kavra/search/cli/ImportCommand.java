@@ -1,0 +1,96 @@
+package com.kavra.search.cli;
+
+import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.importer.DecimalSeparator;
+import com.kavra.search.cli.importer.ImportOptions;
+import com.kavra.search.cli.importer.Importer;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import me.tongfei.progressbar.ConsoleProgressBarConsumer;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code kavra import}. */
+@Command(name = "import", description = "Imports JSON, JSON Lines or CSV files, gzipped or zipped.")
+final class ImportCommand implements Callable<Integer> {
+  private static final int PROGRESS_BAR_WIDTH = 80;
+
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(names = "--index", required = true, description = "Created if it does not exist.")
+  private String index = "";
+
+  @Option(names = "--id-field", paramLabel = "FIELD", description = "Default: generated ids.")
+  private @Nullable String idField;
+
+  @Option(names = "--format", description = "json or csv. Default: by extension.")
+  private ImportOptions.@Nullable Format format;
+
+  @Option(
+      names = "--encoding",
+      description = "For files without a byte order mark. Default: UTF-8.")
+  private Charset encoding = StandardCharsets.UTF_8;
+
+  @Option(names = "--decimal-separator", description = "point or comma. Default: by CSV column.")
+  private @Nullable DecimalSeparator decimalSeparator;
+
+  @Parameters(paramLabel = "FILE", arity = "1..*")
+  private List<Path> files = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    long totalBytes = 0;
+    for (Path file : files) {
+      if (!Files.isRegularFile(file)) {
+        throw new CommandException(file + " is not a file");
+      }
+      totalBytes += Files.size(file);
+    }
+    var options = new ImportOptions(index, idField, format, encoding, decimalSeparator);
+    var importer = new Importer(connection.createClient(), options, spec.commandLine().getErr());
+    try (ProgressBar progressBar = createProgressBar(totalBytes)) {
+      for (Path file : files) {
+        importer.importFile(
+            file,
+            byteCount ->
+                progressBar.stepTo(
+                    Math.min(progressBar.getMax(), progressBar.getCurrent() + byteCount)));
+      }
+      progressBar.stepTo(totalBytes);
+    } finally {
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Stored %d rows in %s, rejected %d%n",
+              importer.getStoredCount(), index, importer.getRejectedCount());
+    }
+    return importer.getRejectedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static ProgressBar createProgressBar(long totalBytes) {
+    return new ProgressBarBuilder()
+        .setTaskName("Importing")
+        .setInitialMax(totalBytes)
+        .setUnit(" KB", 1000)
+        .setStyle(ProgressBarStyle.ASCII)
+        .setConsumer(new ConsoleProgressBarConsumer(System.err, PROGRESS_BAR_WIDTH))
+        .build();
+  }
+}

@@ -1,0 +1,28 @@
+package com.kavra.search.cli.client;
+
+import com.kavra.search.model.codec.Json;
+import tools.jackson.databind.JsonNode;
+
+/** The status and body of an HTTP response. */
+public record RestResponse(int status, String body) {
+  /** Returns whether {@code status} says that nothing was changed and a retry may succeed. */
+  public static boolean isRetryable(int status) {
+    return status == 429 || status == 503;
+  }
+
+  public boolean isSuccess() {
+    return status / 100 == 2;
+  }
+
+  public JsonNode parseJson() {
+    return Json.MAPPER.readTree(body);
+  }
+
+  /** Returns the parsed body, or throws {@link CommandException} if the status is not 2xx. */
+  public JsonNode requireSuccess() {
+    if (!isSuccess()) {
+      throw new CommandException("the server answered " + status + ": " + body);
+    }
+    return parseJson();
+  }
+}

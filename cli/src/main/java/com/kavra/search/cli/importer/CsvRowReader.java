@@ -1,0 +1,88 @@
+package com.kavra.search.cli.importer;
+
+import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.importer.CsvColumn.Declaration;
+import com.kavra.search.cli.importer.CsvTable.Line;
+import com.kavra.search.model.codec.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads a CSV input twice: to find the type of each column, then to convert the rows. */
+final class CsvRowReader {
+  private final CsvTable table;
+  private final String inputName;
+  private final RowSink sink;
+  private final List<CsvColumn> columns = new ArrayList<>();
+
+  /** {@code mapping} is the index's mapping as JSON, or a missing node. */
+  CsvRowReader(Input input, ImportOptions options, JsonNode mapping, RowSink sink)
+      throws IOException {
+    this.table = CsvTable.locate(input);
+    this.inputName = input.name();
+    this.sink = sink;
+    List<String> names = table.header().cells();
+    for (String name : names) {
+      if (!name.isEmpty() && names.indexOf(name) != names.lastIndexOf(name)) {
+        throw new CommandException(
+            "%s: two columns are named [%s]".formatted(getLocation(table.header()), name));
+      }
+      Declaration declaration =
+          name.equals(options.idField()) ? Declaration.STRING : findDeclaration(mapping, name);
+      columns.add(new CsvColumn(name, declaration, options.decimalSeparator()));
+    }
+  }
+
+  void readRows(LongConsumer progress) throws IOException {
+    if (table.header().number() > 1) {
+      sink.printNote(getLocation(table.header()) + " is the header; earlier lines are skipped");
+    }
+    table.forEachLine(_ -> {}, this::observeLine);
+    columns.forEach(column -> column.checkType(sink));
+    table.forEachLine(progress, this::convertLine);
+  }
+
+  private void observeLine(Line line) {
+    for (int i = 0; i < Math.min(columns.size(), line.cells().size()); i++) {
+      if (!line.cells().get(i).isEmpty()) {
+        columns.get(i).observeCell(line.cells().get(i), inputName, line.number());
+      }
+    }
+  }
+
+  private void convertLine(Line line) {
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    for (int i = 0; i < line.cells().size(); i++) {
+      String cell = line.cells().get(i);
+      if (cell.isEmpty()) {
+        continue;
+      }
+      if (i >= columns.size() || columns.get(i).getName().isEmpty()) {
+        sink.rejectRow(
+            getLocation(line), "[%s] is in column %d, which has no header".formatted(cell, i + 1));
+        return;
+      }
+      document.set(columns.get(i).getName(), columns.get(i).convertCell(cell));
+    }
+    sink.acceptRow(new Row(inputName, line.number(), document));
+  }
+
+  private String getLocation(Line line) {
+    return Row.formatLocation(inputName, line.number());
+  }
+
+  private static Declaration findDeclaration(JsonNode mapping, String columnName) {
+    JsonNode field = mapping;
+    for (String name : columnName.split("\\.", -1)) {
+      field = field.path("properties").path(name);
+    }
+    return switch (field.path("type").asString("")) {
+      case "", "boolean" -> Declaration.NONE;
+      case "text", "keyword", "date" -> Declaration.STRING;
+      default -> Declaration.NUMBER;
+    };
+  }
+}

@@ -1,0 +1,26 @@
+package com.kavra.search.cli.importer;
+
+import java.nio.charset.Charset;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read the inputs, and where their rows go.
+ *
+ * @param idField the field that holds each row's id, or null for generated ids
+ * @param format the format of every input, or null to go by each one's extension
+ * @param encoding the encoding of inputs that have no byte order mark
+ * @param decimalSeparator the separator in CSV numbers, or null to infer it from each column
+ */
+public record ImportOptions(
+    String index,
+    @Nullable String idField,
+    @Nullable Format format,
+    Charset encoding,
+    @Nullable DecimalSeparator decimalSeparator) {
+
+  /** An input format. JSON covers an array of objects and JSON Lines. */
+  public enum Format {
+    JSON,
+    CSV
+  }
+}

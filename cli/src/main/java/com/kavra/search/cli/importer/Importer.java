@@ -1,0 +1,139 @@
+package com.kavra.search.cli.importer;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Throwables;
+import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.cli.client.RestResponse;
+import com.kavra.search.cli.importer.ImportOptions.Format;
+import com.kavra.search.model.KavraException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** Writes the rows of files to an index, and accounts for every row that it reads. */
+public final class Importer {
+  private static final int SENDER_COUNT = 4;
+  private static final int MAX_PRINTED_REJECTIONS = 100;
+
+  private final RestClient client;
+  private final ImportOptions options;
+  private final PrintWriter messages;
+  private final RowSink sink = new RoutingSink();
+  private final LongAdder storedCount = new LongAdder();
+  private final AtomicLong rejectedCount = new AtomicLong();
+  private final List<BulkSender> senders;
+
+  /** {@code messages} receives notes and the reasons for rejected rows. */
+  public Importer(RestClient client, ImportOptions options, PrintWriter messages) {
+    this.client = client;
+    this.options = options;
+    this.messages = messages;
+    this.senders =
+        Stream.generate(() -> new BulkSender(client, options.index(), sink, storedCount))
+            .limit(SENDER_COUNT)
+            .toList();
+  }
+
+  /**
+   * Imports {@code file}. If it cannot be read to its end, stores the rows before the fault and
+   * throws.
+   *
+   * @param progress receives the number of bytes of the file that each read used
+   */
+  public void importFile(Path file, LongConsumer progress) throws IOException {
+    try {
+      try {
+        Input.forEachIn(file, options.encoding(), input -> readInput(input, progress));
+      } finally {
+        senders.forEach(BulkSender::flush);
+        senders.forEach(BulkSender::waitForRequest);
+      }
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(KavraException.unwrap(e));
+      throw e;
+    }
+  }
+
+  public long getStoredCount() {
+    return storedCount.sum();
+  }
+
+  public long getRejectedCount() {
+    return rejectedCount.get();
+  }
+
+  private void readInput(Input input, LongConsumer progress) throws IOException {
+    Format format = options.format() != null ? options.format() : input.inferFormat();
+    try {
+      switch (format) {
+        case JSON -> JsonRowReader.readRows(input, progress, sink);
+        case CSV -> new CsvRowReader(input, options, fetchMapping(), sink).readRows(progress);
+      }
+    } catch (CharacterCodingException e) {
+      throw new CommandException(
+          "%s: the text is not valid %s; pass --encoding, for example --encoding windows-1252"
+              .formatted(
+                  Row.formatLocation(input.name(), input.findUndecodableLine()), input.encoding()),
+          e);
+    } catch (IOException e) {
+      throw new CommandException(input.name() + " cannot be read: " + e, e);
+    }
+  }
+
+  private JsonNode fetchMapping() {
+    RestResponse response =
+        client.get("/" + RestClient.escapePathSegment(options.index()) + "/_mapping");
+    return response.status() == 404
+        ? MissingNode.getInstance()
+        : response.requireSuccess().findPath("mappings");
+  }
+
+  /** Sends rows with the same id to the same sender. */
+  private final class RoutingSink implements RowSink {
+    private long rowCount;
+
+    @Override
+    public void acceptRow(Row row) {
+      String idField = options.idField();
+      if (idField == null) {
+        senders.get((int) (rowCount++ % SENDER_COUNT)).addRow(row, null);
+        return;
+      }
+      // A document may not contain _id, so a field of that name serves only as the id.
+      JsonNode id =
+          idField.equals("_id") ? row.document().remove("_id") : row.document().get(idField);
+      if (id == null || !(id.isString() || id.isIntegralNumber()) || id.asString().isEmpty()) {
+        rejectRow(
+            row.getLocation(),
+            "--id-field [%s] must be a string or an integer, got [%s]".formatted(idField, id));
+        return;
+      }
+      senders.get(Math.floorMod(id.asString().hashCode(), SENDER_COUNT)).addRow(row, id.asString());
+    }
+
+    @Override
+    public void rejectRow(String location, String reason) {
+      long count = rejectedCount.incrementAndGet();
+      if (count <= MAX_PRINTED_REJECTIONS) {
+        printNote(location + ": " + reason);
+      } else if (count == MAX_PRINTED_REJECTIONS + 1) {
+        printNote("further rejected rows are only counted");
+      }
+    }
+
+    @Override
+    public void printNote(String note) {
+      messages.println(CharMatcher.javaIsoControl().replaceFrom(note, ' '));
+    }
+  }
+}

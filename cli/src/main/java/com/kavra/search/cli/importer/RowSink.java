@@ -1,0 +1,12 @@
+package com.kavra.search.cli.importer;
+
+/** Receives what a reader finds in an input. */
+interface RowSink {
+  void acceptRow(Row row);
+
+  /** Reports a row that cannot be stored. The import continues, and fails at the end. */
+  void rejectRow(String location, String reason);
+
+  /** Tells the user how the input was interpreted. */
+  void printNote(String note);
+}

@@ -1,0 +1,140 @@
+package com.kavra.search.cli.local;
+
+import com.google.common.primitives.Longs;
+import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.client.RestClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+
+/** One node of a local cluster: its files and, while it runs, its process. */
+public record LocalNode(int index, Path directory, int httpPort) {
+  static final String NAME_PREFIX = "node-";
+
+  private static final String HOST = "127.0.0.1";
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final int LOG_TAIL_LINE_COUNT = 10;
+
+  public String getName() {
+    return NAME_PREFIX + index;
+  }
+
+  public String getUrl() {
+    return "http://" + HOST + ":" + httpPort;
+  }
+
+  public RestClient getClient() {
+    return RestClient.create(getUrl());
+  }
+
+  public Path getDataDirectory() {
+    return directory.resolve("data");
+  }
+
+  public Path getLogFile() {
+    return directory.resolve("node.log");
+  }
+
+  public Path getConfigFile() {
+    return directory.resolve("node.properties");
+  }
+
+  /** Returns the node's process, unless it has exited or another program has taken its pid. */
+  public Optional<ProcessHandle> findProcess() {
+    try {
+      return Optional.ofNullable(Longs.tryParse(Files.readString(getPidFile()).strip()))
+          .flatMap(ProcessHandle::of)
+          .filter(
+              process ->
+                  process.info().commandLine().orElse("").contains(getConfigFile().toString()));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public boolean isRunning() {
+    return findProcess().isPresent();
+  }
+
+  /** Shuts the node down gracefully, or kills it if that takes too long. */
+  public void stop() {
+    findProcess().ifPresent(ProcessHandle::destroy);
+    if (!Polling.waitUntil(STOP_TIMEOUT, () -> !isRunning())) {
+      kill();
+    }
+  }
+
+  /** Sends SIGKILL, and waits for the process to exit. */
+  public void kill() {
+    findProcess().ifPresent(ProcessHandle::destroyForcibly);
+    if (!Polling.waitUntil(STOP_TIMEOUT, () -> !isRunning())) {
+      throw new CommandException(getName() + " is still running after SIGKILL");
+    }
+  }
+
+  String getTransportAddress() {
+    return HOST + ":" + getTransportPort();
+  }
+
+  int getTransportPort() {
+    return httpPort + LocalClusterSettings.TRANSPORT_PORT_OFFSET;
+  }
+
+  void writeConfig(Map<String, String> sharedProperties) throws IOException {
+    Properties properties = new Properties();
+    properties.putAll(sharedProperties);
+    properties.setProperty("node.name", getName());
+    properties.setProperty("http.port", Integer.toString(httpPort));
+    properties.setProperty("transport.port", Integer.toString(getTransportPort()));
+    Files.createDirectories(directory);
+    try (Writer writer = Files.newBufferedWriter(getConfigFile())) {
+      properties.store(writer, null);
+    }
+  }
+
+  /** Starts {@code nodeCommand} with this node's configuration, without waiting for it. */
+  Process launch(List<String> nodeCommand) throws IOException {
+    List<String> command = new ArrayList<>(nodeCommand);
+    command.addAll(List.of("--config", getConfigFile().toString()));
+    command.addAll(List.of("--set", "data.directory=" + getDataDirectory()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
+    // Not an argument, because the JDK truncates the command line that findProcess examines.
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    Process process = builder.start();
+    Files.writeString(getPidFile(), process.pid() + "\n");
+    return process;
+  }
+
+  /** Returns an error that quotes the end of the node's log. */
+  CommandException createError(String problem) {
+    try {
+      List<String> lines = Files.readAllLines(getLogFile());
+      List<String> tail =
+          lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size());
+      return new CommandException(
+          "%s %s. The end of %s:%n%s"
+              .formatted(getName(), problem, getLogFile(), String.join("\n", tail)));
+    } catch (IOException e) {
+      return new CommandException(getName() + " " + problem, e);
+    }
+  }
+
+  private Path getPidFile() {
+    return directory.resolve("node.pid");
+  }
+}

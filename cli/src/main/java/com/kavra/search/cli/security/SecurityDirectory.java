@@ -1,0 +1,111 @@
+package com.kavra.search.cli.security;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.net.InternetDomainName;
+import com.kavra.search.cli.security.CertificateAuthority.Credential;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.server.http.ApiKeys;
+import com.kavra.search.server.http.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.databind.node.ArrayNode;
+
+/**
+ * The operator's copy of a cluster's secrets. Existing files are never replaced, so hosts can be
+ * added later.
+ *
+ * <pre>
+ * ca.crt, ca.key                  the certificate authority
+ * keys/{search,write,admin}.key   the API keys, for clients
+ * hosts/HOST/                     the security.directory of the nodes on HOST
+ * </pre>
+ */
+public record SecurityDirectory(Path root) {
+  private static final int API_KEY_BYTES = 32;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** Creates whatever is missing of the authority, the API keys and the hosts' directories. */
+  public void initialize(List<String> hosts) throws IOException, GeneralSecurityException {
+    for (String host : hosts) {
+      checkArgument(
+          InetAddresses.isInetAddress(host) || InternetDomainName.isValid(host),
+          "--host must be a host name or an IP address, got [%s]",
+          host);
+    }
+    Path authorityKeyFile = root.resolve("ca.key");
+    if (!Files.exists(getCaCertificateFile())) {
+      writeCredential(CertificateAuthority.generateCredential(), root, "ca");
+    }
+    String authorityCertificate = Files.readString(getCaCertificateFile());
+    var authority =
+        new CertificateAuthority(
+            new Credential(authorityCertificate, Files.readString(authorityKeyFile)));
+    String apiKeyDigests = ensureApiKeys().toPrettyString();
+    for (String host : hosts) {
+      Path hostDirectory = getHostDirectory(host);
+      if (!Files.exists(hostDirectory)) {
+        writeCredential(authority.issueCredential(host), hostDirectory, "node");
+        writePrivateFile(hostDirectory.resolve("ca.crt"), authorityCertificate);
+        writePrivateFile(hostDirectory.resolve("api-keys.json"), apiKeyDigests);
+      }
+    }
+  }
+
+  public Path getCaCertificateFile() {
+    return root.resolve("ca.crt");
+  }
+
+  public Path getApiKeyFile(Role role) {
+    return root.resolve("keys", getRoleName(role) + ".key");
+  }
+
+  public Path getHostDirectory(String host) {
+    return root.resolve("hosts", host);
+  }
+
+  /** Generates the keys that are missing, and returns the content of {@code api-keys.json}. */
+  private ArrayNode ensureApiKeys() throws IOException {
+    ArrayNode entries = Json.MAPPER.createArrayNode();
+    for (Role role : Role.values()) {
+      Path keyFile = getApiKeyFile(role);
+      if (!Files.exists(keyFile)) {
+        byte[] key = new byte[API_KEY_BYTES];
+        RANDOM.nextBytes(key);
+        writePrivateFile(keyFile, HexFormat.of().formatHex(key) + "\n");
+      }
+      entries
+          .addObject()
+          .put("name", getRoleName(role))
+          .put("role", getRoleName(role))
+          .put("sha256", ApiKeys.computeDigest(Files.readString(keyFile).strip()));
+    }
+    return entries;
+  }
+
+  private static String getRoleName(Role role) {
+    return role.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static void writeCredential(Credential credential, Path directory, String baseName)
+      throws IOException {
+    writePrivateFile(directory.resolve(baseName + ".key"), credential.privateKeyPem());
+    writePrivateFile(directory.resolve(baseName + ".crt"), credential.certificatePem());
+  }
+
+  /** Creates a file that only its owner can read, and fails if it exists. */
+  private static void writePrivateFile(Path file, String content) throws IOException {
+    Files.createDirectories(file.toAbsolutePath().getParent());
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, content);
+  }
+}

@@ -1,0 +1,94 @@
+package com.kavra.search.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.kavra.search.model.codec.Json;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Serves {@code _mapping} and {@code _bulk} for the index "listings", with scripted failures. */
+final class FakeBulkServer implements AutoCloseable {
+  private final HttpServer server;
+  private final Map<String, String> documents = new HashMap<>();
+  private final Queue<Integer> requestStatuses = new ArrayDeque<>();
+  private final Map<String, Queue<Integer>> itemStatuses = new HashMap<>();
+
+  FakeBulkServer() {
+    try {
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    server.createContext("/listings/_bulk", this::handleBulk);
+    server.start();
+  }
+
+  String getUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  void setMapping(String mapping) {
+    server.createContext(
+        "/listings/_mapping",
+        exchange -> respond(exchange, 200, "{\"listings\":{\"mappings\":" + mapping + "}}"));
+  }
+
+  synchronized void queueRequestStatuses(Integer... statuses) {
+    requestStatuses.addAll(List.of(statuses));
+  }
+
+  synchronized void queueItemStatuses(String id, Integer... statuses) {
+    itemStatuses.put(id, new ArrayDeque<>(List.of(statuses)));
+  }
+
+  synchronized Map<String, String> getDocuments() {
+    return Map.copyOf(documents);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private synchronized void handleBulk(HttpExchange exchange) throws IOException {
+    List<String> lines =
+        new String(exchange.getRequestBody().readAllBytes(), UTF_8).lines().toList();
+    if (!requestStatuses.isEmpty()) {
+      respond(exchange, requestStatuses.remove(), "{}");
+      return;
+    }
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    ArrayNode items = response.putArray("items");
+    for (int i = 0; i < lines.size(); i += 2) {
+      String id = Json.MAPPER.readTree(lines.get(i)).at("/index/_id").asString();
+      int status =
+          Objects.requireNonNullElse(itemStatuses.getOrDefault(id, new ArrayDeque<>()).poll(), 201);
+      ObjectNode item = items.addObject().putObject("index").put("status", status);
+      if (status == 201) {
+        documents.put(id, lines.get(i + 1));
+      } else {
+        item.putObject("error").put("reason", "status " + status);
+      }
+    }
+    respond(exchange, 200, response.toString());
+  }
+
+  private static void respond(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package com.kavra.search.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class ImportCommandTest {
+  private static final String CSV = "id,title,price\n1,\"Café, red\",19.99\n2,Lamp,1250\n";
+  private static final String FIRST_JSON = "{\"id\":\"1\",\"title\":\"Café, red\",\"price\":19.99}";
+  private static final String SECOND_JSON = "{\"id\":\"2\",\"title\":\"Lamp\",\"price\":1250.0}";
+  private static final String JSON_LINES = FIRST_JSON + "\n" + SECOND_JSON + "\n";
+  private static final Map<String, String> EXPECTED = Map.of("1", FIRST_JSON, "2", SECOND_JSON);
+
+  @TempDir private Path directory;
+  @AutoClose private final FakeBulkServer server = new FakeBulkServer();
+  private final StringWriter messages = new StringWriter();
+
+  static Stream<Arguments> listEquivalentFiles() {
+    return Stream.of(
+        Arguments.of("clean.csv", CSV.getBytes(UTF_8)),
+        Arguments.of("bom-crlf.csv", ("\ufeff" + CSV.replace("\n", "\r\n")).getBytes(UTF_8)),
+        Arguments.of("utf-16.csv", ("\ufeff" + CSV).getBytes(UTF_16LE)),
+        Arguments.of("blank-rows.csv", ("\n" + CSV.replace("\n", "\n,,\n\n")).getBytes(UTF_8)),
+        Arguments.of("title.csv", ("Spring catalogue,,\n\n" + CSV).getBytes(UTF_8)),
+        Arguments.of(
+            "semicolons.csv",
+            "sep=;\nid;title;price\n1;Café, red;19,99\n2;Lamp;1.250\n".getBytes(UTF_8)),
+        Arguments.of(
+            "tabs.tsv", "id\ttitle\tprice\n1\tCafé, red\t19.99\n2\tLamp\t1,250\n".getBytes(UTF_8)),
+        Arguments.of("lines.jsonl", JSON_LINES.getBytes(UTF_8)),
+        Arguments.of(
+            "bom-crlf.jsonl", ("\ufeff" + JSON_LINES.replace("\n", "\r\n\r\n")).getBytes(UTF_8)),
+        Arguments.of("array.JSON", ("[" + FIRST_JSON + ",\n" + SECOND_JSON + "]").getBytes(UTF_8)));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listEquivalentFiles")
+  void readsEachFormAsTheSameDocuments(String fileName, byte[] content) throws IOException {
+    assertThat(runImport(Files.write(directory.resolve(fileName), content))).isZero();
+    assertThat(server.getDocuments()).isEqualTo(EXPECTED);
+  }
+
+  @Test
+  void readsGzipAndZip() throws IOException {
+    Path gzipFile = directory.resolve("rows.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(gzipFile))) {
+      output.write(CSV.getBytes(UTF_8));
+    }
+    Path zipFile = directory.resolve("rows.zip");
+    try (var output = new ZipOutputStream(Files.newOutputStream(zipFile))) {
+      output.putNextEntry(new ZipEntry("__MACOSX/._rows.json"));
+      output.putNextEntry(new ZipEntry("rows.json"));
+      output.write("{\"id\":3}".getBytes(UTF_8));
+    }
+    assertThat(runImport(gzipFile, zipFile.toString())).isZero();
+    assertThat(server.getDocuments())
+        .containsAllEntriesOf(EXPECTED)
+        .containsEntry("3", "{\"id\":3}");
+  }
+
+  @Test
+  void namesTheLineOfUndecodableTextAndAcceptsAnEncoding() throws IOException {
+    Path file = Files.write(directory.resolve("legacy.csv"), CSV.getBytes(ISO_8859_1));
+    assertThat(runImport(file)).isOne();
+    assertThat(messages.toString()).contains("legacy.csv, line 2", "--encoding");
+    assertThat(server.getDocuments()).isEmpty();
+
+    assertThat(runImport(file, "--encoding", "windows-1252")).isZero();
+    assertThat(server.getDocuments()).isEqualTo(EXPECTED);
+  }
+
+  @Test
+  void refusesToGuessAnAmbiguousNumber() throws IOException {
+    Path file = writeFile("prices.csv", "id;price\n1;1.250\n");
+    assertThat(runImport(file)).isOne();
+    assertThat(messages.toString()).contains("line 2", "[1.250]", "--decimal-separator");
+    assertThat(server.getDocuments()).isEmpty();
+
+    assertThat(runImport(file, "--decimal-separator", "comma")).isZero();
+    assertThat(server.getDocuments()).containsEntry("1", "{\"id\":\"1\",\"price\":1250}");
+  }
+
+  @Test
+  void keepsCodesAsText() throws IOException {
+    server.setMapping("{\"properties\":{\"model\":{\"type\":\"keyword\"}}}");
+    Path file = writeFile("codes.csv", "id,ean,model,new\n007,0095205,1.10,TRUE\n");
+    assertThat(runImport(file)).isZero();
+    assertThat(server.getDocuments())
+        .containsEntry(
+            "007", "{\"id\":\"007\",\"ean\":\"0095205\",\"model\":\"1.10\",\"new\":true}");
+  }
+
+  @Test
+  void storesGoodRowsAndFailsForTheOthers() throws IOException {
+    server.queueItemStatuses("4", 400);
+    Path file =
+        writeFile("rows.csv", "id,title\n1,\"two\nlines\"\n2,a,b\n,no id\n4,refused\n5,e\n");
+    assertThat(runImport(file)).isOne();
+    assertThat(server.getDocuments()).containsOnlyKeys("1", "5");
+    assertThat(messages.toString())
+        .contains("line 4: [b]", "line 5: --id-field", "line 6: status 400")
+        .contains("Stored 2 rows in listings, rejected 3");
+  }
+
+  @Test
+  void namesTheLineOfMalformedJson() throws IOException {
+    assertThat(runImport(writeFile("rows.jsonl", JSON_LINES + "{\"id\":3,}\n"))).isOne();
+    assertThat(messages.toString()).contains("rows.jsonl, line 3: invalid JSON");
+    assertThat(server.getDocuments()).isEqualTo(EXPECTED);
+  }
+
+  @Test
+  void retriesBusyAndUnavailableAnswersWithoutReorderingAnId() throws IOException {
+    server.queueRequestStatuses(503, 429);
+    server.queueItemStatuses("1", 429, 503);
+    assertThat(runImport(writeFile("rows.jsonl", "{\"id\":\"1\"}\n" + JSON_LINES))).isZero();
+    assertThat(server.getDocuments()).isEqualTo(EXPECTED);
+  }
+
+  private Path writeFile(String fileName, String content) throws IOException {
+    return Files.writeString(directory.resolve(fileName), content);
+  }
+
+  private int runImport(Path file, String... extraArguments) {
+    List<String> arguments = new ArrayList<>(List.of("import", "--url", server.getUrl()));
+    arguments.addAll(List.of("--index", "listings", "--id-field", "id", file.toString()));
+    arguments.addAll(List.of(extraArguments));
+    return KavraCommand.createCommandLine()
+        .setOut(new PrintWriter(messages))
+        .setErr(new PrintWriter(messages))
+        .execute(arguments.toArray(String[]::new));
+  }
+}

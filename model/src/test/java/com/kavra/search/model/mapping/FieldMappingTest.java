@@ -1,0 +1,64 @@
+package com.kavra.search.model.mapping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class FieldMappingTest {
+  private static final long NOW_MILLIS = Instant.parse("2026-03-18T10:30:00Z").toEpochMilli();
+
+  @ParameterizedTest
+  @EnumSource(names = {"LONG", "INTEGER", "DOUBLE", "FLOAT"})
+  void encodingKeepsOrderAndValue(FieldType type) {
+    FieldMapping field = createField(type);
+    var encoded = Stream.of("-1e6", "-2", "0", "1", "4096").map(field::encodeValue).toList();
+    assertThat(encoded).isSorted();
+    assertThat(encoded.stream().map(field::decodeValue)).containsExactly(-1e6, -2d, 0d, 1d, 4096d);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INTEGER, 2147483648",
+    "LONG, 1e-999999999",
+    "LONG, twelve",
+    "FLOAT, 1e39",
+    "DOUBLE, NaN",
+    "BOOLEAN, yes",
+    "DATE, 2026-02-30"
+  })
+  void refusesValuesOutsideTheType(FieldType type, String text) {
+    assertThatIllegalArgumentException().isThrownBy(() -> createField(type).encodeValue(text));
+  }
+
+  @Test
+  void roundsFractionalBoundsInward() {
+    FieldMapping field = createField(FieldType.INTEGER);
+    assertThat(field.encodeRange("1.5", true, "4", false, 0)).isEqualTo(new EncodedRange(2, 3));
+    assertThat(field.encodeRange("1.5", true, "1.5", true, 0).isEmpty()).isTrue();
+    assertThat(field.encodeRange("1e30", true, null, true, 0).isEmpty()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2026-03-18, 2026-03-18T00:00:00Z, 2026-03-18T23:59:59.999Z",
+    "2026-03-18T10:30+02:00, 2026-03-18T08:30:00Z, 2026-03-18T08:30:59.999Z",
+    "2026-03-18T10:30:15.25Z, 2026-03-18T10:30:15.250Z, 2026-03-18T10:30:15.250Z",
+    "1773829800000, 2026-03-18T10:30:00Z, 2026-03-18T10:30:00Z",
+    "now-1M/w, 2026-02-16T00:00:00Z, 2026-02-22T23:59:59.999Z",
+    "2026-01-31||+1M, 2026-02-28T00:00:00Z, 2026-02-28T00:00:00Z"
+  })
+  void inclusiveDateBoundsCoverTheWholeUnit(String text, Instant first, Instant last) {
+    assertThat(createField(FieldType.DATE).encodeRange(text, true, text, true, NOW_MILLIS))
+        .isEqualTo(new EncodedRange(first.toEpochMilli(), last.toEpochMilli()));
+  }
+
+  private static FieldMapping createField(FieldType type) {
+    return new FieldMapping(0, "field", type, FieldOptions.DEFAULTS, null);
+  }
+}

@@ -1,0 +1,81 @@
+package com.kavra.search.model.mapping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.model.codec.Json;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class MappingTest {
+  private static final String LISTING_MAPPING =
+      """
+      {"dynamic": "strict", "properties": {
+        "title": {"type": "text", "fields": {"raw": {"type": "keyword", "ignore_above": 64}}},
+        "seller": {"dynamic": "false", "properties": {"rating": {"type": "float"}}}}}\
+      """;
+
+  @Test
+  void survivesRenderingAndEncoding() {
+    Mapping mapping = parseMapping(LISTING_MAPPING);
+    assertThat(MappingRenderer.render(mapping)).isEqualTo(Json.MAPPER.readTree(LISTING_MAPPING));
+
+    var schema = new IndexSchema(4, mapping, AnalysisSettings.EMPTY);
+    assertThat(IndexSchema.CODEC.decode(IndexSchema.CODEC.encode(schema))).isEqualTo(schema);
+  }
+
+  @Test
+  void mergeAppendsFieldsAndKeepsOrdinals() {
+    Mapping mapping = parseMapping(LISTING_MAPPING);
+    Mapping update = parseMapping("{\"properties\": {\"a.b\": {\"type\": \"long\"}}}");
+    Mapping merged = mapping.merge(update, 1000);
+
+    assertThat(merged.getFields()).startsWith(mapping.getFields().toArray(FieldMapping[]::new));
+    assertThat(merged.findField("a.b").ordinal()).isEqualTo(3);
+    assertThatThrownBy(() -> mapping.merge(update, 5)).hasMessageContaining("total fields [5]");
+  }
+
+  @Test
+  void onlyAnExplicitChangeOfTypeIsAConflict() {
+    Mapping mapping = parseMapping(LISTING_MAPPING);
+    Mapping update = parseMapping("{\"properties\": {\"title\": {\"type\": \"long\"}}}");
+    assertThatThrownBy(() -> mapping.merge(update, 1000)).hasMessageContaining("[title]");
+    assertThat(mapping.mergeDynamic(update, 1000)).isEqualTo(mapping);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"type": "geo_point"}                      | geo_point
+          {"type": "keyword", "normalizer": "lower"} | normalizer
+          {"type": "scaled_float"}                   | scaling_factor
+          {"type": "date", "format": "bbb"}          | format
+          "text"                                     | must be an object
+          """)
+  void namesWhatItCannotParse(String definition, String expectedText) {
+    assertThatThrownBy(() -> parseMapping("{\"properties\": {\"field\": " + definition + "}}"))
+        .hasMessageContaining(expectedText);
+  }
+
+  @Test
+  void settingsMayBeFlatOrNestedWithOrWithoutPrefix() {
+    IndexSettings nested = parseSettings("{\"index\": {\"partition_max_bytes\": \"2kb\"}}");
+    assertThat(nested).isEqualTo(parseSettings("{\"partition_max_bytes\": \"2kb\"}"));
+    assertThat(nested.getValue(IndexSetting.PARTITION_MAX_BYTES)).isEqualTo(2048);
+    assertThatThrownBy(() -> nested.merge(parseSettings("{\"partitions_per_generation\": 8}")))
+        .hasMessageContaining("only when the index is created");
+    assertThatThrownBy(() -> parseSettings("{\"shard_count\": 8}"))
+        .hasMessageContaining("index.shard_count");
+  }
+
+  private static Mapping parseMapping(String json) {
+    return MappingParser.parse(Json.MAPPER.readTree(json));
+  }
+
+  private static IndexSettings parseSettings(String json) {
+    return IndexSettings.parse(Json.MAPPER.readTree(json));
+  }
+}
