@@ -7,15 +7,15 @@ import java.time.Duration;
  *
  * @param checkpointLogBytes a checkpoint is written when this many command bytes follow the last
  * @param checkpointLogEntries or when this many entries do
- * @param retainedLogEntries entries kept before a checkpoint, so that a follower that is slightly
- *     behind needs no checkpoint copy
+ * @param retainedLogBytes about this much log is kept before a checkpoint, so that a follower that
+ *     is slightly behind needs no checkpoint copy
  * @param readBarrierInterval under load, the shortest time between two barrier rounds of a node
  * @param fileCopyBytesPerSecond the limit on all file downloads of a node together
  */
 public record ReplicationSettings(
     long checkpointLogBytes,
     long checkpointLogEntries,
-    long retainedLogEntries,
+    long retainedLogBytes,
     ReadBarrierMode readBarrierMode,
     Duration readBarrierInterval,
     long fileCopyBytesPerSecond) {
@@ -24,7 +24,7 @@ public record ReplicationSettings(
       new ReplicationSettings(
           256L << 20,
           200_000,
-          20_000,
+          32L << 20,
           ReadBarrierMode.LEADERLESS,
           Duration.ofNanos(500_000),
           200L << 20);
@@ -45,7 +45,7 @@ public record ReplicationSettings(
     return new ReplicationSettings(
         checkpointLogBytes,
         checkpointLogEntries,
-        retainedLogEntries,
+        retainedLogBytes,
         mode,
         readBarrierInterval,
         fileCopyBytesPerSecond);
@@ -55,7 +55,7 @@ public record ReplicationSettings(
     return new ReplicationSettings(
         checkpointLogBytes,
         checkpointLogEntries,
-        retainedLogEntries,
+        retainedLogBytes,
         readBarrierMode,
         readBarrierInterval,
         bytesPerSecond);

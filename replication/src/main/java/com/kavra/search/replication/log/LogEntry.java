@@ -9,6 +9,11 @@ public sealed interface LogEntry {
 
   long index();
 
+  /** Returns the approximate size of this entry, in memory and on disk. */
+  default int getSizeBytes() {
+    return 32 + (this instanceof Data data ? data.payload.length : 0);
+  }
+
   /** A payload passed to {@link ReplicatedLog#append}. */
   record Data(long term, long index, byte[] payload) implements LogEntry {}
 

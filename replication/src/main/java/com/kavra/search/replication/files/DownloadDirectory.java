@@ -1,0 +1,107 @@
+package com.kavra.search.replication.files;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.kavra.search.replication.files.FileMessages.FileInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The local side of a copy. Methods block, and may run concurrently for different chunks. */
+final class DownloadDirectory {
+  /** Dirty data is flushed this often, so that the final fsync does not stall the logs' fsyncs. */
+  private static final long SYNC_INTERVAL_BYTES = 8L * FileMessages.CHUNK_BYTES;
+
+  private final Path directory;
+
+  DownloadDirectory(Path directory) {
+    this.directory = directory.toAbsolutePath().normalize();
+  }
+
+  /** Creates {@code files}, no longer than their final size, and deletes every other file. */
+  void prepareFiles(List<FileInfo> files) {
+    try {
+      DurableFiles.createDirectories(directory);
+      Set<Path> expectedPaths = new HashSet<>();
+      for (FileInfo file : files) {
+        Path path = resolveFile(file.name());
+        expectedPaths.add(path);
+        Files.createDirectories(Objects.requireNonNull(path.getParent()));
+        try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+          channel.truncate(file.sizeBytes());
+        }
+      }
+      for (Path path : listTree()) {
+        if (!expectedPaths.contains(path) && !Files.isDirectory(path)) {
+          Files.delete(path);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the checksum of a range, or null if the file ends before the range does. */
+  @Nullable Integer computeChecksum(String fileName, long offset, int length) {
+    try (FileChannel channel = FileChannel.open(resolveFile(fileName))) {
+      return channel.size() < offset + length
+          ? null
+          : FileMessages.computeChecksum(DurableFiles.readFully(channel, offset, length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void writeChunk(String fileName, long offset, byte[] content) {
+    try (FileChannel channel = FileChannel.open(resolveFile(fileName), WRITE)) {
+      DurableFiles.writeFully(channel, ByteBuffer.wrap(content), offset);
+      if ((offset + content.length) % SYNC_INTERVAL_BYTES == 0) {
+        channel.force(false);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Makes every file and directory durable. */
+  void syncTree() {
+    try {
+      for (Path path : listTree()) {
+        if (Files.isDirectory(path)) {
+          DurableFiles.syncDirectory(path);
+        } else {
+          try (FileChannel channel = FileChannel.open(path, WRITE)) {
+            channel.force(true);
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<Path> listTree() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.toList();
+    }
+  }
+
+  private Path resolveFile(String fileName) {
+    Path path = directory.resolve(fileName).normalize();
+    if (!path.startsWith(directory) || path.equals(directory)) {
+      throw new IllegalArgumentException(
+          "file name [%s] is outside the download directory".formatted(fileName));
+    }
+    return path;
+  }
+}

@@ -1,0 +1,93 @@
+package com.kavra.search.replication.files;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Blocking file operations whose effect survives a power loss once they return. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Makes the creations, renames and deletions in {@code directory} durable. */
+  public static void syncDirectory(Path directory) throws IOException {
+    // In-memory file systems cannot open a directory, and have nothing to make durable.
+    if (directory.getFileSystem() == FileSystems.getDefault()) {
+      try (FileChannel channel = FileChannel.open(directory, READ)) {
+        channel.force(true);
+      }
+    }
+  }
+
+  /** Creates {@code directory} and its missing parents. */
+  public static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  /** Replaces {@code file}. After a crash it holds either its old content or {@code content}. */
+  public static void writeAtomically(Path file, byte[] content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
+      writeFully(channel, ByteBuffer.wrap(content), 0);
+      channel.force(true);
+    }
+    Files.move(
+        temporaryFile, file, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
+    syncDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  /** Deletes a file or a directory tree, if it exists. The deletion is not made durable. */
+  public static void deleteRecursively(Path path) throws IOException {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      for (Path child : listDirectory(path)) {
+        deleteRecursively(child);
+      }
+    }
+    Files.deleteIfExists(path);
+  }
+
+  /** Returns the entries of {@code directory}, sorted by name. */
+  public static List<Path> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.sorted().toList();
+    }
+  }
+
+  /** Writes the remaining bytes of {@code source} at {@code offset}, without an fsync. */
+  public static void writeFully(FileChannel channel, ByteBuffer source, long offset)
+      throws IOException {
+    for (long position = offset; source.hasRemaining(); ) {
+      position += channel.write(source, position);
+    }
+  }
+
+  /** Reads exactly {@code length} bytes at {@code offset}. */
+  public static byte[] readFully(FileChannel channel, long offset, int length) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(length);
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, offset + buffer.position()) < 0) {
+        throw new EOFException(
+            "the file ends before %d bytes at offset %d".formatted(length, offset));
+      }
+    }
+    return buffer.array();
+  }
+}

@@ -1,0 +1,129 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Starts the read barrier rounds of all groups of a node, and sends one message to each peer for
+ * them. A lightly loaded barrier starts its round at once, on the reader's thread. Under load,
+ * rounds are spaced out, so that their cost is fixed instead of proportional to the search rate.
+ *
+ * <p>Thread-safe. Barriers are called, and messages sent, outside the lock.
+ */
+final class BarrierRoundScheduler {
+  /** How often unfinished rounds are checked for hedging and timeouts. */
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
+
+  /** A request for one peer's applied index, on behalf of one round. */
+  record Question(LeaderlessBarrier barrier, BarrierRound round, NodeId peer) {}
+
+  private final Transport transport;
+  private final SerialExecutor timerExecutor;
+  private final long roundIntervalNanos;
+
+  // Guarded by this.
+  private List<LeaderlessBarrier> waitingBarriers = new ArrayList<>();
+  private Set<LeaderlessBarrier> activeBarriers = new LinkedHashSet<>();
+  private long lastStartNanos;
+  private boolean isStartScheduled;
+  private boolean isCheckScheduled;
+
+  BarrierRoundScheduler(Transport transport, SerialExecutor timerExecutor, Duration roundInterval) {
+    this.transport = transport;
+    this.timerExecutor = timerExecutor;
+    this.roundIntervalNanos = roundInterval.toNanos();
+    this.lastStartNanos = timerExecutor.getMonotonicNanos() - roundIntervalNanos;
+  }
+
+  /** Calls {@link LeaderlessBarrier#startRound}, now or within the round interval. */
+  void requestRound(LeaderlessBarrier barrier, boolean isUnderLoad) {
+    synchronized (this) {
+      waitingBarriers.add(barrier);
+      if (isStartScheduled) {
+        return;
+      }
+      long delayNanos = lastStartNanos + roundIntervalNanos - timerExecutor.getMonotonicNanos();
+      if (isUnderLoad && delayNanos > 0) {
+        isStartScheduled = true;
+        timerExecutor.schedule(Duration.ofNanos(delayNanos), this::startRounds);
+        return;
+      }
+    }
+    startRounds();
+  }
+
+  private void startRounds() {
+    long nowNanos = timerExecutor.getMonotonicNanos();
+    List<LeaderlessBarrier> barriers;
+    synchronized (this) {
+      barriers = waitingBarriers;
+      waitingBarriers = new ArrayList<>();
+      isStartScheduled = false;
+      lastStartNanos = nowNanos;
+    }
+    List<Question> questions = new ArrayList<>();
+    barriers.forEach(barrier -> barrier.startRound(nowNanos, questions));
+    scheduleCheck(barriers);
+    sendQuestions(questions);
+  }
+
+  private synchronized void scheduleCheck(List<LeaderlessBarrier> barriers) {
+    activeBarriers.addAll(barriers);
+    if (!isCheckScheduled && !activeBarriers.isEmpty()) {
+      isCheckScheduled = true;
+      timerExecutor.schedule(CHECK_INTERVAL, this::checkRounds);
+    }
+  }
+
+  private void checkRounds() {
+    List<LeaderlessBarrier> barriers;
+    synchronized (this) {
+      barriers = new ArrayList<>(activeBarriers);
+      activeBarriers = new LinkedHashSet<>();
+      isCheckScheduled = false;
+    }
+    long nowNanos = timerExecutor.getMonotonicNanos();
+    List<Question> questions = new ArrayList<>();
+    barriers.removeIf(barrier -> !barrier.checkRounds(nowNanos, questions));
+    scheduleCheck(barriers);
+    sendQuestions(questions);
+  }
+
+  private void sendQuestions(List<Question> questions) {
+    Map<NodeId, List<Question>> questionsByPeer = new LinkedHashMap<>();
+    for (Question question : questions) {
+      questionsByPeer.computeIfAbsent(question.peer(), _ -> new ArrayList<>()).add(question);
+    }
+    questionsByPeer.forEach(this::sendToPeer);
+  }
+
+  /**
+   * The transport pairs the response with this request, so an answer cannot reach a later round.
+   */
+  private void sendToPeer(NodeId peer, List<Question> questions) {
+    List<GroupId> groupIds = new ArrayList<>(questions.size());
+    questions.forEach(question -> groupIds.add(question.barrier().getGroupId()));
+    transport
+        .send(peer, GroupMessages.APPLIED_INDEXES, groupIds, LeaderlessBarrier.TIMEOUT)
+        .whenComplete(
+            (indexes, failure) -> {
+              List<Question> furtherQuestions = new ArrayList<>();
+              for (int i = 0; i < questions.size(); i++) {
+                long index = failure == null ? indexes[i] : GroupMessages.NO_INDEX;
+                questions.get(i).barrier().recordAnswer(questions.get(i), index, furtherQuestions);
+              }
+              if (!furtherQuestions.isEmpty()) {
+                sendQuestions(furtherQuestions);
+              }
+            });
+  }
+}

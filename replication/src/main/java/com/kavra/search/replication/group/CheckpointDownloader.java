@@ -1,0 +1,116 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.files.DurableFiles;
+import com.kavra.search.replication.files.FileDownload;
+import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
+import com.kavra.search.replication.group.GroupMessages.CheckpointRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a peer's checkpoint, one at a time. An interrupted copy stays on disk for the next one.
+ *
+ * <p>Confined to the group's executor, where its futures complete.
+ */
+final class CheckpointDownloader {
+  /** The peer may have to write a checkpoint first. If it takes longer, a retry finds it. */
+  private static final Duration LEASE_REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A complete and durable copy of the checkpoint at {@code index}. */
+  record DownloadedCheckpoint(Path directory, long index) {}
+
+  private final GroupContext context;
+  private @Nullable NodeId source;
+  private @Nullable FileDownload download;
+  private CompletableFuture<Void> lastFileWork = CompletableFuture.completedFuture(null);
+  private boolean isClosed;
+
+  CheckpointDownloader(GroupContext context) {
+    this.context = context;
+  }
+
+  CompletableFuture<DownloadedCheckpoint> downloadCheckpoint(NodeId peer, long minimumIndex) {
+    CheckpointRequest request = new CheckpointRequest(context.groupId(), minimumIndex);
+    source = peer;
+    return context
+        .transport()
+        .send(peer, GroupMessages.LEASE_CHECKPOINT, request, LEASE_REQUEST_TIMEOUT)
+        .thenCombine(lastFileWork.handle((_, _) -> null), (offer, _) -> offer)
+        .thenComposeAsync(offer -> copyFiles(peer, offer), context.executor())
+        .whenCompleteAsync((_, _) -> download = null, context.executor());
+  }
+
+  /** Deletes what is left of the last copy, and stops renewing its lease. */
+  void finishInstall() {
+    source = null;
+    if (!isClosed) {
+      lastFileWork =
+          CompletableFuture.runAsync(this::deleteInstallDirectory, context.fileExecutor());
+    }
+  }
+
+  void onTick() {
+    if (source != null) {
+      context
+          .transport()
+          .sendOneWay(source, GroupMessages.RENEW_CHECKPOINT_LEASE, context.groupId());
+    }
+  }
+
+  /** Cancels a running copy. The future completes when the directory is no longer written. */
+  CompletableFuture<Void> close() {
+    isClosed = true;
+    if (download != null) {
+      download.cancel();
+    }
+    return lastFileWork.handle((_, _) -> null);
+  }
+
+  private CompletableFuture<DownloadedCheckpoint> copyFiles(NodeId peer, CheckpointOffer offer) {
+    if (isClosed) {
+      throw new CancellationException("group " + context.groupId() + " is closed");
+    }
+    download = context.fileTransfer().download(peer, offer.fileSetName(), getDownloadDirectory());
+    lastFileWork =
+        download.getCompletion().thenRunAsync(this::renameDownload, context.fileExecutor());
+    return lastFileWork.thenApply(
+        _ -> new DownloadedCheckpoint(getInstallDirectory(), offer.index()));
+  }
+
+  /**
+   * The state machine may link to the files. A later copy modifies its directory in place, so it
+   * must never find them there.
+   */
+  private void renameDownload() {
+    try {
+      DurableFiles.deleteRecursively(getInstallDirectory());
+      Files.move(getDownloadDirectory(), getInstallDirectory());
+      DurableFiles.syncDirectory(context.directory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void deleteInstallDirectory() {
+    try {
+      DurableFiles.deleteRecursively(getInstallDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Path getDownloadDirectory() {
+    return context.directory().resolve("download");
+  }
+
+  private Path getInstallDirectory() {
+    return context.directory().resolve("install");
+  }
+}

@@ -1,0 +1,198 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.group.CheckpointDownloader.DownloadedCheckpoint;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.ReplicatedLog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a replica's state with a peer's checkpoint, when the log lacks entries or the state
+ * machine cannot apply one.
+ *
+ * <pre>
+ * IDLE -> DOWNLOADING -> DOWNLOADED -> INSTALLING -> IDLE
+ *              \-> IDLE, after a failure; the next attempt starts at the next tick
+ * </pre>
+ *
+ * <p>Confined to the group's executor.
+ */
+final class CheckpointInstaller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointInstaller.class);
+
+  /** The replica whose state is replaced. */
+  interface Target {
+    GroupCheckpoint getAppliedState();
+
+    /** Returns the other nodes that may have a checkpoint. */
+    List<NodeId> getPeers();
+
+    void onCheckpointInstalled(GroupCheckpoint checkpoint);
+
+    void applyCommittedEntries();
+
+    void stopAfterFailure(Throwable cause);
+  }
+
+  private enum Phase {
+    IDLE,
+    DOWNLOADING,
+    DOWNLOADED,
+    INSTALLING
+  }
+
+  private record LogRequest(
+      NodeId leader, long minimumIndex, CompletableFuture<LogCheckpoint> future) {}
+
+  private final GroupContext context;
+  private final ReplicatedLog log;
+  private final CheckpointWriter writer;
+  private final CheckpointDownloader downloader;
+  private final Target target;
+  private Phase phase = Phase.IDLE;
+  private @Nullable DownloadedCheckpoint downloaded;
+  private @Nullable LogRequest logRequest;
+
+  /** The entry that the state machine cannot apply, or 0. */
+  private long blockedIndex;
+
+  private int attemptCount;
+
+  CheckpointInstaller(
+      GroupContext context, ReplicatedLog log, CheckpointWriter writer, Target target) {
+    this.context = context;
+    this.log = log;
+    this.writer = writer;
+    this.downloader = new CheckpointDownloader(context);
+    this.target = target;
+  }
+
+  /** Returns whether no entry may be applied now. */
+  boolean isApplyBlocked() {
+    return blockedIndex != 0 || phase == Phase.INSTALLING;
+  }
+
+  void requestForStateMachine(long index) {
+    blockedIndex = index;
+    startDownload();
+  }
+
+  CompletableFuture<LogCheckpoint> requestForLog(NodeId leader, long minimumIndex) {
+    if (target.getAppliedState().getIndex() >= minimumIndex) {
+      return writer.ensureCheckpoint(minimumIndex).thenApply(GroupCheckpoint::log);
+    }
+    CompletableFuture<LogCheckpoint> future = new CompletableFuture<>();
+    failLogRequest(new IllegalStateException("replaced by a request for index " + minimumIndex));
+    logRequest = new LogRequest(leader, minimumIndex, future);
+    startDownload();
+    installIfReady();
+    return future;
+  }
+
+  void onTick() {
+    downloader.onTick();
+    startDownload();
+  }
+
+  /**
+   * Installs a downloaded checkpoint. Unless the log asked for it, the log must first have
+   * committed its last entry: a checkpoint must never get ahead of the log unannounced.
+   */
+  void installIfReady() {
+    DownloadedCheckpoint checkpoint = downloaded;
+    if (phase != Phase.DOWNLOADED || checkpoint == null) {
+      return;
+    }
+    if (checkpoint.index() <= target.getAppliedState().getIndex()) {
+      finishAttempt(new IllegalStateException("the replica has passed the checkpoint"));
+      return;
+    }
+    if (logRequest == null && log.readCommitted(checkpoint.index(), 1).isEmpty()) {
+      return;
+    }
+    phase = Phase.INSTALLING;
+    writer
+        .installCheckpoint(checkpoint.directory(), target::onCheckpointInstalled)
+        .whenCompleteAsync(this::finishInstall, context.executor());
+  }
+
+  CompletableFuture<Void> close() {
+    blockedIndex = 0;
+    failLogRequest(new IllegalStateException("group " + context.groupId() + " is closed"));
+    return downloader.close();
+  }
+
+  private void startDownload() {
+    if (phase != Phase.IDLE || (logRequest == null && blockedIndex == 0)) {
+      return;
+    }
+    NodeId source = logRequest == null ? selectPeer() : logRequest.leader;
+    if (source == null) {
+      return;
+    }
+    long minimumIndex = Math.max(blockedIndex, logRequest == null ? 0 : logRequest.minimumIndex);
+    LOGGER.info("Copying a checkpoint of {} from node {}", context.groupId(), source);
+    phase = Phase.DOWNLOADING;
+    downloader
+        .downloadCheckpoint(source, minimumIndex)
+        .whenComplete(
+            (checkpoint, failure) -> {
+              if (failure == null) {
+                downloaded = checkpoint;
+                phase = Phase.DOWNLOADED;
+                installIfReady();
+              } else {
+                finishAttempt(KavraException.unwrap(failure));
+              }
+            });
+  }
+
+  /** Returns the peers in turn, since any of them may be down or blocked at the same entry. */
+  private @Nullable NodeId selectPeer() {
+    List<NodeId> peers = target.getPeers();
+    return peers.isEmpty() ? null : peers.get(Math.floorMod(attemptCount++, peers.size()));
+  }
+
+  private void finishInstall(GroupCheckpoint checkpoint, @Nullable Throwable failure) {
+    if (failure != null) {
+      // Whether the state machine holds the old state or the new one is unknown.
+      target.stopAfterFailure(KavraException.unwrap(failure));
+      return;
+    }
+    LOGGER.info("Installed checkpoint {} of {}", checkpoint.getIndex(), context.groupId());
+    if (checkpoint.getIndex() >= blockedIndex) {
+      blockedIndex = 0;
+    }
+    if (logRequest != null) {
+      logRequest.future.complete(checkpoint.log());
+      logRequest = null;
+    }
+    resetPhase();
+    target.applyCommittedEntries();
+  }
+
+  private void finishAttempt(Throwable failure) {
+    LOGGER.info("The copy of a checkpoint of {} failed: {}", context.groupId(), failure.toString());
+    failLogRequest(failure);
+    resetPhase();
+  }
+
+  private void resetPhase() {
+    downloaded = null;
+    phase = Phase.IDLE;
+    downloader.finishInstall();
+  }
+
+  private void failLogRequest(Throwable failure) {
+    LogRequest failed = logRequest;
+    logRequest = null;
+    if (failed != null) {
+      failed.future.completeExceptionally(failure);
+    }
+  }
+}

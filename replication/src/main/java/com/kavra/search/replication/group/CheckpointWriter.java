@@ -1,0 +1,247 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.log.ReplicatedLog;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a replica writes a checkpoint, leases checkpoints to peers, and truncates the log.
+ * The log is kept from a leased checkpoint on, so that a peer can catch up after a long copy.
+ *
+ * <p>Operations on the state machine's checkpoints run one at a time, in order. Confined to the
+ * group's executor.
+ */
+final class CheckpointWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
+  private static final long LEASE_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** An idle replica writes a checkpoint earlier, which shortens restarts and frees the log. */
+  private static final long IDLE_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final int IDLE_THRESHOLD_DIVISOR = 64;
+  private static final int MARKS_PER_RETENTION = 8;
+
+  private record Lease(CheckpointOffer offer, long expiryNanos) {}
+
+  private final GroupContext context;
+  private final ReplicationSettings settings;
+  private final ReplicatedLog log;
+  private final StateMachine<?> stateMachine;
+  private final Supplier<GroupCheckpoint> appliedState;
+  private final Map<NodeId, Lease> leases = new TreeMap<>();
+
+  /** Applied indexes, oldest first, that divide the retained bytes into equal parts. */
+  private final Deque<Long> retentionMarks = new ArrayDeque<>();
+
+  private GroupCheckpoint durableCheckpoint;
+  private CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(null);
+  private long bytesSinceCheckpoint;
+  private long bytesSinceMark;
+  private long lastApplyNanos;
+  private long nextAttemptNanos;
+  private boolean isClosed;
+
+  CheckpointWriter(
+      GroupContext context,
+      ReplicatedLog log,
+      StateMachine<?> stateMachine,
+      GroupCheckpoint recoveredCheckpoint,
+      Supplier<GroupCheckpoint> appliedState) {
+    this.context = context;
+    this.settings = context.settings();
+    this.log = log;
+    this.stateMachine = stateMachine;
+    this.appliedState = appliedState;
+    this.durableCheckpoint = recoveredCheckpoint;
+    this.nextAttemptNanos = context.getMonotonicNanos();
+  }
+
+  void recordAppliedEntry(LogEntry entry) {
+    bytesSinceCheckpoint += entry.getSizeBytes();
+    bytesSinceMark += entry.getSizeBytes();
+    if (bytesSinceMark >= settings.retainedLogBytes() / MARKS_PER_RETENTION) {
+      bytesSinceMark = 0;
+      retentionMarks.add(entry.index());
+      if (retentionMarks.size() > MARKS_PER_RETENTION) {
+        retentionMarks.remove();
+      }
+    }
+  }
+
+  /** Starts a checkpoint if the log has grown enough. Called after each run of entries. */
+  void checkLogSize(long appliedIndex) {
+    lastApplyNanos = context.getMonotonicNanos();
+    if (bytesSinceCheckpoint >= settings.checkpointLogBytes()
+        || appliedIndex - durableCheckpoint.getIndex() >= settings.checkpointLogEntries()) {
+      startBackgroundCheckpoint();
+    }
+  }
+
+  void onTick() {
+    long nowNanos = context.getMonotonicNanos();
+    for (NodeId peer : leases.keySet().stream().toList()) {
+      Lease lease = leases.get(peer);
+      if (lease != null && nowNanos - lease.expiryNanos > 0) {
+        releaseLease(peer);
+        truncateLog();
+      }
+    }
+    if (nowNanos - lastApplyNanos > IDLE_DELAY_NANOS
+        && bytesSinceCheckpoint > settings.checkpointLogBytes() / IDLE_THRESHOLD_DIVISOR) {
+      startBackgroundCheckpoint();
+    }
+  }
+
+  /** Returns a durable checkpoint at or past {@code minimumIndex}, which has been applied. */
+  CompletableFuture<GroupCheckpoint> ensureCheckpoint(long minimumIndex) {
+    return enqueueOperation(() -> writeUnlessCovered(minimumIndex));
+  }
+
+  /** Replaces the state machine's state. {@code onInstalled} runs before any later operation. */
+  CompletableFuture<GroupCheckpoint> installCheckpoint(
+      Path directory, Consumer<GroupCheckpoint> onInstalled) {
+    return enqueueOperation(
+        () ->
+            stateMachine
+                .installCheckpoint(directory)
+                .thenApplyAsync(
+                    groupState -> {
+                      durableCheckpoint = GroupCheckpoint.decode(groupState);
+                      bytesSinceCheckpoint = 0;
+                      retentionMarks.clear();
+                      onInstalled.accept(durableCheckpoint);
+                      return durableCheckpoint;
+                    },
+                    context.executor()));
+  }
+
+  CompletableFuture<CheckpointOffer> leaseCheckpoint(NodeId peer, long minimumIndex) {
+    long appliedIndex = appliedState.get().getIndex();
+    if (appliedIndex < minimumIndex) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "the replica of %s is at index %d, before %d",
+          context.groupId(), appliedIndex, minimumIndex);
+    }
+    Lease lease = leases.get(peer);
+    if (lease != null && lease.offer.index() >= minimumIndex) {
+      renewLease(peer); // The peer resumes an interrupted copy.
+      return CompletableFuture.completedFuture(lease.offer);
+    }
+    return enqueueOperation(
+        () ->
+            writeUnlessCovered(minimumIndex)
+                .thenApply(checkpoint -> createLease(peer, checkpoint)));
+  }
+
+  void renewLease(NodeId peer) {
+    long expiryNanos = context.getMonotonicNanos() + LEASE_NANOS;
+    leases.computeIfPresent(peer, (_, lease) -> new Lease(lease.offer, expiryNanos));
+  }
+
+  /** Releases the leases. The future completes when the state machine is no longer in use. */
+  CompletableFuture<Void> close() {
+    isClosed = true;
+    leases.keySet().stream().toList().forEach(this::releaseLease);
+    return lastOperation.handle((_, _) -> null);
+  }
+
+  private void startBackgroundCheckpoint() {
+    if (!lastOperation.isDone() || context.getMonotonicNanos() - nextAttemptNanos < 0) {
+      return;
+    }
+    ensureCheckpoint(appliedState.get().getIndex())
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null && !isClosed) {
+                LOGGER.warn("Failed to write a checkpoint of {}", context.groupId(), failure);
+                nextAttemptNanos = context.getMonotonicNanos() + RETRY_DELAY_NANOS;
+              }
+            },
+            context.executor());
+  }
+
+  private CompletableFuture<GroupCheckpoint> writeUnlessCovered(long minimumIndex) {
+    if (durableCheckpoint.getIndex() >= minimumIndex) {
+      return CompletableFuture.completedFuture(durableCheckpoint);
+    }
+    GroupCheckpoint checkpoint = appliedState.get();
+    long coveredBytes = bytesSinceCheckpoint;
+    return stateMachine
+        .writeCheckpoint(checkpoint.encode())
+        .thenApplyAsync(
+            _ -> {
+              durableCheckpoint = checkpoint;
+              bytesSinceCheckpoint -= coveredBytes;
+              truncateLog();
+              return checkpoint;
+            },
+            context.executor());
+  }
+
+  private CheckpointOffer createLease(NodeId peer, GroupCheckpoint checkpoint) {
+    checkOpen();
+    releaseLease(peer);
+    String name = "checkpoint/" + context.groupId() + "/" + peer + "/" + checkpoint.getIndex();
+    CheckpointOffer offer = new CheckpointOffer(name, checkpoint.getIndex());
+    context.fileTransfer().share(name, stateMachine.pinCheckpoint());
+    leases.put(peer, new Lease(offer, context.getMonotonicNanos() + LEASE_NANOS));
+    return offer;
+  }
+
+  private void releaseLease(NodeId peer) {
+    Lease lease = leases.remove(peer);
+    if (lease != null) {
+      context.fileTransfer().unshare(lease.offer.fileSetName());
+    }
+  }
+
+  private void truncateLog() {
+    if (isClosed) {
+      return;
+    }
+    long firstRetainedIndex = durableCheckpoint.getIndex() + 1;
+    boolean hasFullRetention = retentionMarks.size() == MARKS_PER_RETENTION;
+    firstRetainedIndex =
+        Math.min(firstRetainedIndex, hasFullRetention ? retentionMarks.element() : 1);
+    for (Lease lease : leases.values()) {
+      firstRetainedIndex = Math.min(firstRetainedIndex, lease.offer.index() + 1);
+    }
+    log.truncate(durableCheckpoint.log(), firstRetainedIndex);
+  }
+
+  private <T> CompletableFuture<T> enqueueOperation(Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result =
+        lastOperation
+            .handle((_, _) -> null)
+            .thenComposeAsync(
+                _ -> {
+                  checkOpen();
+                  return operation.get();
+                },
+                context.executor());
+    lastOperation = result;
+    return result;
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw ErrorType.UNAVAILABLE.createException("group %s is closed", context.groupId());
+    }
+  }
+}

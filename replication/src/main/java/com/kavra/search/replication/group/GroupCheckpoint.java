@@ -1,0 +1,48 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.NodeIdCodecs;
+import org.jspecify.annotations.Nullable;
+
+/** The group's own state as of an entry. The state machine stores it in each checkpoint. */
+record GroupCheckpoint(LogCheckpoint log, VoterState voters) {
+  static final GroupCheckpoint EMPTY = new GroupCheckpoint(LogCheckpoint.EMPTY, VoterState.UNKNOWN);
+
+  private static final int FORMAT_VERSION = 1;
+
+  long getIndex() {
+    return log.index();
+  }
+
+  byte[] encode() {
+    BinaryWriter writer = new BinaryWriter().writeByte(FORMAT_VERSION);
+    NodeIdCodecs.NODE_LIST.write(writer.writeLong(log.term()).writeLong(log.index()), log.voters());
+    NodeIdCodecs.NODE_LIST.write(writer, voters.current());
+    NodeIdCodecs.NODE_LIST.write(writer.writeLong(voters.index()), voters.previous());
+    return writer.writeBoolean(voters.isConfirmed()).toByteArray();
+  }
+
+  /** Returns {@link #EMPTY} for null. */
+  static GroupCheckpoint decode(byte @Nullable [] bytes) {
+    if (bytes == null) {
+      return EMPTY;
+    }
+    BinaryReader reader = new BinaryReader(bytes);
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new CorruptLogException(
+          "checkpoint state has format version %d, expected %d".formatted(version, FORMAT_VERSION));
+    }
+    return new GroupCheckpoint(
+        new LogCheckpoint(
+            reader.readLong(), reader.readLong(), NodeIdCodecs.NODE_LIST.read(reader)),
+        new VoterState(
+            NodeIdCodecs.NODE_LIST.read(reader),
+            reader.readLong(),
+            NodeIdCodecs.NODE_LIST.read(reader),
+            reader.readBoolean()));
+  }
+}

@@ -1,0 +1,29 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.replication.files.FileTransfer;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Transport;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+
+/** What every part of one replica needs from its node. */
+record GroupContext(
+    GroupId groupId,
+    Path directory,
+    Transport transport,
+    SerialExecutor executor,
+    Executor fileExecutor,
+    FileTransfer fileTransfer,
+    ReplicationSettings settings) {
+
+  NodeId getLocalNode() {
+    return transport.getLocalNodeId();
+  }
+
+  long getMonotonicNanos() {
+    return executor.getMonotonicNanos();
+  }
+}

@@ -1,0 +1,140 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.FollowerProgress;
+import com.kavra.search.replication.OutcomeUnknownException;
+import com.kavra.search.replication.RefusedException;
+import com.kavra.search.replication.RefusedException.Reason;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.replication.log.ReplicatedLog;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a replica does during one term as leader: appends commands, acknowledges them when they are
+ * quorum-applied (I2), and changes voters. Discarded when the term ends.
+ *
+ * <p>Confined to the group's executor.
+ */
+final class GroupLeader<R> {
+  private final GroupContext context;
+  private final ReplicatedLog log;
+  private final long term;
+  private final AppliedLog appliedLog;
+  private final AcknowledgementTracker tracker;
+  private final PendingAppends<R> pendingAppends = new PendingAppends<>();
+  private final VoterChanger voterChanger;
+  private boolean hasEnded;
+  private boolean hasSkippedCommands;
+
+  GroupLeader(
+      GroupContext context,
+      ReplicatedLog log,
+      long term,
+      AppliedLog appliedLog,
+      AcknowledgementTracker tracker) {
+    this.context = context;
+    this.log = log;
+    this.term = term;
+    this.appliedLog = appliedLog;
+    this.tracker = tracker;
+    this.voterChanger = new VoterChanger(context, log, term, tracker, this::advance);
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  /** Returns whether every entry of earlier terms is applied, and the voters are known. */
+  boolean isReady() {
+    return !hasSkippedCommands && appliedLog.getTerm() == term && appliedLog.getVoters().isKnown();
+  }
+
+  CompletableFuture<R> append(byte[] command) {
+    if (command.length > ReplicatedGroup.MAX_COMMAND_BYTES) {
+      throw new RefusedException(
+          Reason.INVALID,
+          null,
+          "a command must be at most %d bytes, got %d"
+              .formatted(ReplicatedGroup.MAX_COMMAND_BYTES, command.length));
+    }
+    checkCapacity();
+    log.append(term, new GroupRecord.Command(command).encode());
+    return pendingAppends.addCommand(command.length, context.getMonotonicNanos());
+  }
+
+  CompletableFuture<Void> awaitQuorumApplied() {
+    checkCapacity();
+    CompletableFuture<Void> future =
+        pendingAppends.addWaiter(appliedLog.getIndex(), context.getMonotonicNanos());
+    advance();
+    return future;
+  }
+
+  CompletableFuture<Void> changeVoters(List<NodeId> expected, List<NodeId> target) {
+    CompletableFuture<Void> future =
+        voterChanger.requestVoters(expected, target, appliedLog.getVoters());
+    advance();
+    return future;
+  }
+
+  /** Records the result of a command that this leader appended. */
+  void recordResult(long index, R result) {
+    if (!hasSkippedCommands) {
+      pendingAppends.recordResult(index, result);
+    }
+  }
+
+  /**
+   * Reports that a checkpoint was installed. If it may cover pending commands, results can no
+   * longer be matched with their futures, so this leader accepts nothing more and yields.
+   */
+  void abandonCommands() {
+    if (pendingAppends.hasUnappliedCommands()) {
+      hasSkippedCommands = true;
+      pendingAppends.failAll(context.getMonotonicNanos(), "the leader installed a checkpoint");
+    }
+  }
+
+  /** Acts on new applied indexes, local or reported. */
+  void advance() {
+    if (hasEnded || appliedLog.getTerm() != term) {
+      return;
+    }
+    long quorumAppliedIndex = tracker.computeQuorumAppliedIndex(appliedLog.getPublishedState());
+    pendingAppends.acknowledge(quorumAppliedIndex);
+    voterChanger.advance(appliedLog, quorumAppliedIndex);
+  }
+
+  void onTick(boolean isApplyBlocked) {
+    pendingAppends.expireFutures(context.getMonotonicNanos());
+    if (isApplyBlocked || hasSkippedCommands) {
+      yieldLeadership();
+    }
+    advance();
+  }
+
+  /** Lets the follower that has applied most take over. */
+  private void yieldLeadership() {
+    tracker.getFollowerProgress().stream()
+        .filter(progress -> progress.appliedIndex() >= appliedLog.getIndex())
+        .max(Comparator.comparingLong(FollowerProgress::appliedIndex))
+        .ifPresent(progress -> log.transferLeadership(progress.node()));
+  }
+
+  /** Fails everything that is pending. */
+  void endTerm(String cause) {
+    hasEnded = true;
+    String message = "the leader of " + context.groupId() + " " + cause;
+    pendingAppends.failAll(context.getMonotonicNanos(), message);
+    voterChanger.failRequest(new OutcomeUnknownException(message));
+  }
+
+  private void checkCapacity() {
+    if (pendingAppends.isFull()) {
+      throw new RefusedException(
+          Reason.BUSY, null, "too many entries of " + context.groupId() + " are in flight");
+    }
+  }
+}

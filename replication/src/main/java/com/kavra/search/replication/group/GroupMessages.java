@@ -1,0 +1,70 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.OneWayMessageType;
+import java.util.List;
+
+/** The messages between the replicas of a group, besides those of its log. */
+final class GroupMessages {
+  /** The answer of a replica that is not open, or has not caught up since it was opened. */
+  static final long NO_INDEX = -1;
+
+  /** Sent by a follower to its leader after each run of entries, and once a second. */
+  record ProgressReport(GroupId groupId, long appliedIndex, long backlogBytes) {}
+
+  record CheckpointRequest(GroupId groupId, long minimumIndex) {}
+
+  /** A checkpoint that stays shared while the requester renews its lease. */
+  record CheckpointOffer(String fileSetName, long index) {}
+
+  /** One read barrier round between two nodes: the applied index of each listed group. */
+  static final MessageType<List<GroupId>, long[]> APPLIED_INDEXES =
+      new MessageType<>(
+          "group.applied_indexes",
+          Codec.of(
+              (writer, groupIds) -> writer.writeList(groupIds, GroupId.CODEC::write),
+              reader -> reader.readList(GroupId.CODEC::read)),
+          Codec.of(GroupMessages::writeIndexes, GroupMessages::readIndexes));
+
+  static final OneWayMessageType<ProgressReport> PROGRESS =
+      new OneWayMessageType<>(
+          "group.progress",
+          Codec.of(
+              (writer, report) -> {
+                GroupId.CODEC.write(writer, report.groupId);
+                writer.writeVarLong(report.appliedIndex).writeVarLong(report.backlogBytes);
+              },
+              reader ->
+                  new ProgressReport(
+                      GroupId.CODEC.read(reader), reader.readVarLong(), reader.readVarLong())));
+
+  static final MessageType<CheckpointRequest, CheckpointOffer> LEASE_CHECKPOINT =
+      new MessageType<>(
+          "group.lease_checkpoint",
+          Codec.ofRecord(CheckpointRequest.class),
+          Codec.ofRecord(CheckpointOffer.class));
+
+  static final OneWayMessageType<GroupId> RENEW_CHECKPOINT_LEASE =
+      new OneWayMessageType<>("group.renew_checkpoint_lease", GroupId.CODEC);
+
+  private GroupMessages() {}
+
+  private static void writeIndexes(BinaryWriter writer, long[] indexes) {
+    writer.writeVarInt(indexes.length);
+    for (long index : indexes) {
+      writer.writeSignedVarLong(index);
+    }
+  }
+
+  private static long[] readIndexes(BinaryReader reader) {
+    long[] indexes = new long[Math.min(reader.readVarInt(), reader.getRemainingBytes())];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = reader.readSignedVarLong();
+    }
+    return indexes;
+  }
+}

@@ -1,0 +1,56 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.log.NodeIdCodecs;
+import java.util.Arrays;
+import java.util.List;
+
+/** The payload of a log entry. Its first byte identifies the kind and the format version. */
+sealed interface GroupRecord {
+  byte COMMAND_V1 = 1;
+  byte VOTERS_V1 = 2;
+  byte VOTERS_CONFIRMED_V1 = 3;
+
+  /** A command for the state machine. */
+  record Command(byte[] command) implements GroupRecord {}
+
+  /** Later entries and barriers count {@code voters}. Counted itself under the previous voters. */
+  record Voters(List<NodeId> voters) implements GroupRecord {}
+
+  /**
+   * The {@link Voters} record at {@code votersIndex} was quorum-applied under the previous voters.
+   * Later leaders need not ask those again, so they may now be removed.
+   */
+  record VotersConfirmed(long votersIndex) implements GroupRecord {}
+
+  default byte[] encode() {
+    return switch (this) {
+      case Command(byte[] command) -> {
+        byte[] payload = new byte[command.length + 1];
+        payload[0] = COMMAND_V1;
+        System.arraycopy(command, 0, payload, 1, command.length);
+        yield payload;
+      }
+      case Voters(List<NodeId> voters) -> {
+        BinaryWriter writer = new BinaryWriter().writeByte(VOTERS_V1);
+        NodeIdCodecs.NODE_LIST.write(writer, voters);
+        yield writer.toByteArray();
+      }
+      case VotersConfirmed(long votersIndex) ->
+          new BinaryWriter().writeByte(VOTERS_CONFIRMED_V1).writeLong(votersIndex).toByteArray();
+    };
+  }
+
+  static GroupRecord decode(byte[] payload) {
+    BinaryReader reader = new BinaryReader(payload);
+    return switch (reader.readByte()) {
+      case COMMAND_V1 -> new Command(Arrays.copyOfRange(payload, 1, payload.length));
+      case VOTERS_V1 -> new Voters(NodeIdCodecs.NODE_LIST.read(reader));
+      case VOTERS_CONFIRMED_V1 -> new VotersConfirmed(reader.readLong());
+      default -> throw new CorruptLogException("unknown log record format " + payload[0]);
+    };
+  }
+}

@@ -1,0 +1,447 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.CheckpointRequiredException;
+import com.kavra.search.replication.FollowerProgress;
+import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.ReadBarrierException;
+import com.kavra.search.replication.RefusedException;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
+import com.kavra.search.replication.group.GroupMessages.ProgressReport;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.log.ReplicatedLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies a log to a state machine, and tells the leader, the read barrier and the checkpoint logic
+ * about it. An applied index leaves this class only after the state machine has published it.
+ *
+ * <p>The public methods may be called from any thread, and move to the group's executor, to which
+ * everything but the volatile fields is confined.
+ */
+final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.Target {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
+  private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+
+  /** After this many bytes, the replica publishes and lets other tasks run. */
+  private static final int MAX_APPLY_RUN_BYTES = 512 << 10;
+
+  private final GroupContext context;
+  private final ReplicatedLog log;
+  private final StateMachine<R> stateMachine;
+  private final AppliedLog appliedLog;
+  private final AcknowledgementTracker tracker;
+  private final ReadBarrier barrier;
+  private final RecoveryCheck recoveryCheck;
+  private final CheckpointWriter checkpointWriter;
+  private final CheckpointInstaller checkpointInstaller;
+  private final CompletableFuture<Void> closeStart = new CompletableFuture<>();
+  private final CompletableFuture<Void> closeCompletion = new CompletableFuture<>();
+
+  private long term;
+  private @Nullable NodeId leaderNode;
+  private @Nullable GroupLeader<R> leader;
+  private @Nullable Throwable failure;
+  private volatile GroupStatus status;
+  private volatile List<FollowerProgress> followerProgress = List.of();
+
+  GroupReplica(
+      GroupContext context,
+      ReplicatedLog log,
+      StateMachine<R> stateMachine,
+      GroupCheckpoint checkpoint,
+      BarrierRoundScheduler roundScheduler) {
+    this.context = context;
+    this.log = log;
+    this.stateMachine = stateMachine;
+    appliedLog = new AppliedLog(checkpoint);
+    tracker = new AcknowledgementTracker(context.getLocalNode());
+    Supplier<PublishedState> publishedState = appliedLog::getPublishedState;
+    barrier =
+        switch (context.settings().readBarrierMode()) {
+          case LEADERLESS ->
+              new LeaderlessBarrier(
+                  context.groupId(), context.getLocalNode(), publishedState, roundScheduler);
+          case READ_INDEX -> new ReadIndexBarrier(context, log, publishedState);
+        };
+    recoveryCheck = new RecoveryCheck(context, log, this::announceState);
+    checkpointWriter =
+        new CheckpointWriter(context, log, stateMachine, checkpoint, appliedLog::toCheckpoint);
+    checkpointInstaller = new CheckpointInstaller(context, log, checkpointWriter, this);
+    status = createStatus();
+  }
+
+  @Override
+  public CompletableFuture<R> append(byte[] command) {
+    return callLeader(current -> current.append(command));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitQuorumApplied() {
+    return callLeader(GroupLeader::awaitQuorumApplied);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier() {
+    if (getBarrierIndex() == GroupMessages.NO_INDEX) {
+      String message = "the replica of " + context.groupId() + " on node " + context.getLocalNode();
+      return CompletableFuture.failedFuture(
+          new ReadBarrierException(null, message + " is closed or still catching up"));
+    }
+    return barrier.await();
+  }
+
+  @Override
+  public CompletableFuture<Void> changeVoters(List<NodeId> expectedVoters, List<NodeId> newVoters) {
+    return callLeader(current -> current.changeVoters(expectedVoters, newVoters));
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(NodeId target) {
+    return callLeader(
+        _ -> log.transferLeadership(target).whenCompleteAsync((_, _) -> {}, context.executor()));
+  }
+
+  @Override
+  public CompletableFuture<Void> writeCheckpoint() {
+    return callRunning(() -> checkpointWriter.ensureCheckpoint(appliedLog.getIndex()))
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public GroupStatus getStatus() {
+    return status;
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return appliedLog.getPublishedState().appliedIndex();
+  }
+
+  @Override
+  public List<FollowerProgress> getFollowerProgress() {
+    return status.isLeader() ? followerProgress : List.of();
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    context.executor().execute(this::closeOnExecutor);
+    return closeCompletion;
+  }
+
+  /** Completes when the replica stops answering its peers. */
+  CompletableFuture<Void> getCloseStart() {
+    return closeStart;
+  }
+
+  /** Returns this replica's answer to a read barrier. Called on any thread. */
+  long getBarrierIndex() {
+    PublishedState state = appliedLog.getPublishedState();
+    return state.isRecovered() && !closeStart.isDone()
+        ? state.appliedIndex()
+        : GroupMessages.NO_INDEX;
+  }
+
+  /** Called on any thread. */
+  void receiveProgress(NodeId follower, ProgressReport report) {
+    FollowerProgress progress =
+        new FollowerProgress(follower, report.appliedIndex(), report.backlogBytes());
+    context.executor().execute(() -> recordProgress(progress));
+  }
+
+  /** Called on any thread. */
+  CompletableFuture<CheckpointOffer> leaseCheckpoint(NodeId peer, long minimumIndex) {
+    return callRunning(() -> checkpointWriter.leaseCheckpoint(peer, minimumIndex));
+  }
+
+  /** Called on any thread. */
+  void renewCheckpointLease(NodeId peer) {
+    context.executor().execute(() -> checkpointWriter.renewLease(peer));
+  }
+
+  void start() {
+    if (isRunning()) {
+      stateMachine.onStatusChanged(status);
+      context.executor().schedule(TICK_INTERVAL, this::runTick);
+    }
+  }
+
+  void recordLeader(long newTerm, @Nullable NodeId newLeader) {
+    if (!isRunning()) {
+      return;
+    }
+    term = newTerm;
+    leaderNode = newLeader;
+    endLeadership("changed before the entry was quorum-applied");
+    if (context.getLocalNode().equals(newLeader)) {
+      leader = new GroupLeader<>(context, log, newTerm, appliedLog, tracker);
+    }
+    if (newLeader == null) {
+      recoveryCheck.stop();
+    } else {
+      recoveryCheck.start();
+    }
+    announceState();
+  }
+
+  CompletableFuture<LogCheckpoint> installCheckpointForLog(NodeId source, long minimumIndex) {
+    checkRunning();
+    return checkpointInstaller.requestForLog(source, minimumIndex);
+  }
+
+  @Override
+  public void applyCommittedEntries() {
+    if (!isRunning()) {
+      return;
+    }
+    try {
+      checkpointInstaller.installIfReady();
+      if (checkpointInstaller.isApplyBlocked() || !applyRun()) {
+        return;
+      }
+      stateMachine.publish(appliedLog.getIndex());
+    } catch (RuntimeException | Error e) {
+      stopAfterFailure(e);
+      return;
+    }
+    announceState();
+    checkpointWriter.checkLogSize(appliedLog.getIndex());
+  }
+
+  @Override
+  public GroupCheckpoint getAppliedState() {
+    return appliedLog.toCheckpoint();
+  }
+
+  @Override
+  public List<NodeId> getPeers() {
+    return Stream.concat(Stream.ofNullable(leaderNode), appliedLog.getLogVoters().stream())
+        .filter(node -> !node.equals(context.getLocalNode()))
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public void onCheckpointInstalled(GroupCheckpoint checkpoint) {
+    appliedLog.restoreCheckpoint(checkpoint);
+    if (isRunning()) {
+      if (leader != null) {
+        leader.abandonCommands();
+      }
+      stateMachine.publish(appliedLog.getIndex());
+      announceState();
+    }
+  }
+
+  /** Stops applying and leading. What was published stays readable until {@link #close}. */
+  @Override
+  public void stopAfterFailure(Throwable cause) {
+    if (!isRunning()) {
+      return;
+    }
+    LOGGER.error("The replica of {} has stopped", context.groupId(), cause);
+    failure = cause;
+    leaderNode = null;
+    stopWork("stopped: " + cause);
+    updateStatus();
+  }
+
+  /** Applies the next committed entries, and returns whether there were any. */
+  private boolean applyRun() {
+    long startIndex = appliedLog.getIndex();
+    long runBytes = 0;
+    for (LogEntry entry : log.readCommitted(startIndex + 1, MAX_APPLY_RUN_BYTES)) {
+      try {
+        if (entry instanceof LogEntry.Data data) {
+          applyRecord(data);
+        }
+      } catch (CheckpointRequiredException e) {
+        LOGGER.info(
+            "Cannot apply entry {} of {}: {}", entry.index(), context.groupId(), e.getMessage());
+        checkpointInstaller.requestForStateMachine(entry.index());
+        break;
+      }
+      appliedLog.advanceTo(entry);
+      checkpointWriter.recordAppliedEntry(entry);
+      runBytes += entry.getSizeBytes();
+    }
+    if (runBytes > 0) {
+      // The log may return fewer bytes than it has, and does not announce those entries again.
+      context.executor().execute(this::applyCommittedEntries);
+    }
+    return runBytes > 0;
+  }
+
+  private void applyRecord(LogEntry.Data entry) {
+    VoterState voters = appliedLog.getVoters();
+    switch (GroupRecord.decode(entry.payload())) {
+      case GroupRecord.Command(byte[] command) -> {
+        R result = stateMachine.apply(entry.index(), command);
+        if (leader != null && leader.getTerm() == entry.term()) {
+          leader.recordResult(entry.index(), result);
+        }
+      }
+      case GroupRecord.Voters(List<NodeId> newVoters) ->
+          appliedLog.setVoters(voters.withVoters(newVoters, entry.index()));
+      case GroupRecord.VotersConfirmed(long votersIndex) ->
+          appliedLog.setVoters(voters.withConfirmation(votersIndex));
+    }
+  }
+
+  /** Passes the state that the state machine has published on to everyone who waits for it. */
+  private void announceState() {
+    if (!isRunning()) {
+      return;
+    }
+    appliedLog.publish(recoveryCheck.isRecovered(appliedLog));
+    reportProgress();
+    barrier.onPublished();
+    updateStatus();
+    if (leader != null) {
+      leader.advance();
+    }
+  }
+
+  private void reportProgress() {
+    if (leaderNode != null && leader == null) {
+      ProgressReport report =
+          new ProgressReport(context.groupId(), getAppliedIndex(), stateMachine.getBacklogBytes());
+      context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
+    }
+  }
+
+  private void recordProgress(FollowerProgress progress) {
+    tracker.recordProgress(progress, context.getMonotonicNanos());
+    followerProgress = tracker.getFollowerProgress();
+    if (leader != null) {
+      leader.advance();
+    }
+  }
+
+  private void runTick() {
+    if (!isRunning()) {
+      return;
+    }
+    context.executor().schedule(TICK_INTERVAL, this::runTick);
+    reportProgress();
+    tracker.expireReports(context.getMonotonicNanos());
+    followerProgress = tracker.getFollowerProgress();
+    checkpointWriter.onTick();
+    checkpointInstaller.onTick();
+    if (leader != null) {
+      leader.onTick(checkpointInstaller.isApplyBlocked());
+    }
+  }
+
+  private void updateStatus() {
+    GroupStatus newStatus = createStatus();
+    if (!newStatus.equals(status)) {
+      status = newStatus;
+      stateMachine.onStatusChanged(newStatus);
+    }
+  }
+
+  private GroupStatus createStatus() {
+    return new GroupStatus(
+        term,
+        leaderNode,
+        leader != null && leader.isReady(),
+        appliedLog.getVoters().current(),
+        appliedLog.getVoters().index(),
+        appliedLog.isChangingVoters(),
+        appliedLog.getPublishedState().isRecovered(),
+        failure);
+  }
+
+  private void closeOnExecutor() {
+    if (closeStart.complete(null)) {
+      stopWork("was closed")
+          .whenCompleteAsync((_, _) -> closeCompletion.complete(null), context.executor());
+      status = createStatus();
+    }
+  }
+
+  private CompletableFuture<Void> stopWork(String cause) {
+    endLeadership(cause);
+    recoveryCheck.stop();
+    return CompletableFuture.allOf(
+        checkpointWriter.close(), checkpointInstaller.close(), log.close());
+  }
+
+  private void endLeadership(String cause) {
+    GroupLeader<R> formerLeader = leader;
+    leader = null;
+    if (formerLeader != null) {
+      formerLeader.endTerm(cause);
+    }
+  }
+
+  private boolean isRunning() {
+    return failure == null && !closeStart.isDone();
+  }
+
+  private void checkRunning() {
+    if (!isRunning()) {
+      throw ErrorType.UNAVAILABLE.createException("group %s has stopped", context.groupId());
+    }
+  }
+
+  private <T> CompletableFuture<T> callRunning(Supplier<CompletableFuture<T>> operation) {
+    return context
+        .executor()
+        .submit(
+            () -> {
+              checkRunning();
+              return operation.get();
+            });
+  }
+
+  /** Unlike {@code SerialExecutor.submit}, passes failures on without a wrapper. */
+  private <T> CompletableFuture<T> callLeader(
+      Function<GroupLeader<R>, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    context
+        .executor()
+        .execute(
+            () -> {
+              try {
+                operation
+                    .apply(getReadyLeader())
+                    .whenComplete(
+                        (value, cause) -> {
+                          if (cause == null) {
+                            result.complete(value);
+                          } else {
+                            result.completeExceptionally(KavraException.unwrap(cause));
+                          }
+                        });
+              } catch (RefusedException e) {
+                result.completeExceptionally(e);
+              }
+            });
+    return result;
+  }
+
+  private GroupLeader<R> getReadyLeader() {
+    if (leader == null || !leader.isReady() || checkpointInstaller.isApplyBlocked()) {
+      throw new RefusedException(
+          RefusedException.Reason.NOT_LEADER,
+          context.getLocalNode().equals(leaderNode) ? null : leaderNode,
+          "node " + context.getLocalNode() + " does not lead " + context.groupId());
+    }
+    return leader;
+  }
+}

@@ -1,0 +1,78 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogListener;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a log's events to the group's executor, in order, and holds back those that arrive while
+ * the replica is still being opened.
+ */
+final class LogEvents implements LogListener {
+  private final SerialExecutor executor;
+  private final AtomicBoolean isApplyScheduled = new AtomicBoolean();
+
+  // Confined to the executor.
+  private final List<Consumer<GroupReplica<?>>> earlyEvents = new ArrayList<>();
+  private @Nullable GroupReplica<?> replica;
+
+  LogEvents(SerialExecutor executor) {
+    this.executor = executor;
+  }
+
+  /** Starts {@code openedReplica} and delivers the events so far. Called on the executor. */
+  void attachReplica(GroupReplica<?> openedReplica) {
+    replica = openedReplica;
+    openedReplica.start();
+    earlyEvents.forEach(event -> event.accept(openedReplica));
+    earlyEvents.clear();
+  }
+
+  @Override
+  public void onCommit() {
+    if (!isApplyScheduled.getAndSet(true)) {
+      deliverEvent(
+          target -> {
+            isApplyScheduled.set(false);
+            target.applyCommittedEntries();
+          });
+    }
+  }
+
+  @Override
+  public void onLeaderChanged(long term, @Nullable NodeId leader) {
+    deliverEvent(target -> target.recordLeader(term, leader));
+  }
+
+  @Override
+  public CompletableFuture<LogCheckpoint> installCheckpoint(NodeId leader, long minimumIndex) {
+    CompletableFuture<GroupReplica<?>> delivery = new CompletableFuture<>();
+    CompletableFuture<LogCheckpoint> result =
+        delivery.thenCompose(target -> target.installCheckpointForLog(leader, minimumIndex));
+    deliverEvent(delivery::complete);
+    return result;
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    deliverEvent(target -> target.stopAfterFailure(cause));
+  }
+
+  private void deliverEvent(Consumer<GroupReplica<?>> event) {
+    executor.execute(
+        () -> {
+          if (replica == null) {
+            earlyEvents.add(event);
+          } else {
+            event.accept(replica);
+          }
+        });
+  }
+}

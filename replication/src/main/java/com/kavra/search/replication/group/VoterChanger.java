@@ -1,0 +1,220 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.OutcomeUnknownException;
+import com.kavra.search.replication.RefusedException;
+import com.kavra.search.replication.RefusedException.Reason;
+import com.kavra.search.replication.log.ReplicatedLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one leader's term towards a set of voters. Each step is derived from the applied state, so
+ * a new leader resumes where the last one stopped:
+ *
+ * <ol>
+ *   <li>Add each new node to the log, which first lets it catch up.
+ *   <li>Append {@link GroupRecord.Voters}, once every new node has applied its own addition.
+ *   <li>Append {@link GroupRecord.VotersConfirmed}, once that is quorum-applied under the old
+ *       voters.
+ *   <li>Remove each old node from the log. A leader that is to go hands over its leadership first.
+ * </ol>
+ *
+ * With no request, the target is the current voters, which undoes an abandoned first step.
+ *
+ * <p>Confined to the group's executor.
+ */
+final class VoterChanger {
+  /** How long a new leader waits for the request to be repeated before it undoes an addition. */
+  private static final long ROLLBACK_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final long CATCH_UP_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Request(List<NodeId> voters, CompletableFuture<Void> future) {}
+
+  private final GroupContext context;
+  private final ReplicatedLog log;
+  private final long term;
+  private final AcknowledgementTracker tracker;
+  private final Runnable stepListener;
+  private @Nullable Request request;
+  private long rollbackNanos;
+  private long lastProgressNanos;
+
+  /** Set while a record is on its way, to the voter state that it will replace. */
+  private @Nullable VoterState awaitedVoterState;
+
+  /** Set while a change of the log's voters is on its way, to the configuration it will replace. */
+  private long awaitedLogVotersIndex = -1;
+
+  private boolean isLogBusy;
+
+  /** {@code stepListener} is told when a step has finished and {@link #advance} is due. */
+  VoterChanger(
+      GroupContext context,
+      ReplicatedLog log,
+      long term,
+      AcknowledgementTracker tracker,
+      Runnable stepListener) {
+    this.stepListener = stepListener;
+    this.context = context;
+    this.log = log;
+    this.term = term;
+    this.tracker = tracker;
+    this.rollbackNanos = context.getMonotonicNanos() + ROLLBACK_DELAY_NANOS;
+  }
+
+  static boolean haveSameNodes(List<NodeId> first, List<NodeId> second) {
+    return first.size() == second.size() && first.containsAll(second);
+  }
+
+  /** Sets the target, which replaces that of an earlier request. */
+  CompletableFuture<Void> requestVoters(
+      List<NodeId> expected, List<NodeId> target, VoterState voters) {
+    if (target.isEmpty() || Set.copyOf(target).size() != target.size()) {
+      throw new RefusedException(
+          Reason.INVALID, null, "voters must be distinct and not empty, got " + target);
+    }
+    if (!haveSameNodes(voters.current(), expected) && !haveSameNodes(voters.current(), target)) {
+      throw new RefusedException(
+          Reason.INVALID,
+          null,
+          "expected voters %s, found %s".formatted(expected, voters.current()));
+    }
+    if (request != null && haveSameNodes(request.voters, target)) {
+      return request.future.copy();
+    }
+    if (request != null && voters.equals(awaitedVoterState)) {
+      throw new RefusedException(Reason.BUSY, null, "the voters are changing to " + request.voters);
+    }
+    failRequest(new OutcomeUnknownException("replaced by a request for voters " + target));
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    request = new Request(List.copyOf(target), future);
+    lastProgressNanos = context.getMonotonicNanos();
+    return future.copy();
+  }
+
+  void failRequest(Throwable cause) {
+    Request failed = request;
+    request = null;
+    if (failed != null) {
+      failed.future.completeExceptionally(cause);
+    }
+  }
+
+  /** Takes the next step, if any is due. A refused step is retried by a later call. */
+  void advance(AppliedLog applied, long quorumAppliedIndex) {
+    VoterState voters = applied.getVoters();
+    if (voters.equals(awaitedVoterState)) {
+      return;
+    }
+    if (!voters.isKnown()) {
+      appendRecord(new GroupRecord.Voters(applied.getLogVoters()), voters);
+    } else if (!voters.isConfirmed()) {
+      if (quorumAppliedIndex >= voters.index()) {
+        appendRecord(new GroupRecord.VotersConfirmed(voters.index()), voters);
+      }
+    } else if (!isLogBusy && applied.getLogVotersIndex() != awaitedLogVotersIndex) {
+      advanceTowards(request == null ? voters.current() : request.voters, applied);
+    }
+  }
+
+  private void advanceTowards(List<NodeId> target, AppliedLog applied) {
+    List<NodeId> logVoters = applied.getLogVoters();
+    List<NodeId> current = applied.getVoters().current();
+    Optional<NodeId> obsolete =
+        logVoters.stream()
+            .filter(node -> !target.contains(node) && !current.contains(node))
+            .filter(node -> request != null || isRemovalDue(node, applied.getVoters()))
+            .min(Comparator.comparing(context.getLocalNode()::equals));
+    Optional<NodeId> missing =
+        target.stream().filter(node -> !logVoters.contains(node)).findFirst();
+    if (obsolete.isPresent() && obsolete.get().equals(context.getLocalNode())) {
+      handOverLeadership(current);
+    } else if (obsolete.isPresent()) {
+      changeLogVoters(logVoters.stream().filter(n -> !n.equals(obsolete.get())).toList(), applied);
+    } else if (missing.isPresent()) {
+      List<NodeId> extended = new ArrayList<>(logVoters);
+      extended.add(missing.get());
+      changeLogVoters(extended, applied);
+    } else if (!haveSameNodes(current, target)) {
+      recordVotersWhenCaughtUp(target, applied);
+    } else if (request != null) {
+      CompletableFuture<Void> future = request.future;
+      request = null;
+      future.complete(null);
+    }
+  }
+
+  private boolean isRemovalDue(NodeId node, VoterState voters) {
+    return voters.previous().contains(node) || context.getMonotonicNanos() - rollbackNanos >= 0;
+  }
+
+  private void recordVotersWhenCaughtUp(List<NodeId> target, AppliedLog applied) {
+    List<NodeId> laggingNodes =
+        target.stream()
+            .filter(node -> !applied.getVoters().current().contains(node))
+            .filter(node -> !node.equals(context.getLocalNode()))
+            .filter(node -> tracker.getReportedIndex(node) < applied.getLogVotersIndex())
+            .toList();
+    long nowNanos = context.getMonotonicNanos();
+    if (laggingNodes.isEmpty()) {
+      appendRecord(new GroupRecord.Voters(target), applied.getVoters());
+    } else if (laggingNodes.stream().allMatch(node -> tracker.getReportedIndex(node) >= 0)) {
+      lastProgressNanos = nowNanos;
+    } else if (nowNanos - lastProgressNanos > CATCH_UP_TIMEOUT_NANOS) {
+      // The rollback starts before the caller can repeat its request.
+      CompletableFuture<Void> future = request == null ? new CompletableFuture<>() : request.future;
+      request = null;
+      rollbackNanos = nowNanos;
+      advanceTowards(applied.getVoters().current(), applied);
+      future.completeExceptionally(
+          new OutcomeUnknownException("new voters " + laggingNodes + " do not report progress"));
+    }
+  }
+
+  private void handOverLeadership(List<NodeId> voters) {
+    NodeId successor =
+        voters.stream().max(Comparator.comparingLong(tracker::getReportedIndex)).orElseThrow();
+    awaitLogOperation(log.transferLeadership(successor));
+    failRequest(
+        new RefusedException(Reason.NOT_LEADER, successor, "the leader is no longer a voter"));
+  }
+
+  private void changeLogVoters(List<NodeId> logVoters, AppliedLog applied) {
+    awaitedLogVotersIndex = applied.getLogVotersIndex();
+    awaitLogOperation(log.changeVoters(logVoters));
+  }
+
+  private void awaitLogOperation(CompletableFuture<Void> operation) {
+    isLogBusy = true;
+    operation.whenCompleteAsync(
+        (_, failure) -> {
+          isLogBusy = false;
+          lastProgressNanos = context.getMonotonicNanos();
+          if (failure != null) {
+            awaitedLogVotersIndex = -1;
+            failRequest(KavraException.unwrap(failure));
+          } else {
+            stepListener.run();
+          }
+        },
+        context.executor());
+  }
+
+  private void appendRecord(GroupRecord record, VoterState replacedState) {
+    try {
+      log.append(term, record.encode());
+      awaitedVoterState = replacedState;
+    } catch (RefusedException e) {
+      failRequest(e);
+    }
+  }
+}

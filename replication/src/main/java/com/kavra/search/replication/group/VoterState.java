@@ -1,0 +1,33 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.NodeId;
+import java.util.List;
+
+/**
+ * The voters that acknowledgements and read barriers count, as of an applied index. They follow the
+ * group's own records, not the log's configuration, which takes effect before it is committed.
+ *
+ * @param index the log index of the record that set {@code current}
+ * @param previous the voters before that record
+ * @param isConfirmed whether that record is known to be quorum-applied under {@code previous}
+ */
+record VoterState(List<NodeId> current, long index, List<NodeId> previous, boolean isConfirmed) {
+  /** The state before the first leader has recorded the founding voters. */
+  static final VoterState UNKNOWN = new VoterState(List.of(), 0, List.of(), true);
+
+  boolean isKnown() {
+    return !current.isEmpty();
+  }
+
+  int getMajoritySize() {
+    return current.size() / 2 + 1;
+  }
+
+  VoterState withVoters(List<NodeId> voters, long recordIndex) {
+    return new VoterState(voters, recordIndex, current, !isKnown());
+  }
+
+  VoterState withConfirmation(long recordIndex) {
+    return recordIndex == index ? new VoterState(current, index, previous, true) : this;
+  }
+}

@@ -1,0 +1,183 @@
+package com.kavra.search.replication.raft;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.raft.RaftMessage.Append;
+import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
+import com.kavra.search.replication.raft.RaftMessage.CheckpointNotice;
+import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
+import com.kavra.search.replication.raft.RaftMessage.TakeOver;
+import com.kavra.search.replication.raft.storage.LogOutline;
+import com.kavra.search.replication.raft.storage.LogStore;
+import com.kavra.search.replication.raft.storage.Vote;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the log of one leader, or waits for a leader to appear. */
+final class Follower implements Role {
+  private final RaftMember member;
+  private final RaftContext context;
+  private final LogStore store;
+  private final LogOutline outline;
+  private final @Nullable NodeId leader;
+  private final long timeoutNanos;
+  private long lastContactNanos;
+  private long round;
+
+  /** This log is committed or equals the leader's up to here, though it may not be durable yet. */
+  private long verifiedIndex;
+
+  private long admissionIndex;
+  private long reportedIndex;
+  private boolean isResponseDue;
+
+  Follower(RaftMember member, @Nullable NodeId leader) {
+    this.member = member;
+    this.context = member.getContext();
+    this.store = member.getStore();
+    this.outline = store.getOutline();
+    this.leader = leader;
+    this.timeoutNanos = member.drawElectionTimeoutNanos();
+  }
+
+  @Override
+  public void start() {
+    lastContactNanos = context.getMonotonicNanos();
+  }
+
+  @Override
+  public void receiveMessage(NodeId sender, RaftMessage message) {
+    switch (message) {
+      case Append append -> receiveAppend(append);
+      case CheckpointNotice notice -> receiveCheckpointNotice(sender, notice);
+      case TakeOver _ when canLead() -> member.changeRole(Candidate.forTakeOver(member), null);
+      default -> {}
+    }
+  }
+
+  @Override
+  public long onTimer(long nowNanos) {
+    long remainingNanos = lastContactNanos + timeoutNanos - nowNanos;
+    if (remainingNanos <= 0) {
+      member.changeRole(
+          canLead() ? Candidate.forPreVote(member) : new Follower(member, null), null);
+    }
+    return remainingNanos;
+  }
+
+  @Override
+  public void onSynced() {
+    if (isResponseDue || getMatchIndex() > reportedIndex) {
+      sendResponse(AppendResponse.NONE, AppendResponse.NONE);
+    }
+  }
+
+  /** A little under the shortest timeout, so that the first member to time out gets its votes. */
+  @Override
+  public boolean hasLiveLeader(long nowNanos) {
+    return leader != null
+        && nowNanos - lastContactNanos < context.getElectionTimeoutNanos() * 3 / 4;
+  }
+
+  private boolean canLead() {
+    return store.getVote().isAdmitted() && member.getVoters().contains(context.getLocalNode());
+  }
+
+  private void receiveAppend(Append append) {
+    recordContact(append.header());
+    long previousIndex = append.previousIndex();
+    if (!isMatch(previousIndex, append.previousTerm())) {
+      long retryIndex =
+          previousIndex > outline.getLastIndex()
+              ? outline.getLastIndex() + 1
+              : Math.max(outline.getFirstIndexOfTerm(previousIndex), member.getCommitIndex() + 1);
+      sendResponse(previousIndex, retryIndex);
+      return;
+    }
+    List<LogEntry> entries = store.isBacklogged() ? List.of() : append.entries();
+    List<LogEntry> newEntries = skipMatchingEntries(entries);
+    if (!newEntries.isEmpty()) {
+      long firstNewIndex = newEntries.getFirst().index();
+      if (firstNewIndex <= member.getCommitIndex()) {
+        return; // The sender has been deposed, and this member has not heard of its successor yet.
+      }
+      if (firstNewIndex <= outline.getLastIndex()) {
+        store.truncateFrom(firstNewIndex);
+      }
+      store.append(newEntries);
+    }
+    verifiedIndex = Math.max(verifiedIndex, previousIndex + entries.size());
+    member.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
+    if (!store.getVote().isAdmitted() && isCaughtUp(append)) {
+      Vote vote = store.getVote();
+      store.setVote(new Vote(vote.term(), vote.votedFor(), true));
+      isResponseDue = true;
+    }
+    if (append.isHeartbeat() || (!entries.isEmpty() && newEntries.isEmpty())) {
+      sendResponse(AppendResponse.NONE, AppendResponse.NONE);
+    }
+  }
+
+  /** Under load a follower is always a little behind, so its first target is remembered. */
+  private boolean isCaughtUp(Append append) {
+    if (admissionIndex == 0) {
+      admissionIndex = append.commitIndex();
+    }
+    return admissionIndex > 0 && verifiedIndex >= admissionIndex;
+  }
+
+  private void receiveCheckpointNotice(NodeId sender, CheckpointNotice notice) {
+    recordContact(notice.header());
+    if (isMatch(notice.baseIndex(), notice.baseTerm())) {
+      verifiedIndex = Math.max(verifiedIndex, notice.baseIndex());
+    } else {
+      member.requestCheckpoint(sender, notice.baseIndex());
+    }
+    sendResponse(AppendResponse.NONE, AppendResponse.NONE);
+  }
+
+  private void recordContact(LeaderHeader header) {
+    lastContactNanos = context.getMonotonicNanos();
+    round = Math.max(round, header.round());
+    verifiedIndex = Math.max(verifiedIndex, member.getCommitIndex());
+  }
+
+  /**
+   * Entries before the commit index may have been discarded, so they are taken to match. The entry
+   * at the commit index is compared: a checkpoint can bring a member news that its leader lacks.
+   */
+  private boolean isMatch(long index, long term) {
+    return index < member.getCommitIndex() || outline.getTerm(index) == term;
+  }
+
+  private List<LogEntry> skipMatchingEntries(List<LogEntry> entries) {
+    int position = 0;
+    while (position < entries.size()
+        && isMatch(entries.get(position).index(), entries.get(position).term())) {
+      position++;
+    }
+    return entries.subList(position, entries.size());
+  }
+
+  private long getMatchIndex() {
+    return Math.max(outline.getBaseIndex(), Math.min(verifiedIndex, store.getDurableIndex()));
+  }
+
+  private void sendResponse(long rejectedIndex, long retryIndex) {
+    isResponseDue = !store.isVoteDurable();
+    if (leader != null && !isResponseDue) {
+      reportedIndex = getMatchIndex();
+      boolean isAdmitted = store.getVote().isAdmitted();
+      context.sendMessage(
+          leader,
+          new AppendResponse(
+              member.getTerm(),
+              round,
+              reportedIndex,
+              outline.getTerm(reportedIndex),
+              rejectedIndex,
+              retryIndex,
+              isAdmitted));
+    }
+  }
+}

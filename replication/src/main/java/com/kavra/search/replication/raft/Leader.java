@@ -1,0 +1,310 @@
+package com.kavra.search.replication.raft;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.OutcomeUnknownException;
+import com.kavra.search.replication.RefusedException;
+import com.kavra.search.replication.RefusedException.Reason;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
+import com.kavra.search.replication.raft.RaftMessage.TakeOver;
+import com.kavra.search.replication.raft.storage.LogOutline;
+import com.kavra.search.replication.raft.storage.LogStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends entries and commits them. Entries go to the followers while the local fsync runs, and a
+ * new commit index is sent at once.
+ *
+ * <p>A term starts with a configuration entry. Voters change only once that is committed, and one
+ * at a time, so that any two configurations in use share a majority.
+ */
+final class Leader implements Role {
+  private static final long FREE_SPACE_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MAX_PENDING_READS = 4096;
+
+  private record PendingRead(long round, long readIndex, CompletableFuture<Long> future) {}
+
+  /** {@code joiner} is null for a removal. */
+  private record VoterChange(
+      List<NodeId> voters, @Nullable Replicator joiner, CompletableFuture<Void> future) {}
+
+  private record Transfer(Replicator target, long deadlineNanos, CompletableFuture<Void> future) {}
+
+  private final RaftMember member;
+  private final RaftContext context;
+  private final LogStore store;
+  private final LogOutline outline;
+  private final long term;
+  private final long firstIndexOfTerm;
+  private final Map<NodeId, Replicator> replicators = new TreeMap<>();
+  private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
+  private long round;
+  private long nextFreeSpaceCheckNanos;
+  private @Nullable VoterChange voterChange;
+  private @Nullable Transfer transfer;
+
+  Leader(RaftMember member) {
+    this.member = member;
+    this.context = member.getContext();
+    this.store = member.getStore();
+    this.outline = store.getOutline();
+    this.term = member.getTerm();
+    this.firstIndexOfTerm = outline.getLastIndex() + 1;
+    this.nextFreeSpaceCheckNanos = context.getMonotonicNanos();
+  }
+
+  @Override
+  public void start() {
+    for (NodeId voter : member.getVoters()) {
+      if (!voter.equals(context.getLocalNode())) {
+        replicators.put(voter, new Replicator(member, voter));
+      }
+    }
+    appendEntry(new LogEntry.Configuration(term, firstIndexOfTerm, member.getVoters()));
+  }
+
+  @Override
+  public void stop() {
+    replicators.values().forEach(Replicator::stop);
+    var failure = new OutcomeUnknownException("the leader of " + context.groupId() + " changed");
+    pendingReads.forEach(read -> read.future.completeExceptionally(failure));
+    if (voterChange != null) {
+      voterChange.future.completeExceptionally(failure);
+    }
+    if (transfer != null) {
+      if (member.getTerm() > term) {
+        transfer.future.complete(null);
+      } else {
+        transfer.future.completeExceptionally(failure);
+      }
+    }
+  }
+
+  void appendPayload(long expectedTerm, byte[] payload) {
+    if (expectedTerm != term || transfer != null) {
+      throw createRefusal(Reason.NOT_LEADER, "is changing");
+    }
+    if (!hasContactWithMajority(context.getMonotonicNanos(), context.getElectionTimeoutNanos())) {
+      throw createRefusal(Reason.NO_MAJORITY, "has lost contact with a majority of the voters");
+    }
+    if (store.isDiskAlmostFull()) {
+      throw createRefusal(Reason.DISK_FULL, "has too little free disk space");
+    }
+    if (store.isBacklogged()) {
+      throw createRefusal(Reason.BUSY, "is waiting for its disk");
+    }
+    appendEntry(new LogEntry.Data(term, outline.getLastIndex() + 1, payload));
+  }
+
+  /** Completes when a majority has answered a heartbeat that was sent after this call. */
+  CompletableFuture<Long> confirmReadIndex() {
+    if (pendingReads.size() >= MAX_PENDING_READS) {
+      throw createRefusal(Reason.BUSY, "has too many pending reads");
+    }
+    CompletableFuture<Long> future = new CompletableFuture<>();
+    long readIndex = Math.max(member.getCommitIndex(), firstIndexOfTerm);
+    pendingReads.add(new PendingRead(++round, readIndex, future));
+    sendHeartbeats();
+    completeReads();
+    return future;
+  }
+
+  CompletableFuture<Void> changeVoters(List<NodeId> voters) {
+    if (voterChange != null
+        || transfer != null
+        || outline.getVotersIndex() > member.getCommitIndex()) {
+      throw createRefusal(Reason.BUSY, "is changing its voters");
+    }
+    List<NodeId> current = member.getVoters();
+    List<NodeId> added = voters.stream().filter(node -> !current.contains(node)).toList();
+    List<NodeId> removed = current.stream().filter(node -> !voters.contains(node)).toList();
+    if (added.size() + removed.size() != 1 || removed.contains(context.getLocalNode())) {
+      throw createRefusal(Reason.INVALID, "cannot change voters " + current + " to " + voters);
+    }
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    if (added.isEmpty()) {
+      // The removed member never gets this entry. With it, it would refuse to vote for a member
+      // that lacks it, and yet not stand for election itself.
+      removeReplicator(removed.getFirst());
+      voterChange = new VoterChange(voters, null, future);
+      appendEntry(new LogEntry.Configuration(term, outline.getLastIndex() + 1, voters));
+    } else {
+      Replicator joiner = new Replicator(member, added.getFirst());
+      replicators.put(joiner.getFollower(), joiner);
+      voterChange = new VoterChange(voters, joiner, future);
+      joiner.sendHeartbeat(round);
+    }
+    return future;
+  }
+
+  /** Stops appending, and tells {@code target} to take over once it has the whole log. */
+  CompletableFuture<Void> transferLeadership(NodeId target) {
+    if (target.equals(context.getLocalNode())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Replicator replicator = replicators.get(target);
+    if (replicator == null || !member.getVoters().contains(target)) {
+      throw createRefusal(Reason.INVALID, "cannot hand over to " + target + ", which is no voter");
+    }
+    long nowNanos = context.getMonotonicNanos();
+    if (voterChange != null || transfer != null || !isInContact(replicator, nowNanos)) {
+      throw createRefusal(Reason.BUSY, "cannot hand over to " + target + " now");
+    }
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    transfer = new Transfer(replicator, nowNanos + context.getElectionTimeoutNanos(), future);
+    advanceTransfer(replicator);
+    return future;
+  }
+
+  @Override
+  public void receiveMessage(NodeId sender, RaftMessage message) {
+    Replicator replicator = replicators.get(sender);
+    if (replicator != null && message instanceof AppendResponse response) {
+      replicator.receiveResponse(response);
+      advanceCommitIndex();
+      replicator.sendUpdates();
+      completeReads();
+      advanceTransfer(replicator);
+    }
+  }
+
+  @Override
+  public void onSynced() {
+    advanceCommitIndex();
+  }
+
+  @Override
+  public long onTimer(long nowNanos) {
+    long contactTimeoutNanos = 2 * context.getElectionTimeoutNanos();
+    if (!hasContactWithMajority(nowNanos, contactTimeoutNanos)) {
+      member.changeRole(new Follower(member, null), null);
+      return 0;
+    }
+    sendHeartbeats();
+    expireOperations(nowNanos, 2 * contactTimeoutNanos);
+    if (nowNanos - nextFreeSpaceCheckNanos >= 0) {
+      nextFreeSpaceCheckNanos = nowNanos + FREE_SPACE_CHECK_NANOS;
+      store.checkFreeSpace();
+    }
+    return context.settings().heartbeatInterval().toNanos();
+  }
+
+  @Override
+  public boolean hasLiveLeader(long nowNanos) {
+    return hasContactWithMajority(nowNanos, context.getElectionTimeoutNanos());
+  }
+
+  private void appendEntry(LogEntry entry) {
+    store.append(List.of(entry));
+    replicators.values().forEach(Replicator::sendUpdates);
+  }
+
+  private void sendHeartbeats() {
+    replicators.values().forEach(replicator -> replicator.sendHeartbeat(round));
+  }
+
+  private void advanceCommitIndex() {
+    long majorityIndex = computeMajorityValue(store.getDurableIndex(), Replicator::getMatchIndex);
+    // An entry of an earlier term can still be overwritten, even when a majority has it.
+    if (majorityIndex >= firstIndexOfTerm && majorityIndex > member.getCommitIndex()) {
+      member.advanceCommitIndex(majorityIndex);
+      replicators.values().forEach(Replicator::sendUpdates);
+    }
+    advanceVoterChange();
+  }
+
+  private void advanceVoterChange() {
+    VoterChange change = voterChange;
+    if (change == null) {
+      return;
+    }
+    if (!member.getVoters().equals(change.voters)) {
+      if (change.joiner != null && change.joiner.isCaughtUp()) {
+        appendEntry(new LogEntry.Configuration(term, outline.getLastIndex() + 1, change.voters));
+      }
+    } else if (member.getCommitIndex() >= outline.getVotersIndex()) {
+      voterChange = null;
+      change.future.complete(null);
+    }
+  }
+
+  private void advanceTransfer(Replicator replicator) {
+    if (transfer != null
+        && transfer.target == replicator
+        && replicator.getMatchIndex() == outline.getLastIndex()) {
+      context.sendMessage(replicator.getFollower(), new TakeOver(term));
+    }
+  }
+
+  private void completeReads() {
+    if (pendingReads.isEmpty()) {
+      return;
+    }
+    long confirmedRound = computeMajorityValue(round, Replicator::getAcknowledgedRound);
+    while (!pendingReads.isEmpty() && pendingReads.element().round <= confirmedRound) {
+      PendingRead read = pendingReads.remove();
+      // Dependents may be readers, which must not run under the lock.
+      context.timerExecutor().execute(() -> read.future.complete(read.readIndex));
+    }
+  }
+
+  private void expireOperations(long nowNanos, long joinerTimeoutNanos) {
+    if (transfer != null && nowNanos - transfer.deadlineNanos >= 0) {
+      transfer.future.completeExceptionally(
+          new OutcomeUnknownException(transfer.target.getFollower() + " did not take over"));
+      transfer = null;
+    }
+    VoterChange change = voterChange;
+    if (change != null
+        && change.joiner != null
+        && !member.getVoters().equals(change.voters)
+        && nowNanos - change.joiner.getLastContactNanos() > joinerTimeoutNanos) {
+      NodeId joiner = change.joiner.getFollower();
+      removeReplicator(joiner);
+      voterChange = null;
+      change.future.completeExceptionally(
+          createRefusal(Reason.NO_MAJORITY, "gets no response from the new voter " + joiner));
+    }
+  }
+
+  private void removeReplicator(NodeId follower) {
+    Replicator replicator = replicators.remove(follower);
+    if (replicator != null) {
+      replicator.stop();
+    }
+  }
+
+  private boolean isInContact(Replicator replicator, long nowNanos) {
+    return nowNanos - replicator.getLastContactNanos() < context.getElectionTimeoutNanos() / 2;
+  }
+
+  private boolean hasContactWithMajority(long nowNanos, long timeoutNanos) {
+    return computeMajorityValue(0, replicator -> replicator.getLastContactNanos() - nowNanos)
+        > -timeoutNanos;
+  }
+
+  /** Returns the highest value that a majority of the voters has reached. */
+  private long computeMajorityValue(long localValue, ToLongFunction<Replicator> followerValue) {
+    List<NodeId> voters = member.getVoters();
+    long[] values = new long[voters.size()];
+    for (int i = 0; i < values.length; i++) {
+      Replicator replicator = replicators.get(voters.get(i));
+      values[i] = replicator == null ? localValue : followerValue.applyAsLong(replicator);
+    }
+    Arrays.sort(values);
+    return values[(values.length - 1) / 2];
+  }
+
+  private RefusedException createRefusal(Reason reason, String cause) {
+    return new RefusedException(reason, null, "the leader of " + context.groupId() + " " + cause);
+  }
+}

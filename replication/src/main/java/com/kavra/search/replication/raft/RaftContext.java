@@ -1,0 +1,35 @@
+package com.kavra.search.replication.raft;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Transport;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** What one member needs from its node. */
+record RaftContext(
+    GroupId groupId,
+    Transport transport,
+    SerialExecutor timerExecutor,
+    Executor diskExecutor,
+    RandomGenerator random,
+    RaftSettings settings) {
+
+  NodeId getLocalNode() {
+    return transport.getLocalNodeId();
+  }
+
+  long getMonotonicNanos() {
+    return timerExecutor.getMonotonicNanos();
+  }
+
+  long getElectionTimeoutNanos() {
+    return settings.electionTimeout().toNanos();
+  }
+
+  void sendMessage(NodeId node, RaftMessage message) {
+    transport.sendOneWay(
+        node, RaftLogFactory.MESSAGE, new RaftLogFactory.Envelope(groupId, message));
+  }
+}

@@ -1,0 +1,121 @@
+package com.kavra.search.replication.raft;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.OutcomeUnknownException;
+import com.kavra.search.replication.RefusedException;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.log.ReplicatedLog;
+import com.kavra.search.replication.raft.storage.LogStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The entry points of a {@link RaftMember}. Each takes the member's lock and does its work on the
+ * calling thread, so an entry crosses no thread but the disk's. Nothing blocks under the lock.
+ */
+final class RaftLog implements ReplicatedLog {
+  private final RaftMember member;
+  private final LogStore store;
+
+  RaftLog(RaftMember member) {
+    this.member = member;
+    this.store = member.getStore();
+  }
+
+  /** Returns a future that completes when the log stops. */
+  CompletableFuture<Void> start() {
+    synchronized (store) {
+      return member.start();
+    }
+  }
+
+  void receiveMessage(NodeId sender, RaftMessage message) {
+    member.runIfActive(() -> member.receiveMessage(sender, message));
+  }
+
+  CompletableFuture<Long> confirmReadIndex() {
+    return callLeader(Leader::confirmReadIndex);
+  }
+
+  @Override
+  public void append(long term, byte[] payload) {
+    synchronized (store) {
+      member.requireLeader().appendPayload(term, payload);
+    }
+  }
+
+  @Override
+  public List<LogEntry> readCommitted(long firstIndex, int maxBytes) {
+    long lastIndexOnDisk;
+    synchronized (store) {
+      long commitIndex = member.getCommitIndex();
+      if (firstIndex > commitIndex || firstIndex <= store.getOutline().getBaseIndex()) {
+        return List.of();
+      }
+      if (firstIndex >= store.getFirstCachedIndex()) {
+        return store.readFromCache(firstIndex, commitIndex, maxBytes);
+      }
+      lastIndexOnDisk = Math.min(commitIndex, store.getFirstCachedIndex() - 1);
+    }
+    return store.readFromDisk(firstIndex, lastIndexOnDisk, maxBytes);
+  }
+
+  @Override
+  public CompletableFuture<Long> requestReadIndex() {
+    RaftContext context = member.getContext();
+    NodeId leader;
+    synchronized (store) {
+      leader = member.getLeaderNode();
+    }
+    if (leader == null || leader.equals(context.getLocalNode())) {
+      return confirmReadIndex();
+    }
+    return context
+        .transport()
+        .send(
+            leader,
+            RaftLogFactory.READ_INDEX,
+            context.groupId(),
+            context.settings().electionTimeout())
+        .exceptionally(
+            failure -> {
+              throw new OutcomeUnknownException("no read index: " + failure.getMessage());
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> changeVoters(List<NodeId> voters) {
+    return callLeader(leader -> leader.changeVoters(voters));
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(NodeId target) {
+    return callLeader(leader -> leader.transferLeadership(target));
+  }
+
+  @Override
+  public void truncate(LogCheckpoint checkpoint, long firstRetainedIndex) {
+    member.runIfActive(
+        () -> store.discardBefore(Math.min(firstRetainedIndex, member.getCommitIndex() + 1)));
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    synchronized (store) {
+      member.stop();
+      return store.close();
+    }
+  }
+
+  private <T> CompletableFuture<T> callLeader(Function<Leader, CompletableFuture<T>> operation) {
+    try {
+      synchronized (store) {
+        return operation.apply(member.requireLeader());
+      }
+    } catch (RefusedException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package com.kavra.search.replication.raft;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogFactory;
+import com.kavra.search.replication.log.LogListener;
+import com.kavra.search.replication.log.ReplicatedLog;
+import com.kavra.search.replication.raft.storage.LogStore;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Lane;
+import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.OneWayMessageType;
+import com.kavra.search.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/** Opens the {@link RaftLog}s of one node, and routes their messages. Thread-safe. */
+public final class RaftLogFactory implements LogFactory {
+  record Envelope(GroupId groupId, RaftMessage message) {}
+
+  static final OneWayMessageType<Envelope> MESSAGE =
+      new OneWayMessageType<>(
+          "raft.message",
+          Lane.WRITE,
+          Codec.of(
+              (writer, envelope) -> {
+                GroupId.CODEC.write(writer, envelope.groupId);
+                RaftMessage.write(writer, envelope.message);
+              },
+              reader -> new Envelope(GroupId.CODEC.read(reader), RaftMessage.read(reader))));
+
+  static final MessageType<GroupId, Long> READ_INDEX =
+      new MessageType<>(
+          "raft.read_index",
+          GroupId.CODEC,
+          Codec.of(BinaryWriter::writeVarLong, BinaryReader::readVarLong));
+
+  private final Transport transport;
+  private final SerialExecutor timerExecutor;
+  private final Executor diskExecutor;
+  private final RaftSettings settings;
+  private final SplittableRandom random;
+  private final Map<GroupId, RaftLog> logs = new ConcurrentHashMap<>();
+
+  /**
+   * Registers the message handlers.
+   *
+   * @param timerExecutor sends heartbeats, so it must run no long task
+   * @param diskExecutor writes and syncs the logs, one task for each at a time; it should run those
+   *     of different logs concurrently, and nothing slow
+   * @param randomSeed spreads out the election timeouts; should differ between nodes
+   */
+  public RaftLogFactory(
+      Transport transport,
+      SerialExecutor timerExecutor,
+      Executor diskExecutor,
+      long randomSeed,
+      RaftSettings settings) {
+    this.transport = transport;
+    this.timerExecutor = timerExecutor;
+    this.diskExecutor = diskExecutor;
+    this.settings = settings;
+    this.random = new SplittableRandom(randomSeed);
+    transport.registerOneWay(MESSAGE, this::deliverMessage);
+    transport.register(READ_INDEX, (_, groupId) -> confirmReadIndex(groupId));
+  }
+
+  @Override
+  public CompletableFuture<ReplicatedLog> openLog(
+      GroupId groupId,
+      Path directory,
+      List<NodeId> foundingVoters,
+      LogCheckpoint checkpoint,
+      LogListener listener) {
+    RaftContext context =
+        new RaftContext(groupId, transport, timerExecutor, diskExecutor, splitRandom(), settings);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          LogStore store = openStore(directory, foundingVoters, checkpoint);
+          RaftLog log = new RaftLog(new RaftMember(context, store, listener, checkpoint.index()));
+          logs.put(groupId, log);
+          log.start().thenRun(() -> logs.remove(groupId, log));
+          return log;
+        },
+        diskExecutor);
+  }
+
+  private LogStore openStore(
+      Path directory, List<NodeId> foundingVoters, LogCheckpoint checkpoint) {
+    try {
+      return LogStore.open(directory, foundingVoters, checkpoint, settings, diskExecutor);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private synchronized SplittableRandom splitRandom() {
+    return random.split();
+  }
+
+  private void deliverMessage(NodeId sender, Envelope envelope) {
+    RaftLog log = logs.get(envelope.groupId);
+    if (log != null) {
+      log.receiveMessage(sender, envelope.message);
+    }
+  }
+
+  private CompletableFuture<Long> confirmReadIndex(GroupId groupId) {
+    RaftLog log = logs.get(groupId);
+    if (log == null) {
+      throw ErrorType.UNAVAILABLE.createException("the log of %s is not open", groupId);
+    }
+    return log.confirmReadIndex();
+  }
+}

@@ -1,0 +1,306 @@
+package com.kavra.search.replication.raft;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.RefusedException;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogListener;
+import com.kavra.search.replication.raft.RaftMessage.Append;
+import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
+import com.kavra.search.replication.raft.RaftMessage.CheckpointNotice;
+import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
+import com.kavra.search.replication.raft.RaftMessage.VoteRequest;
+import com.kavra.search.replication.raft.RaftMessage.VoteResponse;
+import com.kavra.search.replication.raft.storage.LogOutline;
+import com.kavra.search.replication.raft.storage.LogStore;
+import com.kavra.search.replication.raft.storage.Vote;
+import com.kavra.search.scheduler.SerialExecutor.ScheduledTask;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's member of a Raft group: the state and rules that hold in every {@link Role}, which are
+ * terms, voting and the commit index. Uses pre-votes, and changes voters one at a time.
+ *
+ * <p>Guarded by the lock of its {@link LogStore}. An unexpected exception stops the member, because
+ * its state may be half updated.
+ */
+final class RaftMember implements LogStore.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
+
+  private final RaftContext context;
+  private final LogStore store;
+  private final LogListener listener;
+  private final long startNanos;
+  private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
+
+  private Role role;
+  private long commitIndex;
+  private @Nullable NodeId leaderNode;
+  private long announcedTerm;
+  private @Nullable ScheduledTask timer;
+  private boolean isVoteResponsePending;
+  private boolean isInstallingCheckpoint;
+
+  RaftMember(RaftContext context, LogStore store, LogListener listener, long checkpointIndex) {
+    this.context = context;
+    this.store = store;
+    this.listener = listener;
+    this.startNanos = context.getMonotonicNanos();
+    this.commitIndex = checkpointIndex;
+    this.role = new Follower(this, null);
+  }
+
+  CompletableFuture<Void> start() {
+    store.setListener(this);
+    boolean isSoleVoter = getVoters().equals(List.of(context.getLocalNode()));
+    changeRole(isSoleVoter || isFoundingLeader() ? Candidate.forPreVote(this) : role, null);
+    return stopCompletion;
+  }
+
+  void stop() {
+    if (stopCompletion.complete(null)) {
+      role.stop();
+      leaderNode = null;
+    }
+  }
+
+  /** Runs {@code task} under the lock, unless the member has stopped. Called on any thread. */
+  void runIfActive(Runnable task) {
+    synchronized (store) {
+      try {
+        if (!stopCompletion.isDone()) {
+          task.run();
+        }
+      } catch (RuntimeException e) {
+        onStorageFailure(e);
+      }
+    }
+  }
+
+  RaftContext getContext() {
+    return context;
+  }
+
+  LogStore getStore() {
+    return store;
+  }
+
+  long getTerm() {
+    return store.getVote().term();
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  List<NodeId> getVoters() {
+    return store.getOutline().getVoters();
+  }
+
+  @Nullable NodeId getLeaderNode() {
+    return leaderNode;
+  }
+
+  Leader requireLeader() {
+    if (role instanceof Leader leader && !stopCompletion.isDone()) {
+      return leader;
+    }
+    throw new RefusedException(
+        RefusedException.Reason.NOT_LEADER,
+        leaderNode,
+        "node " + context.getLocalNode() + " does not lead " + context.groupId());
+  }
+
+  boolean isMajority(Predicate<NodeId> isCounted) {
+    List<NodeId> voters = getVoters();
+    return voters.stream().filter(isCounted).count() > voters.size() / 2;
+  }
+
+  /** Returns whether this is the first voter of a new group, which need not wait for a timeout. */
+  boolean isFoundingLeader() {
+    return store.getOutline().getLastIndex() == 0
+        && getVoters().indexOf(context.getLocalNode()) == 0
+        && context.getMonotonicNanos() - startNanos < context.getElectionTimeoutNanos();
+  }
+
+  long drawElectionTimeoutNanos() {
+    long timeoutNanos = context.getElectionTimeoutNanos();
+    return timeoutNanos + context.random().nextLong(timeoutNanos);
+  }
+
+  void setTerm(long term, @Nullable NodeId votedFor) {
+    isVoteResponsePending = false;
+    store.setVote(new Vote(term, votedFor, store.getVote().isAdmitted()));
+  }
+
+  void advanceCommitIndex(long index) {
+    if (index > commitIndex) {
+      commitIndex = index;
+      listener.onCommit();
+    }
+  }
+
+  void changeRole(Role newRole, @Nullable NodeId newLeader) {
+    Role oldRole = role;
+    role = newRole;
+    if (!Objects.equals(newLeader, leaderNode)
+        || (newLeader != null && announcedTerm != getTerm())) {
+      leaderNode = newLeader;
+      announcedTerm = getTerm();
+      if (newRole instanceof Leader) {
+        LOGGER.info("Leading {} in term {}", context.groupId(), getTerm());
+      }
+      listener.onLeaderChanged(getTerm(), newLeader);
+    }
+    oldRole.stop();
+    newRole.start();
+    runTimer();
+  }
+
+  void receiveMessage(NodeId sender, RaftMessage message) {
+    switch (message) {
+      case Append append -> receiveFromLeader(sender, append.header(), message);
+      case CheckpointNotice notice -> receiveFromLeader(sender, notice.header(), message);
+      case VoteRequest request -> receiveVoteRequest(sender, request);
+      case VoteResponse response when response.isPreVote() && response.isGranted() ->
+          role.receiveMessage(sender, message);
+      default -> {
+        if (message.term() > getTerm()) {
+          followUnknownLeader(message.term());
+        } else if (message.term() == getTerm()) {
+          role.receiveMessage(sender, message);
+        }
+      }
+    }
+  }
+
+  /** Has the state machine install a checkpoint, unless it is doing so already. */
+  void requestCheckpoint(NodeId leader, long minimumIndex) {
+    if (!isInstallingCheckpoint) {
+      isInstallingCheckpoint = true;
+      listener
+          .installCheckpoint(leader, minimumIndex)
+          .whenComplete((checkpoint, _) -> runIfActive(() -> finishInstall(checkpoint)));
+    }
+  }
+
+  @Override
+  public void onSynced() {
+    runIfActive(
+        () -> {
+          NodeId candidate = store.getVote().votedFor();
+          if (isVoteResponsePending && store.isVoteDurable() && candidate != null) {
+            isVoteResponsePending = false;
+            context.sendMessage(candidate, new VoteResponse(getTerm(), false, true));
+          }
+          role.onSynced();
+        });
+  }
+
+  @Override
+  public void onStorageFailure(Throwable cause) {
+    if (!stopCompletion.isDone()) {
+      stop();
+      listener.onFailure(cause);
+    }
+  }
+
+  private void receiveFromLeader(NodeId sender, LeaderHeader header, RaftMessage message) {
+    if (!store.getVote().isAdmitted() && !header.isAddingReceiver()) {
+      return;
+    }
+    if (header.term() < getTerm()) {
+      long none = AppendResponse.NONE;
+      context.sendMessage(sender, new AppendResponse(getTerm(), 0, 0, 0, none, none, false));
+      return;
+    }
+    if (header.term() == getTerm() && role instanceof Leader) {
+      throw new IllegalStateException("node " + sender + " also leads term " + getTerm());
+    }
+    if (header.term() > getTerm() || !sender.equals(leaderNode)) {
+      if (header.term() > getTerm()) {
+        setTerm(header.term(), null);
+      }
+      changeRole(new Follower(this, sender), sender);
+    }
+    role.receiveMessage(sender, message);
+  }
+
+  private void receiveVoteRequest(NodeId candidate, VoteRequest request) {
+    if (!store.getVote().isAdmitted()
+        || (!request.isTakeOver() && role.hasLiveLeader(context.getMonotonicNanos()))) {
+      return;
+    }
+    LogOutline outline = store.getOutline();
+    boolean isUpToDate =
+        request.lastTerm() == outline.getLastTerm()
+            ? request.lastIndex() >= outline.getLastIndex()
+            : request.lastTerm() > outline.getLastTerm();
+    if (request.isPreVote()) {
+      boolean isGranted = isUpToDate && request.term() > getTerm();
+      context.sendMessage(
+          candidate, new VoteResponse(isGranted ? request.term() : getTerm(), true, isGranted));
+      return;
+    }
+    if (request.term() > getTerm()) {
+      followUnknownLeader(request.term());
+    }
+    NodeId votedFor = store.getVote().votedFor();
+    if (isUpToDate
+        && request.term() == getTerm()
+        && (votedFor == null || votedFor.equals(candidate))) {
+      setTerm(getTerm(), candidate);
+      isVoteResponsePending = true;
+      if (leaderNode == null) {
+        changeRole(new Follower(this, null), null); // Restarts the election timeout.
+      }
+    } else {
+      context.sendMessage(candidate, new VoteResponse(getTerm(), false, false));
+    }
+  }
+
+  private void followUnknownLeader(long term) {
+    setTerm(term, null);
+    changeRole(new Follower(this, null), null);
+  }
+
+  /**
+   * {@code checkpoint} is null after a failure. The leader's next notice starts another attempt.
+   */
+  private void finishInstall(@Nullable LogCheckpoint checkpoint) {
+    isInstallingCheckpoint = false;
+    if (checkpoint == null || checkpoint.index() <= commitIndex) {
+      return;
+    }
+    if (checkpoint.term() > getTerm()) {
+      followUnknownLeader(checkpoint.term());
+    }
+    if (store.getOutline().getTerm(checkpoint.index()) != checkpoint.term()) {
+      if (!(role instanceof Follower)) {
+        changeRole(new Follower(this, null), null);
+      }
+      store.reset(checkpoint);
+    }
+    advanceCommitIndex(checkpoint.index());
+  }
+
+  private void runTimer() {
+    Role timedRole = role;
+    long delayNanos = timedRole.onTimer(context.getMonotonicNanos());
+    if (role == timedRole) { // Otherwise the new role has set its own timer.
+      if (timer != null) {
+        timer.cancel();
+      }
+      timer =
+          context
+              .timerExecutor()
+              .schedule(Duration.ofNanos(delayNanos), () -> runIfActive(this::runTimer));
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package com.kavra.search.replication.raft;
+
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.raft.storage.EntryCodec;
+import java.util.List;
+
+/** A one-way message between the members of a group. It may be lost, repeated or reordered. */
+sealed interface RaftMessage {
+  int APPEND = 1;
+  int APPEND_RESPONSE = 2;
+  int CHECKPOINT_NOTICE = 3;
+  int VOTE_REQUEST = 4;
+  int VOTE_RESPONSE = 5;
+  int TAKE_OVER = 6;
+
+  /**
+   * The sender's term; for a pre-vote and its grant, the term of the election that would follow.
+   */
+  long term();
+
+  /** What a leader adds to each message. */
+  record LeaderHeader(long term, long round, boolean isAddingReceiver) {
+    void write(BinaryWriter writer) {
+      writer.writeVarLong(term).writeVarLong(round).writeBoolean(isAddingReceiver);
+    }
+
+    static LeaderHeader read(BinaryReader reader) {
+      return new LeaderHeader(reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+    }
+  }
+
+  /**
+   * Entries, a heartbeat, or just a new commit index.
+   *
+   * @param isHeartbeat whether to respond at once; entries are acknowledged after their fsync
+   */
+  record Append(
+      LeaderHeader header,
+      long previousIndex,
+      long previousTerm,
+      long commitIndex,
+      boolean isHeartbeat,
+      List<LogEntry> entries)
+      implements RaftMessage {
+    @Override
+    public long term() {
+      return header.term;
+    }
+  }
+
+  /** Sent in place of a heartbeat when the leader's log starts after the entries that are due. */
+  record CheckpointNotice(LeaderHeader header, long baseIndex, long baseTerm)
+      implements RaftMessage {
+    @Override
+    public long term() {
+      return header.term;
+    }
+  }
+
+  /**
+   * A follower's progress.
+   *
+   * @param round the highest round that the follower has received from this leader
+   * @param matchIndex the follower's log is durable, and equal to the leader's, up to here
+   * @param matchTerm the term of that entry, with which the leader checks the claim
+   * @param rejectedIndex the previous index of an append that did not match, or {@link #NONE}
+   * @param retryIndex after a rejection, the first index to send next
+   */
+  record AppendResponse(
+      long term,
+      long round,
+      long matchIndex,
+      long matchTerm,
+      long rejectedIndex,
+      long retryIndex,
+      boolean isAdmitted)
+      implements RaftMessage {
+    static final long NONE = -1;
+  }
+
+  /**
+   * Asks for a vote.
+   *
+   * @param isTakeOver whether the leader asked for this election, so that voters need not wait for
+   *     it to fall silent
+   */
+  record VoteRequest(
+      long term, long lastIndex, long lastTerm, boolean isPreVote, boolean isTakeOver)
+      implements RaftMessage {}
+
+  record VoteResponse(long term, boolean isPreVote, boolean isGranted) implements RaftMessage {}
+
+  /** Tells a follower that has the whole log to start an election at once. */
+  record TakeOver(long term) implements RaftMessage {}
+
+  static void write(BinaryWriter writer, RaftMessage message) {
+    switch (message) {
+      case Append append -> {
+        append.header.write(writer.writeByte(APPEND));
+        writer
+            .writeVarLong(append.previousIndex)
+            .writeVarLong(append.previousTerm)
+            .writeVarLong(append.commitIndex)
+            .writeBoolean(append.isHeartbeat)
+            .writeList(append.entries, EntryCodec.INSTANCE::write);
+      }
+      case CheckpointNotice notice -> {
+        notice.header.write(writer.writeByte(CHECKPOINT_NOTICE));
+        writer.writeVarLong(notice.baseIndex).writeVarLong(notice.baseTerm);
+      }
+      case AppendResponse response ->
+          writer
+              .writeByte(APPEND_RESPONSE)
+              .writeVarLong(response.term)
+              .writeVarLong(response.round)
+              .writeVarLong(response.matchIndex)
+              .writeVarLong(response.matchTerm)
+              .writeSignedVarLong(response.rejectedIndex)
+              .writeSignedVarLong(response.retryIndex)
+              .writeBoolean(response.isAdmitted);
+      case VoteRequest request ->
+          writer
+              .writeByte(VOTE_REQUEST)
+              .writeVarLong(request.term)
+              .writeVarLong(request.lastIndex)
+              .writeVarLong(request.lastTerm)
+              .writeBoolean(request.isPreVote)
+              .writeBoolean(request.isTakeOver);
+      case VoteResponse response ->
+          writer
+              .writeByte(VOTE_RESPONSE)
+              .writeVarLong(response.term)
+              .writeBoolean(response.isPreVote)
+              .writeBoolean(response.isGranted);
+      case TakeOver takeOver -> writer.writeByte(TAKE_OVER).writeVarLong(takeOver.term);
+    }
+  }
+
+  static RaftMessage read(BinaryReader reader) {
+    int kind = reader.readByte();
+    return switch (kind) {
+      case APPEND ->
+          new Append(
+              LeaderHeader.read(reader),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readList(EntryCodec.INSTANCE::read));
+      case CHECKPOINT_NOTICE ->
+          new CheckpointNotice(
+              LeaderHeader.read(reader), reader.readVarLong(), reader.readVarLong());
+      case APPEND_RESPONSE ->
+          new AppendResponse(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readSignedVarLong(),
+              reader.readSignedVarLong(),
+              reader.readBoolean());
+      case VOTE_REQUEST ->
+          new VoteRequest(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readBoolean());
+      case VOTE_RESPONSE ->
+          new VoteResponse(reader.readVarLong(), reader.readBoolean(), reader.readBoolean());
+      case TAKE_OVER -> new TakeOver(reader.readVarLong());
+      default -> throw new IllegalArgumentException("unknown Raft message kind " + kind);
+    };
+  }
+}

@@ -1,0 +1,205 @@
+package com.kavra.search.replication.raft;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.raft.RaftMessage.Append;
+import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
+import com.kavra.search.replication.raft.RaftMessage.CheckpointNotice;
+import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
+import com.kavra.search.replication.raft.storage.LogOutline;
+import com.kavra.search.replication.raft.storage.LogStore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Sends a leader's log to one follower.
+ *
+ * <p>While <em>probing</em>, it sends only heartbeats, to find where the two logs agree. Then it
+ * streams entries, up to a window of unacknowledged bytes. A lost message shows as the rejection of
+ * a later one, which starts probing again. At all times {@code matchIndex < nextIndex}, and {@code
+ * matchIndex} never decreases.
+ *
+ * <p>Guarded by the member's lock.
+ */
+final class Replicator {
+  private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  private static final long MAX_WINDOW_BYTES = 4L << 20;
+
+  private record SentRange(long lastIndex, long sizeBytes) {}
+
+  private final RaftMember member;
+  private final RaftContext context;
+  private final LogStore store;
+  private final LogOutline outline;
+  private final NodeId follower;
+  private final long term;
+  private final Deque<SentRange> window = new ArrayDeque<>();
+
+  private long nextIndex;
+  private long matchIndex;
+  private long windowBytes;
+  private long sentCommitIndex;
+  private long sentRound;
+  private long acknowledgedRound;
+  private long lastContactNanos;
+  private boolean isProbing = true;
+  private boolean isReadingDisk;
+  private boolean isAdmitted;
+  private boolean isStopped;
+
+  Replicator(RaftMember member, NodeId follower) {
+    this.member = member;
+    this.context = member.getContext();
+    this.store = member.getStore();
+    this.outline = store.getOutline();
+    this.follower = follower;
+    this.term = member.getTerm();
+    this.nextIndex = outline.getLastIndex() + 1;
+    this.lastContactNanos = context.getMonotonicNanos();
+  }
+
+  NodeId getFollower() {
+    return follower;
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  long getAcknowledgedRound() {
+    return acknowledgedRound;
+  }
+
+  long getLastContactNanos() {
+    return lastContactNanos;
+  }
+
+  /** Returns whether the follower may vote, and is at most one window behind. */
+  boolean isCaughtUp() {
+    return isAdmitted && !isProbing && nextIndex > outline.getLastIndex();
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  /** Asks for a response that echoes {@code round}. */
+  void sendHeartbeat(long round) {
+    sentRound = round;
+    if (nextIndex <= outline.getBaseIndex()) {
+      long baseIndex = outline.getBaseIndex();
+      context.sendMessage(
+          follower, new CheckpointNotice(createHeader(), baseIndex, outline.getTerm(baseIndex)));
+    } else {
+      sendAppend(List.of(), true);
+    }
+  }
+
+  /** Sends the entries that the window allows, or else a commit index that is news. */
+  void sendUpdates() {
+    while (!isProbing
+        && !isReadingDisk
+        && windowBytes < MAX_WINDOW_BYTES
+        && nextIndex > outline.getBaseIndex()
+        && nextIndex <= outline.getLastIndex()) {
+      if (nextIndex < store.getFirstCachedIndex()) {
+        readFromDisk();
+      } else {
+        sendAppend(
+            store.readFromCache(nextIndex, outline.getLastIndex(), MAX_MESSAGE_BYTES), false);
+      }
+    }
+    if (!isProbing
+        && nextIndex > outline.getBaseIndex()
+        && getKnownCommitIndex() > sentCommitIndex) {
+      sendAppend(List.of(), false);
+    }
+  }
+
+  void receiveResponse(AppendResponse response) {
+    lastContactNanos = context.getMonotonicNanos();
+    acknowledgedRound = Math.max(acknowledgedRound, response.round());
+    isAdmitted |= response.isAdmitted();
+    if (response.matchIndex() < outline.getBaseIndex()
+        || response.matchTerm() == outline.getTerm(response.matchIndex())) {
+      matchIndex = Math.max(matchIndex, response.matchIndex());
+    }
+    while (!window.isEmpty() && window.element().lastIndex <= matchIndex) {
+      windowBytes -= window.remove().sizeBytes;
+    }
+    long rejectedIndex = response.rejectedIndex();
+    if (rejectedIndex > matchIndex && rejectedIndex < nextIndex) {
+      isProbing = true;
+      window.clear();
+      windowBytes = 0;
+      nextIndex = Math.max(matchIndex + 1, Math.min(response.retryIndex(), rejectedIndex));
+      if (matchIndex + 1 < nextIndex) {
+        sendHeartbeat(sentRound);
+      }
+    }
+    if (matchIndex + 1 >= nextIndex) {
+      isProbing = false;
+      nextIndex = matchIndex + 1;
+    }
+  }
+
+  /** The follower can use a commit index only up to the entries that it has been sent. */
+  private long getKnownCommitIndex() {
+    return Math.min(member.getCommitIndex(), nextIndex - 1);
+  }
+
+  private void sendAppend(List<LogEntry> entries, boolean isHeartbeat) {
+    long previousIndex = nextIndex - 1;
+    if (!entries.isEmpty()) {
+      long sizeBytes = entries.stream().mapToLong(LogEntry::getSizeBytes).sum();
+      nextIndex += entries.size();
+      window.add(new SentRange(nextIndex - 1, sizeBytes));
+      windowBytes += sizeBytes;
+    }
+    sentCommitIndex = getKnownCommitIndex();
+    context.sendMessage(
+        follower,
+        new Append(
+            createHeader(),
+            previousIndex,
+            outline.getTerm(previousIndex),
+            member.getCommitIndex(),
+            isHeartbeat,
+            entries));
+  }
+
+  private LeaderHeader createHeader() {
+    return new LeaderHeader(term, sentRound, !member.getVoters().contains(follower));
+  }
+
+  private void readFromDisk() {
+    isReadingDisk = true;
+    long firstIndex = nextIndex;
+    long lastIndex = store.getFirstCachedIndex() - 1;
+    context
+        .diskExecutor()
+        .execute(
+            () -> {
+              try {
+                List<LogEntry> entries =
+                    store.readFromDisk(firstIndex, lastIndex, MAX_MESSAGE_BYTES);
+                member.runIfActive(() -> sendEntriesFromDisk(firstIndex, entries));
+              } catch (RuntimeException e) {
+                member.runIfActive(() -> member.onStorageFailure(e));
+              }
+            });
+  }
+
+  /** A leader never truncates, so the entries are still right unless this has been stopped. */
+  private void sendEntriesFromDisk(long firstIndex, List<LogEntry> entries) {
+    isReadingDisk = false;
+    if (isStopped || entries.isEmpty()) {
+      return;
+    }
+    if (!isProbing && nextIndex == firstIndex && nextIndex > outline.getBaseIndex()) {
+      sendAppend(entries, false);
+    }
+    sendUpdates();
+  }
+}

@@ -1,0 +1,46 @@
+package com.kavra.search.replication.raft.storage;
+
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.replication.CorruptLogException;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** CRC-32C checksums, and small blocks laid out as magic, version, content and checksum. */
+final class Checksums {
+  static final int BLOCK_OVERHEAD_BYTES = 3 * Integer.BYTES;
+
+  private static final int FORMAT_VERSION = 1;
+
+  private Checksums() {}
+
+  static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  static BinaryWriter startBlock(int magic) {
+    return new BinaryWriter().writeInt(magic).writeInt(FORMAT_VERSION);
+  }
+
+  static byte[] finishBlock(BinaryWriter block) {
+    return block.writeInt(computeChecksum(block.getBuffer(), 0, block.getSize())).toByteArray();
+  }
+
+  /** Returns a reader of the content of the block in the first {@code length} bytes. */
+  static BinaryReader openBlock(Path file, int magic, byte[] bytes, int length) {
+    int checksumOffset = length - Integer.BYTES;
+    if (length < BLOCK_OVERHEAD_BYTES
+        || length > bytes.length
+        || new BinaryReader(bytes, checksumOffset, Integer.BYTES).readInt()
+            != computeChecksum(bytes, 0, checksumOffset)) {
+      throw new CorruptLogException("checksum mismatch in the header of " + file);
+    }
+    BinaryReader reader = new BinaryReader(bytes, 0, checksumOffset);
+    if (reader.readInt() != magic || reader.readInt() != FORMAT_VERSION) {
+      throw new CorruptLogException(file + " does not have format version " + FORMAT_VERSION);
+    }
+    return reader;
+  }
+}

@@ -1,0 +1,169 @@
+package com.kavra.search.replication.raft.storage;
+
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.files.DurableFiles;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.log.NodeIdCodecs;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A log's directory: a vote file and one or more {@link Segment}s. Every change is ordered so that
+ * a crash at any point leaves a state that {@link #recover} accepts, and that a missing file does
+ * not.
+ *
+ * <p>Thread-safe. Every method blocks.
+ */
+final class LogFiles implements Closeable {
+  private static final String VOTE_FILE_NAME = "vote";
+  private static final int VOTE_MAGIC = 0x544F564B; // "KVOT"
+  private static final int PREALLOCATIONS_PER_SEGMENT = 16;
+
+  private final Path directory;
+  private final int segmentBytes;
+  private final FileStore fileStore;
+  private final List<Segment> segments = new ArrayList<>();
+
+  LogFiles(Path directory, int segmentBytes) throws IOException {
+    DurableFiles.createDirectories(directory);
+    this.directory = directory;
+    this.segmentBytes = segmentBytes;
+    this.fileStore = Files.getFileStore(directory);
+  }
+
+  /** Opens the stored log or creates an empty one, fills {@code outline}, and returns the vote. */
+  synchronized Vote recover(LogOutline outline, LogCheckpoint checkpoint, Vote initialVote)
+      throws IOException {
+    for (Path file : DurableFiles.listDirectory(directory)) {
+      if (file.toString().endsWith(Segment.FILE_SUFFIX)) {
+        recoverSegment(file, outline, checkpoint);
+      }
+    }
+    Path voteFile = directory.resolve(VOTE_FILE_NAME);
+    if (!Files.exists(voteFile)) {
+      if (outline.getLastIndex() > 0 || checkpoint.index() > 0) {
+        throw new CorruptLogException(voteFile + " is missing");
+      }
+      reset(LogCheckpoint.EMPTY);
+      writeVote(initialVote);
+      return initialVote;
+    }
+    if (segments.isEmpty()
+        || segments.getLast().hasSuccessor()
+        || outline.getBaseIndex() > checkpoint.index()) {
+      throw new CorruptLogException("a segment is missing from " + directory);
+    }
+    DurableFiles.syncDirectory(directory);
+    byte[] bytes = Files.readAllBytes(voteFile);
+    BinaryReader reader = Checksums.openBlock(voteFile, VOTE_MAGIC, bytes, bytes.length);
+    return new Vote(
+        reader.readLong(), reader.readNullable(NodeIdCodecs.NODE::read), reader.readBoolean());
+  }
+
+  synchronized void writeVote(Vote vote) throws IOException {
+    BinaryWriter block =
+        Checksums.startBlock(VOTE_MAGIC)
+            .writeLong(vote.term())
+            .writeNullable(vote.votedFor(), NodeIdCodecs.NODE::write)
+            .writeBoolean(vote.isAdmitted());
+    DurableFiles.writeAtomically(directory.resolve(VOTE_FILE_NAME), Checksums.finishBlock(block));
+  }
+
+  /** Writes {@code entries}, which follow an entry of {@code previousTerm}, without an fsync. */
+  synchronized void append(List<LogEntry> entries, long previousTerm) throws IOException {
+    Segment last = segments.getLast();
+    if (last.getLength() >= segmentBytes) {
+      last.sync();
+      segments.add(Segment.create(directory, last.getNextIndex(), previousTerm));
+      last.seal(/* withSuccessor= */ true);
+    }
+    segments.getLast().append(entries, segmentBytes / PREALLOCATIONS_PER_SEGMENT);
+  }
+
+  synchronized void sync() throws IOException {
+    segments.getLast().sync();
+  }
+
+  /** Durably removes the entries from {@code index} on. */
+  synchronized void truncateFrom(long index) throws IOException {
+    while (segments.size() > 1 && segments.getLast().getFirstIndex() > index) {
+      segments.get(segments.size() - 2).seal(/* withSuccessor= */ false);
+      segments.removeLast().delete();
+      DurableFiles.syncDirectory(directory);
+    }
+    segments.getLast().truncateFrom(index);
+  }
+
+  /** Deletes the segments that end before {@code index}. */
+  synchronized void discardBefore(long index) throws IOException {
+    while (segments.size() > 1 && segments.get(1).getFirstIndex() <= index) {
+      segments.removeFirst().delete();
+    }
+  }
+
+  /** Replaces the log with an empty one that follows {@code checkpoint}. */
+  synchronized void reset(LogCheckpoint checkpoint) throws IOException {
+    long firstIndex = checkpoint.index() + 1;
+    if (!segments.isEmpty()) {
+      truncateFrom(firstIndex);
+      if (segments.getLast().getFirstIndex() == firstIndex) {
+        segments.removeLast().close();
+      }
+    }
+    segments.add(Segment.create(directory, firstIndex, checkpoint.term()));
+    discardBefore(firstIndex);
+  }
+
+  /** Returns entries from {@code firstIndex}, or none if that one has been discarded. */
+  synchronized List<LogEntry> read(long firstIndex, long lastIndex, int maxBytes)
+      throws IOException {
+    for (Segment segment : segments) {
+      if (segment.getFirstIndex() <= firstIndex && firstIndex < segment.getNextIndex()) {
+        return segment.read(firstIndex, lastIndex, maxBytes);
+      }
+    }
+    return List.of();
+  }
+
+  long getFreeBytes() throws IOException {
+    return fileStore.getUsableSpace();
+  }
+
+  /** Lets the next recovery treat damage to the very last entries as corruption too. */
+  synchronized void sealLastSegment() throws IOException {
+    segments.getLast().seal(/* withSuccessor= */ false);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    while (!segments.isEmpty()) {
+      segments.removeLast().close();
+    }
+  }
+
+  private void recoverSegment(Path file, LogOutline outline, LogCheckpoint checkpoint)
+      throws IOException {
+    List<LogEntry> entries = new ArrayList<>();
+    Segment segment = Segment.recover(file, entries::add);
+    segments.add(segment);
+    long previousIndex = segment.getFirstIndex() - 1;
+    if (previousIndex != outline.getLastIndex()
+        || segment.getPreviousTerm() != outline.getLastTerm()) {
+      // Earlier segments are left over from a truncation or reset that a crash interrupted.
+      if (previousIndex > checkpoint.index()) {
+        throw new CorruptLogException("the segment before " + file + " is missing");
+      }
+      discardBefore(segment.getFirstIndex());
+      outline.reset(new LogCheckpoint(segment.getPreviousTerm(), previousIndex, List.of()));
+    }
+    entries.forEach(outline::addEntry);
+  }
+}

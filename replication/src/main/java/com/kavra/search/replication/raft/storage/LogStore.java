@@ -1,0 +1,282 @@
+package com.kavra.search.replication.raft.storage;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.raft.RaftSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's entries and vote. A change takes effect in memory at once, and reaches the disk in
+ * order on the disk executor, where everything queued meanwhile shares one fsync.
+ *
+ * <p>Guarded by this object's own lock, which the caller holds and which also guards the rest of
+ * the member. No method blocks, except {@link #open} and {@link #readFromDisk}.
+ */
+public final class LogStore {
+  private static final long MAX_UNSYNCED_BYTES = 64L << 20;
+
+  /** Told about the disk's progress, with the lock held. */
+  public interface Listener {
+    /** {@link #getDurableIndex} or {@link #isVoteDurable} may have changed. */
+    void onSynced();
+
+    /**
+     * A write or fsync failed. Nothing more is written: the page cache can no longer be trusted.
+     */
+    void onStorageFailure(Throwable cause);
+  }
+
+  private interface DiskOperation {
+    void run() throws IOException;
+  }
+
+  private final LogFiles files;
+  private final LogOutline outline;
+  private final EntryCache cache;
+  private final RaftSettings settings;
+  private final Executor diskExecutor;
+  private final CompletableFuture<Void> closeCompletion = new CompletableFuture<>();
+
+  private @Nullable Listener listener;
+  private List<DiskOperation> queuedOperations = new ArrayList<>();
+  private Vote vote;
+  private Vote durableVote;
+  private long durableIndex;
+
+  /** What {@link #durableIndex} becomes when the running batch ends. Truncation lowers it. */
+  private long syncingIndex;
+
+  private boolean isWriting;
+  private boolean isClosed;
+  private boolean isDiskAlmostFull;
+
+  private LogStore(
+      LogFiles files, LogOutline outline, Vote vote, RaftSettings settings, Executor diskExecutor) {
+    this.files = files;
+    this.outline = outline;
+    this.cache = new EntryCache(settings.cacheBytes(), outline.getLastIndex() + 1);
+    this.settings = settings;
+    this.diskExecutor = diskExecutor;
+    this.vote = vote;
+    this.durableVote = vote;
+    this.durableIndex = outline.getLastIndex();
+  }
+
+  /** Recovers or creates a log that continues from {@code checkpoint}. Blocks. */
+  public static LogStore open(
+      Path directory,
+      List<NodeId> foundingVoters,
+      LogCheckpoint checkpoint,
+      RaftSettings settings,
+      Executor diskExecutor)
+      throws IOException {
+    LogFiles files = new LogFiles(directory, settings.segmentBytes());
+    try {
+      LogOutline outline = new LogOutline();
+      Vote vote = files.recover(outline, checkpoint, new Vote(0, null, !foundingVoters.isEmpty()));
+      if (outline.getTerm(checkpoint.index()) != checkpoint.term()) {
+        files.reset(checkpoint);
+        outline.reset(checkpoint);
+      }
+      outline.recordCommittedVoters(
+          checkpoint.index(), checkpoint.index() == 0 ? foundingVoters : checkpoint.voters());
+      if (vote.term() < outline.getLastTerm()) {
+        vote = new Vote(outline.getLastTerm(), null, vote.isAdmitted());
+        files.writeVote(vote);
+      }
+      return new LogStore(files, outline, vote, settings, diskExecutor);
+    } catch (IOException | RuntimeException e) {
+      files.close();
+      throw e;
+    }
+  }
+
+  /** Called once, before any change. */
+  public void setListener(Listener storageListener) {
+    listener = storageListener;
+  }
+
+  public LogOutline getOutline() {
+    return outline;
+  }
+
+  public Vote getVote() {
+    return vote;
+  }
+
+  public boolean isVoteDurable() {
+    return vote.equals(durableVote);
+  }
+
+  public long getDurableIndex() {
+    return durableIndex;
+  }
+
+  /** Returns whether the disk is so far behind that no more entries should be accepted (I12). */
+  public boolean isBacklogged() {
+    return cache.getSizeBytes() > MAX_UNSYNCED_BYTES + settings.cacheBytes();
+  }
+
+  /** Returns the result of the last {@link #checkFreeSpace}. */
+  public boolean isDiskAlmostFull() {
+    return isDiskAlmostFull;
+  }
+
+  public void setVote(Vote newVote) {
+    vote = newVote;
+    enqueueOperation(() -> files.writeVote(newVote));
+  }
+
+  /** Adds entries that follow the last one. */
+  public void append(List<LogEntry> entries) {
+    long previousTerm = outline.getLastTerm();
+    for (LogEntry entry : entries) {
+      outline.addEntry(entry);
+      cache.addEntry(entry);
+    }
+    enqueueOperation(() -> files.append(entries, previousTerm));
+  }
+
+  /** Removes the uncommitted entries from {@code index} on. */
+  public void truncateFrom(long index) {
+    outline.truncateFrom(index);
+    cache.truncateFrom(index);
+    durableIndex = Math.min(durableIndex, index - 1);
+    syncingIndex = Math.min(syncingIndex, index - 1);
+    enqueueOperation(() -> files.truncateFrom(index));
+  }
+
+  /** Discards the entries before {@code index}, which a durable checkpoint covers. */
+  public void discardBefore(long index) {
+    if (index - 1 > outline.getBaseIndex()) {
+      outline.discardBefore(index);
+      enqueueOperation(() -> files.discardBefore(index));
+    }
+  }
+
+  /** Discards every entry, and continues after the durable {@code checkpoint}. */
+  public void reset(LogCheckpoint checkpoint) {
+    outline.reset(checkpoint);
+    cache.clear(checkpoint.index() + 1);
+    durableIndex = checkpoint.index();
+    syncingIndex = Math.min(syncingIndex, checkpoint.index());
+    enqueueOperation(() -> files.reset(checkpoint));
+  }
+
+  /** Entries before this index must be read with {@link #readFromDisk}. */
+  public long getFirstCachedIndex() {
+    return cache.getFirstIndex();
+  }
+
+  public List<LogEntry> readFromCache(long firstIndex, long lastIndex, int maxBytes) {
+    return cache.read(firstIndex, lastIndex, maxBytes);
+  }
+
+  /**
+   * Blocks, so it is called without the lock. Returns none if the first entry has been discarded.
+   * The caller must know that the range cannot be truncated meanwhile.
+   */
+  public List<LogEntry> readFromDisk(long firstIndex, long lastIndex, int maxBytes) {
+    try {
+      return files.read(firstIndex, lastIndex, maxBytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Updates {@link #isDiskAlmostFull} soon. */
+  public void checkFreeSpace() {
+    enqueueOperation(
+        () -> {
+          boolean isAlmostFull = files.getFreeBytes() < settings.minFreeDiskBytes();
+          synchronized (this) {
+            isDiskAlmostFull = isAlmostFull;
+          }
+        });
+  }
+
+  /** Writes what is queued and closes the files. The listener is not called again. */
+  public CompletableFuture<Void> close() {
+    if (!isClosed) {
+      enqueueOperation(files::sealLastSegment);
+      isClosed = true;
+    }
+    return closeCompletion;
+  }
+
+  private void enqueueOperation(DiskOperation operation) {
+    if (isClosed) {
+      return;
+    }
+    queuedOperations.add(operation);
+    if (!isWriting) {
+      isWriting = true;
+      diskExecutor.execute(this::writeBatch);
+    }
+  }
+
+  private void writeBatch() {
+    List<DiskOperation> operations;
+    Vote batchVote;
+    synchronized (this) {
+      operations = queuedOperations;
+      queuedOperations = new ArrayList<>();
+      syncingIndex = outline.getLastIndex();
+      batchVote = vote;
+    }
+    try {
+      for (DiskOperation operation : operations) {
+        operation.run();
+      }
+      files.sync();
+    } catch (IOException | RuntimeException e) {
+      recordFailure(e);
+    }
+    if (finishBatch(batchVote)) {
+      closeFiles();
+    }
+  }
+
+  private synchronized void recordFailure(Throwable cause) {
+    boolean wasClosed = isClosed;
+    isClosed = true;
+    queuedOperations.clear();
+    if (!wasClosed) {
+      Objects.requireNonNull(listener).onStorageFailure(cause);
+    }
+  }
+
+  /** Returns whether the files are to be closed now. */
+  private synchronized boolean finishBatch(Vote batchVote) {
+    if (!isClosed) {
+      durableIndex = Math.max(durableIndex, syncingIndex);
+      durableVote = batchVote;
+      cache.evict(durableIndex);
+      Objects.requireNonNull(listener).onSynced();
+    }
+    if (queuedOperations.isEmpty()) {
+      isWriting = false;
+      return isClosed;
+    }
+    diskExecutor.execute(this::writeBatch);
+    return false;
+  }
+
+  private void closeFiles() {
+    try {
+      files.close();
+      closeCompletion.complete(null);
+    } catch (IOException e) {
+      closeCompletion.completeExceptionally(e);
+    }
+  }
+}

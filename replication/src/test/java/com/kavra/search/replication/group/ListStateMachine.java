@@ -1,0 +1,157 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.replication.CheckpointRequiredException;
+import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.files.DurableFiles;
+import com.kavra.search.replication.files.FileSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A list of numbers. A command appends one, and returns its position. */
+public final class ListStateMachine implements StateMachine<Integer> {
+  private static final String FILE_NAME = "checkpoint";
+
+  private final Path directory;
+  private final Executor fileExecutor;
+  private volatile List<Long> values = new ArrayList<>();
+  private volatile int publishedCount;
+  private volatile List<Long> publishedValues = values;
+  private byte[] recoveredGroupState;
+  private long unappliableValue = -1;
+  private int pinCount;
+  private volatile int installCount;
+
+  public ListStateMachine(Path directory, Executor fileExecutor) {
+    this.directory = directory;
+    this.fileExecutor = fileExecutor;
+    runFileOperation(
+        () -> {
+          DurableFiles.createDirectories(directory);
+          if (Files.exists(directory.resolve(FILE_NAME))) {
+            recoveredGroupState = loadState(Files.readAllBytes(directory.resolve(FILE_NAME)));
+            publish(0);
+          }
+        });
+  }
+
+  public static byte[] createCommand(long value, int paddingBytes) {
+    return new BinaryWriter().writeLong(value).writeByteArray(new byte[paddingBytes]).toByteArray();
+  }
+
+  public byte[] getRecoveredGroupState() {
+    return recoveredGroupState;
+  }
+
+  public synchronized List<Long> getPublishedValues() {
+    return List.copyOf(publishedValues.subList(0, publishedCount));
+  }
+
+  public int getPublishedCount() {
+    return publishedCount;
+  }
+
+  public int getInstallCount() {
+    return installCount;
+  }
+
+  /** Makes this replica unable to apply the command with {@code value}. */
+  public void requireCheckpointFor(long value) {
+    unappliableValue = value;
+  }
+
+  @Override
+  public synchronized Integer apply(long index, byte[] command) {
+    long value = new BinaryReader(command).readLong();
+    if (value == unappliableValue) {
+      throw new CheckpointRequiredException("no data for value " + value);
+    }
+    values.add(value);
+    return values.size() - 1;
+  }
+
+  @Override
+  public synchronized void publish(long appliedIndex) {
+    publishedValues = values;
+    publishedCount = values.size();
+  }
+
+  @Override
+  public void onStatusChanged(GroupStatus status) {}
+
+  @Override
+  public CompletableFuture<Void> writeCheckpoint(byte[] groupState) {
+    byte[] content =
+        new BinaryWriter()
+            .writeByteArray(groupState)
+            .writeList(values, BinaryWriter::writeLong)
+            .toByteArray();
+    return CompletableFuture.runAsync(
+        () ->
+            runFileOperation(
+                () -> DurableFiles.writeAtomically(directory.resolve(FILE_NAME), content)),
+        fileExecutor);
+  }
+
+  @Override
+  public FileSet pinCheckpoint() {
+    Path pinDirectory = directory.resolve("pin-" + pinCount++);
+    runFileOperation(
+        () -> {
+          DurableFiles.deleteRecursively(pinDirectory);
+          Files.createDirectory(pinDirectory);
+          Files.createLink(pinDirectory.resolve(FILE_NAME), directory.resolve(FILE_NAME));
+        });
+    return new FileSet(
+        pinDirectory,
+        List.of(FILE_NAME),
+        () -> runFileOperation(() -> DurableFiles.deleteRecursively(pinDirectory)));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> installCheckpoint(Path source) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            byte[] content = Files.readAllBytes(source.resolve(FILE_NAME));
+            DurableFiles.writeAtomically(directory.resolve(FILE_NAME), content);
+            return loadInstalledState(content);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        fileExecutor);
+  }
+
+  private synchronized byte[] loadInstalledState(byte[] content) {
+    installCount = installCount + 1;
+    return loadState(content);
+  }
+
+  private byte[] loadState(byte[] content) {
+    BinaryReader reader = new BinaryReader(content);
+    byte[] groupState = reader.readByteArray();
+    values = reader.readList(BinaryReader::readLong);
+    return groupState;
+  }
+
+  private interface FileOperation {
+    void run() throws IOException;
+  }
+
+  private static void runFileOperation(FileOperation operation) {
+    try {
+      operation.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package com.kavra.search.replication.simulated;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.transport.Transport;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Carries encoded messages between {@link SimulatedTransport}s, with delays that reorder them, and
+ * on request with losses, duplicates and one-way cuts. Hosts are identified by host name.
+ */
+public final class SimulatedNetwork {
+  private static final long MIN_DELAY_NANOS = 50_000;
+
+  private record Link(String fromHost, String toHost) {}
+
+  private final Simulator simulator;
+  private final Map<String, SimulatedTransport> transportsByHost = new HashMap<>();
+  private final Set<Link> cutLinks = new HashSet<>();
+  private Duration maxDelay = Duration.ofMillis(1);
+  private double lossProbability;
+  private double lateProbability;
+  private Duration maxLateDelay = Duration.ZERO;
+  private double duplicateProbability;
+  private Predicate<String> isDuplicableType = _ -> true;
+  private Predicate<String> isDroppedType = _ -> false;
+
+  public SimulatedNetwork(Simulator simulator) {
+    this.simulator = simulator;
+  }
+
+  /** Returns the address that {@link #startTransport} gives to {@code host}. */
+  public static InetSocketAddress getAddress(String host) {
+    return InetSocketAddress.createUnresolved(host, 9300);
+  }
+
+  /** Starts listening on {@code host}, until {@code process} crashes. */
+  public Transport startTransport(SimulatedProcess process, NodeId node, String host) {
+    SimulatedTransport transport = new SimulatedTransport(this, process, node, host);
+    transportsByHost.put(host, transport);
+    process.addCrashListener(
+        () -> {
+          transportsByHost.remove(host, transport);
+          transport.resetConnections();
+        });
+    return transport;
+  }
+
+  /** Loses everything that {@code fromHost} sends to {@code toHost}, until {@link #heal}. */
+  public void cutOneWay(String fromHost, String toHost) {
+    cutLinks.add(new Link(fromHost, toHost));
+  }
+
+  public void cutBothWays(String host, String otherHost) {
+    cutOneWay(host, otherHost);
+    cutOneWay(otherHost, host);
+  }
+
+  /** Ends every cut. */
+  public void heal() {
+    cutLinks.clear();
+  }
+
+  public void setMaxDelay(Duration delay) {
+    maxDelay = delay;
+  }
+
+  public void setLossProbability(double probability) {
+    lossProbability = probability;
+  }
+
+  /** Makes some messages arrive up to {@code maxExtraDelay} late, also at a restarted node. */
+  public void setLateMessages(double probability, Duration maxExtraDelay) {
+    lateProbability = probability;
+    maxLateDelay = maxExtraDelay;
+  }
+
+  /** Delivers some messages twice, if {@code isDuplicable} accepts the name of their type. */
+  public void setDuplicates(double probability, Predicate<String> isDuplicable) {
+    duplicateProbability = probability;
+    isDuplicableType = isDuplicable;
+  }
+
+  /** Loses every request and one-way message whose type name {@code isDropped} accepts. */
+  public void dropMessageTypes(Predicate<String> isDropped) {
+    isDroppedType = isDropped;
+  }
+
+  SimulatedTransport findTransport(String host) {
+    return transportsByHost.get(host);
+  }
+
+  /** Runs {@code arrival} zero or more times, each after a delay. */
+  void transmitMessage(String fromHost, String toHost, String typeName, Runnable arrival) {
+    if (isDroppedType.test(typeName)) {
+      return;
+    }
+    transmitOnce(fromHost, toHost, arrival);
+    if (drawEvent(duplicateProbability) && isDuplicableType.test(typeName)) {
+      transmitOnce(fromHost, toHost, arrival);
+    }
+  }
+
+  /** Runs {@code arrival} at most once, after a delay. */
+  void transmitOnce(String fromHost, String toHost, Runnable arrival) {
+    if ((!cutLinks.isEmpty() && cutLinks.contains(new Link(fromHost, toHost)))
+        || drawEvent(lossProbability)) {
+      return;
+    }
+    long delayNanos = MIN_DELAY_NANOS + simulator.drawSkewedNanos(maxDelay);
+    if (drawEvent(lateProbability)) {
+      delayNanos += simulator.drawSkewedNanos(maxLateDelay);
+    }
+    simulator.schedule(Duration.ofNanos(delayNanos), arrival);
+  }
+
+  private boolean drawEvent(double probability) {
+    return probability > 0 && simulator.getRandom().nextDouble() < probability;
+  }
+}

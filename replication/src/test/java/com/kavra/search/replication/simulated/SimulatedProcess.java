@@ -1,0 +1,132 @@
+package com.kavra.search.replication.simulated;
+
+import com.kavra.search.replication.simulated.Simulator.Event;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * One run of a node's process: its executors, its clocks, and whether it is running, paused or
+ * crashed. A task is atomic, so a crash falls between two tasks and loses those that are queued.
+ */
+public final class SimulatedProcess {
+  private static final long EPOCH_START_MILLIS = 1_800_000_000_000L;
+
+  private final Simulator simulator;
+  private final String name;
+
+  /** Monotonic clocks have an arbitrary origin, which may be negative. */
+  private final long monotonicOffsetNanos;
+
+  private final List<Event> heldEvents = new ArrayList<>();
+  private final List<Runnable> crashListeners = new ArrayList<>();
+  private Duration maxTaskDelay = Duration.ofNanos(200_000);
+  private Duration maxDiskDelay = Duration.ofMillis(3);
+  private long wallClockOffsetMillis;
+  private boolean isPaused;
+  private boolean isCrashed;
+
+  SimulatedProcess(Simulator simulator, String name) {
+    this.simulator = simulator;
+    this.name = name;
+    this.monotonicOffsetNanos = simulator.getRandom().nextLong(-1L << 50, 1L << 50);
+  }
+
+  /** Returns a new executor that stands for one thread. */
+  public SerialExecutor createSerialExecutor() {
+    return new SimulatedExecutor();
+  }
+
+  /** Returns an executor that stands for a pool of threads doing file I/O, in any order. */
+  public Executor getFileExecutor() {
+    return task -> scheduleTask(simulator.drawSkewedNanos(maxDiskDelay), task);
+  }
+
+  /** Sets how long a task may wait for its thread. */
+  public void setMaxTaskDelay(Duration delay) {
+    maxTaskDelay = delay;
+  }
+
+  public void setMaxDiskDelay(Duration delay) {
+    maxDiskDelay = delay;
+  }
+
+  public void shiftWallClock(Duration offset) {
+    wallClockOffsetMillis += offset.toMillis();
+  }
+
+  public void pause() {
+    isPaused = true;
+  }
+
+  public void resume() {
+    isPaused = false;
+    heldEvents.forEach(simulator::resumeEvent);
+    heldEvents.clear();
+  }
+
+  public void crash() {
+    isCrashed = true;
+    heldEvents.clear();
+    crashListeners.forEach(Runnable::run);
+    crashListeners.clear();
+  }
+
+  public boolean isCrashed() {
+    return isCrashed;
+  }
+
+  public boolean isRunning() {
+    return !isCrashed && !isPaused;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  void addCrashListener(Runnable listener) {
+    crashListeners.add(listener);
+  }
+
+  Event scheduleTask(long delayNanos, Runnable task) {
+    return simulator.scheduleEvent(simulator.getNowNanos() + delayNanos, this, task);
+  }
+
+  /** Returns whether {@code event} may run now. If the process is paused, keeps it for later. */
+  boolean admitEvent(Event event) {
+    if (isPaused && !isCrashed) {
+      heldEvents.add(event);
+    }
+    return isRunning();
+  }
+
+  private final class SimulatedExecutor implements SerialExecutor {
+    private long lastTaskNanos;
+
+    @Override
+    public void execute(Runnable task) {
+      long earliestNanos = simulator.getNowNanos() + simulator.drawSkewedNanos(maxTaskDelay);
+      lastTaskNanos = Math.max(lastTaskNanos, earliestNanos);
+      simulator.scheduleEvent(lastTaskNanos, SimulatedProcess.this, task);
+    }
+
+    @Override
+    public ScheduledTask schedule(Duration delay, Runnable task) {
+      long dueNanos = Math.max(lastTaskNanos, simulator.getNowNanos() + delay.toNanos());
+      return simulator.scheduleEvent(dueNanos, SimulatedProcess.this, task)::cancel;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+      return simulator.getNowNanos() + monotonicOffsetNanos;
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return EPOCH_START_MILLIS + simulator.getNowNanos() / 1_000_000 + wallClockOffsetMillis;
+    }
+  }
+}

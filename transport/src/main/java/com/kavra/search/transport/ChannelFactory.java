@@ -1,0 +1,118 @@
+package com.kavra.search.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Owns the event loops, and creates sockets with their options and TLS. Thread-safe. */
+final class ChannelFactory implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+  /**
+   * Unacknowledged data closes the connection after this long. Without it, a connection that was
+   * cut stays in TCP's exponential backoff for up to minutes after the network has healed.
+   */
+  private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 3_000;
+
+  private static final int KEEPALIVE_IDLE_SECONDS = 60;
+  private static final int CORES_PER_EVENT_LOOP = 4;
+  private static final int MAX_EVENT_LOOPS = 8;
+
+  private final boolean useEpoll = Epoll.isAvailable();
+  private final @Nullable SslContext serverTls;
+  private final @Nullable SslContext clientTls;
+  private final EventLoopGroup eventLoops;
+
+  ChannelFactory(@Nullable TlsFiles tlsFiles) throws IOException {
+    serverTls = tlsFiles == null ? null : tlsFiles.createServerContext();
+    clientTls = tlsFiles == null ? null : tlsFiles.createClientContext();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS),
+            new DefaultThreadFactory("transport", /* daemon= */ true),
+            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  EventLoop selectEventLoop() {
+    return eventLoops.next();
+  }
+
+  void listen(InetSocketAddress address, Function<Channel, ChannelHandler> handlerFactory)
+      throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(useEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(createInitializer(serverTls, handlerFactory))
+            .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on transport address %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), binding.cause().getMessage()),
+          binding.cause());
+    }
+  }
+
+  ChannelFuture connect(EventLoop eventLoop, InetSocketAddress address, ChannelHandler handler) {
+    return new Bootstrap()
+        .group(eventLoop)
+        .channel(useEpoll ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        // Lets a node listen on a port that an outgoing connection has used as its local port.
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .handler(createInitializer(clientTls, _ -> handler))
+        .connect(address);
+  }
+
+  /** Closes every socket and stops the event loops. */
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
+  }
+
+  private ChannelInitializer<Channel> createInitializer(
+      @Nullable SslContext tls, Function<Channel, ChannelHandler> handlerFactory) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (useEpoll) {
+          channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+          channel
+              .config()
+              .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
+        }
+        if (tls != null) {
+          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel.pipeline().addLast(handlerFactory.apply(channel));
+      }
+    };
+  }
+}

@@ -1,0 +1,105 @@
+package com.kavra.search.transport;
+
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.transport.TransportException.Reason;
+import java.net.InetSocketAddress;
+
+/**
+ * The wire format. Each frame is a little-endian 32-bit length and a body:
+ *
+ * <pre>
+ * first frame each way: magic, version, node id, advertised host, advertised port
+ * client to server:     request id (0 if one-way), type id, payload
+ * server to client:     request id, response kind, payload
+ * </pre>
+ */
+final class Frames {
+  static final int PROTOCOL_VERSION = 1;
+  static final int MAX_FRAME_BYTES = 256 << 20;
+  static final int MAX_HANDSHAKE_BYTES = 512;
+  static final long ONE_WAY_REQUEST_ID = 0;
+
+  private static final int MAGIC = 0x4152564B; // "KVRA"
+  private static final int RESPONSE_VALUE = 0;
+  private static final int RESPONSE_CLIENT_ERROR = 1;
+  private static final int RESPONSE_TRANSPORT_ERROR = 2;
+  private static final int INITIAL_FRAME_BYTES = 256;
+  private static final Reason[] REASONS = Reason.values();
+
+  private Frames() {}
+
+  /** The identity that each side of a connection sends first. */
+  record Handshake(NodeId node, InetSocketAddress advertisedAddress) {
+    BinaryWriter encode() {
+      return new BinaryWriter()
+          .writeInt(MAGIC)
+          .writeInt(PROTOCOL_VERSION)
+          .writeLong(node.value())
+          .writeString(advertisedAddress.getHostString())
+          .writeVarInt(advertisedAddress.getPort());
+    }
+
+    static Handshake decode(BinaryReader reader) {
+      if (reader.readInt() != MAGIC) {
+        throw new IllegalArgumentException("the peer does not use the Kavra transport protocol");
+      }
+      int version = reader.readInt();
+      if (version != PROTOCOL_VERSION) {
+        throw new IllegalArgumentException(
+            "the peer's protocol version is %d, expected %d".formatted(version, PROTOCOL_VERSION));
+      }
+      return new Handshake(
+          new NodeId(reader.readLong()),
+          InetSocketAddress.createUnresolved(reader.readString(), reader.readVarInt()));
+    }
+  }
+
+  /** Returns the id of a message type on the wire. The Java specification fixes this hash. */
+  static int getTypeId(String typeName) {
+    return typeName.hashCode();
+  }
+
+  static <Q> BinaryWriter encodeRequest(long requestId, String typeName, Codec<Q> codec, Q value) {
+    BinaryWriter writer =
+        new BinaryWriter(INITIAL_FRAME_BYTES).writeVarLong(requestId).writeInt(getTypeId(typeName));
+    codec.write(writer, value);
+    return writer;
+  }
+
+  static <R> BinaryWriter encodeResponse(long requestId, Codec<R> codec, R value) {
+    BinaryWriter writer =
+        new BinaryWriter(INITIAL_FRAME_BYTES).writeVarLong(requestId).writeByte(RESPONSE_VALUE);
+    codec.write(writer, value);
+    return writer;
+  }
+
+  /** Encodes a {@link KavraException} or a {@link TransportException}. */
+  static BinaryWriter encodeFailure(long requestId, RuntimeException failure) {
+    BinaryWriter writer = new BinaryWriter().writeVarLong(requestId);
+    if (failure instanceof TransportException error) {
+      return writer
+          .writeByte(RESPONSE_TRANSPORT_ERROR)
+          .writeEnum(error.getReason())
+          .writeString(String.valueOf(error.getMessage()));
+    }
+    KavraException.CODEC.write(
+        writer.writeByte(RESPONSE_CLIENT_ERROR), KavraException.from(failure));
+    return writer;
+  }
+
+  /** Reads what follows the request id, and throws the failure if the frame holds one. */
+  static <R> R decodeResponse(BinaryReader reader, Codec<R> codec) {
+    int kind = reader.readByte();
+    return switch (kind) {
+      case RESPONSE_VALUE -> codec.read(reader);
+      case RESPONSE_CLIENT_ERROR -> throw KavraException.CODEC.read(reader);
+      case RESPONSE_TRANSPORT_ERROR ->
+          throw new TransportException(reader.readEnum(REASONS), reader.readString());
+      default -> throw new IllegalArgumentException("unknown response kind " + kind);
+    };
+  }
+}

@@ -1,0 +1,100 @@
+package com.kavra.search.transport;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.transport.Frames.Handshake;
+import com.kavra.search.transport.HandlerRegistry.OneWayEntry;
+import com.kavra.search.transport.HandlerRegistry.RequestEntry;
+import com.kavra.search.transport.TransportException.Reason;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The server side of a connection: dispatches requests and returns their responses.
+ *
+ * <p>Reads are confined to the channel's event loop. Responses are queued from any thread.
+ */
+final class InboundConnection extends FrameDecoder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
+
+  private record Response(BinaryWriter frame) implements SendQueue.Item {}
+
+  private final Channel channel;
+  private final Handshake localHandshake;
+  private final HandlerRegistry handlers;
+  private final Consumer<Handshake> peerListener;
+  private final SendQueue<Response> sendQueue;
+  private @Nullable NodeId peer;
+
+  InboundConnection(
+      Channel channel,
+      Handshake localHandshake,
+      HandlerRegistry handlers,
+      Consumer<Handshake> peerListener) {
+    this.channel = channel;
+    this.localHandshake = localHandshake;
+    this.handlers = handlers;
+    this.peerListener = peerListener;
+    this.sendQueue = new SendQueue<>(channel.eventLoop(), this::writeResponses);
+  }
+
+  @Override
+  void onHandshake(ChannelHandlerContext context, Handshake handshake) {
+    peer = handshake.node();
+    peerListener.accept(handshake);
+    SendQueue.writeImmediately(channel, localHandshake.encode());
+  }
+
+  @Override
+  void onFrame(BinaryReader reader) {
+    NodeId sender = Objects.requireNonNull(peer);
+    long requestId = reader.readVarLong();
+    int typeId = reader.readInt();
+    if (requestId == Frames.ONE_WAY_REQUEST_ID) {
+      OneWayEntry<Object> entry = handlers.findOneWayEntry(typeId);
+      if (entry != null) {
+        entry.handleMessage(sender, entry.codec().read(reader));
+      }
+      return;
+    }
+    RequestEntry<Object, Object> entry = handlers.findRequestEntry(typeId);
+    if (entry == null) {
+      String message = "node %s has no handler for the message".formatted(localHandshake.node());
+      sendResponse(
+          Frames.encodeFailure(requestId, new TransportException(Reason.UNREACHABLE, message)));
+      return;
+    }
+    entry
+        .handleRequest(sender, entry.type().requestCodec().read(reader))
+        .thenApply(value -> Frames.encodeResponse(requestId, entry.type().responseCodec(), value))
+        .exceptionally(failure -> Frames.encodeFailure(requestId, entry.translateFailure(failure)))
+        .thenAccept(this::sendResponse);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOGGER.warn("Closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
+    }
+    context.close();
+  }
+
+  private void sendResponse(BinaryWriter frame) {
+    // The peer has stopped reading. Closing fails its requests at once and frees the queue.
+    if (!sendQueue.offer(new Response(frame)) && channel.isOpen()) {
+      channel.close();
+    }
+  }
+
+  private void writeResponses(List<Response> responses) {
+    sendQueue.write(channel, responses);
+  }
+}

@@ -1,0 +1,109 @@
+package com.kavra.search.transport;
+
+import com.kavra.search.model.codec.BinaryWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Hands one connection's outgoing frames from any thread to its event loop, so that everything
+ * queued between two runs of the loop leaves in one system call.
+ *
+ * <p>Bounded (I12): a frame counts against the limit from {@link #offer} until the kernel has taken
+ * it or it is discarded.
+ */
+final class SendQueue<T extends SendQueue.Item> {
+  static final long MAX_QUEUED_BYTES = 32L << 20;
+
+  /** Charged for each frame besides its bytes, so that the number of frames is bounded too. */
+  private static final int FRAME_OVERHEAD_BYTES = 256;
+
+  /** Something that holds a frame's body. */
+  interface Item {
+    BinaryWriter frame();
+  }
+
+  private final EventLoop eventLoop;
+  private final Consumer<List<T>> batchConsumer;
+  private final Queue<T> items = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** {@code batchConsumer} runs on the loop, and must write or discard each item, then or later. */
+  SendQueue(EventLoop eventLoop, Consumer<List<T>> batchConsumer) {
+    this.eventLoop = eventLoop;
+    this.batchConsumer = batchConsumer;
+  }
+
+  /** Returns false if the queue is full, the frame is too large, or the loop has shut down. */
+  boolean offer(T item) {
+    if (item.frame().getSize() > Frames.MAX_FRAME_BYTES) {
+      return false;
+    }
+    if (queuedBytes.getAndAdd(getCharge(item)) >= MAX_QUEUED_BYTES) {
+      discard(item);
+      return false;
+    }
+    items.add(item);
+    if (!isDrainScheduled.getAndSet(true)) {
+      try {
+        eventLoop.execute(this::drain);
+      } catch (RejectedExecutionException e) {
+        isDrainScheduled.set(false);
+        items.clear();
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void discard(T item) {
+    queuedBytes.addAndGet(-getCharge(item));
+  }
+
+  /** Writes and flushes {@code batch}. Called on the event loop. */
+  void write(Channel channel, List<T> batch) {
+    int bodyBytes = 0;
+    for (T item : batch) {
+      bodyBytes += item.frame().getSize();
+    }
+    ByteBuf output = channel.alloc().ioBuffer(bodyBytes + batch.size() * Integer.BYTES);
+    for (T item : batch) {
+      appendFrame(output, item.frame());
+    }
+    long charge = bodyBytes + (long) batch.size() * FRAME_OVERHEAD_BYTES;
+    channel.writeAndFlush(output).addListener(_ -> queuedBytes.addAndGet(-charge));
+  }
+
+  /** Writes one frame ahead of everything that is queued. */
+  static void writeImmediately(Channel channel, BinaryWriter frame) {
+    channel.writeAndFlush(appendFrame(channel.alloc().ioBuffer(), frame));
+  }
+
+  private static ByteBuf appendFrame(ByteBuf output, BinaryWriter frame) {
+    return output.writeIntLE(frame.getSize()).writeBytes(frame.getBuffer(), 0, frame.getSize());
+  }
+
+  private static long getCharge(Item item) {
+    return (long) item.frame().getSize() + FRAME_OVERHEAD_BYTES;
+  }
+
+  private void drain() {
+    isDrainScheduled.set(false);
+    List<T> batch = new ArrayList<>();
+    for (T item = items.poll(); item != null; item = items.poll()) {
+      batch.add(item);
+    }
+    if (!batch.isEmpty()) {
+      batchConsumer.accept(batch);
+    }
+  }
+}

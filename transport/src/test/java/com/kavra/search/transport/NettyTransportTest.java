@@ -1,0 +1,256 @@
+package com.kavra.search.transport;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.transport.TransportException.Reason;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class NettyTransportTest {
+  private static final Codec<String> TEXT =
+      Codec.of(BinaryWriter::writeString, BinaryReader::readString);
+  private static final MessageType<String, String> ECHO = new MessageType<>("echo", TEXT, TEXT);
+  private static final OneWayMessageType<String> NOTICE = new OneWayMessageType<>("notice", TEXT);
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final NodeId CLIENT = new NodeId(1);
+  private static final NodeId SERVER = new NodeId(2);
+
+  private final List<NettyTransport> transports = new ArrayList<>();
+  private final InetSocketAddress serverAddress = findFreeAddress();
+
+  @AfterEach
+  void closeTransports() {
+    transports.forEach(NettyTransport::close);
+  }
+
+  @Test
+  void matchesConcurrentRequestsOfAllSizesWithTheirResponses() throws IOException {
+    startServer(null).register(ECHO, (sender, text) -> completedFuture(sender + text));
+    NettyTransport client = startClient(null);
+    List<String> requests =
+        IntStream.range(0, 2000).mapToObj(i -> i + "x".repeat(i == 7 ? 5_000_000 : i)).toList();
+
+    List<CompletableFuture<String>> responses =
+        requests.parallelStream().map(text -> client.send(SERVER, ECHO, text, TIMEOUT)).toList();
+
+    for (int i = 0; i < requests.size(); i++) {
+      assertThat(responses.get(i).join()).isEqualTo(CLIENT + requests.get(i));
+    }
+  }
+
+  @Test
+  void learnsTheAddressOfANodeThatConnects() throws IOException {
+    NettyTransport server = startServer(null);
+    server.register(ECHO, (_, text) -> completedFuture(text));
+    NettyTransport client = startClient(null);
+    CompletableFuture<String> notice = new CompletableFuture<>();
+    client.registerOneWay(NOTICE, (_, text) -> notice.complete(text));
+
+    assertThat(client.sendToAddress(serverAddress, ECHO, "join", TIMEOUT).join()).isEqualTo("join");
+    server.sendOneWay(CLIENT, NOTICE, "joined");
+
+    assertThat(notice).succeedsWithin(TIMEOUT).isEqualTo("joined");
+  }
+
+  @Test
+  void passesClientErrorsAndHidesOtherFailuresLocallyAndRemotely() throws IOException {
+    NettyTransport server = startServer(null);
+    server.register(
+        ECHO,
+        (_, text) -> {
+          throw text.equals("busy")
+              ? new KavraException(ErrorType.BUSY, "queue is full")
+              : new TransportException(Reason.UNREACHABLE, "a nested request failed");
+        });
+
+    for (Transport sender : List.of(startClient(null), server)) {
+      assertThat(getFailure(sender.send(SERVER, ECHO, "busy", TIMEOUT)))
+          .hasMessage("queue is full")
+          .isInstanceOfSatisfying(
+              KavraException.class, e -> assertThat(e.getType()).isEqualTo(ErrorType.BUSY));
+      assertFailsWith(sender.send(SERVER, ECHO, "other", TIMEOUT), Reason.HANDLER_FAILED);
+    }
+  }
+
+  @Test
+  void reportsNotDeliveredWithoutAnAddressAListenerOrAHandler() throws IOException {
+    NettyTransport client = startClient(null);
+    assertFailsWith(client.send(new NodeId(9), ECHO, "", TIMEOUT), Reason.UNREACHABLE);
+    assertFailsWith(client.send(SERVER, ECHO, "", TIMEOUT), Reason.UNREACHABLE);
+    startServer(null);
+    assertFailsWith(client.sendToAddress(serverAddress, ECHO, "", TIMEOUT), Reason.UNREACHABLE);
+  }
+
+  @Test
+  void neverDeliversToAnotherNodeAtTheSameAddress() throws IOException {
+    AtomicInteger deliveryCount = new AtomicInteger();
+    startTransport(new NodeId(3), serverAddress, null)
+        .register(ECHO, (_, _) -> completedFuture("" + deliveryCount.incrementAndGet()));
+
+    assertFailsWith(startClient(null).send(SERVER, ECHO, "", TIMEOUT), Reason.UNREACHABLE);
+    assertThat(deliveryCount).hasValue(0);
+  }
+
+  @Test
+  void timesOutLocallyAndRemotely() throws IOException {
+    NettyTransport server = startServer(null);
+    server.register(
+        ECHO, (_, text) -> text.isEmpty() ? completedFuture("") : new CompletableFuture<>());
+
+    for (Transport sender : List.of(startClient(null), server)) {
+      sender.send(SERVER, ECHO, "", TIMEOUT).join();
+      CompletableFuture<String> longRequest = sender.send(SERVER, ECHO, "long", TIMEOUT);
+      assertFailsWith(sender.send(SERVER, ECHO, "short", Duration.ofMillis(20)), Reason.TIMEOUT);
+      assertThat(longRequest).isNotDone();
+    }
+  }
+
+  @Test
+  void failsPendingRequestsWhenThePeerStopsAndReconnectsLater() throws IOException {
+    NettyTransport server = startServer(null);
+    CompletableFuture<String> delivered = new CompletableFuture<>();
+    server.register(
+        ECHO,
+        (_, text) -> {
+          delivered.complete(text);
+          return new CompletableFuture<>();
+        });
+    NettyTransport client = startClient(null);
+    CompletableFuture<String> response = client.send(SERVER, ECHO, "", TIMEOUT);
+    delivered.join();
+
+    server.close();
+    assertFailsWith(response, Reason.CONNECTION_LOST);
+
+    startServer(null).register(ECHO, (_, text) -> completedFuture(text));
+    await().ignoreExceptions().until(() -> client.send(SERVER, ECHO, "", TIMEOUT).join().isEmpty());
+  }
+
+  @Test
+  void boundsTheQueueToAPeerThatDoesNotRespond() throws IOException {
+    try (ServerSocket _ =
+        new ServerSocket(serverAddress.getPort(), 1, serverAddress.getAddress())) {
+      NettyTransport client = startClient(null);
+      String megabyte = "x".repeat(1 << 20);
+      for (long bytes = 0; bytes < SendQueue.MAX_QUEUED_BYTES; bytes += megabyte.length()) {
+        assertThat(client.send(SERVER, ECHO, megabyte, TIMEOUT)).isNotDone();
+      }
+      assertFailsWith(client.send(SERVER, ECHO, megabyte, TIMEOUT), Reason.QUEUE_FULL);
+    }
+  }
+
+  @Test
+  void closesAConnectionWithAnotherProtocolVersion() throws IOException {
+    startServer(null);
+    BinaryWriter handshake = new Frames.Handshake(CLIENT, serverAddress).encode();
+    handshake.getBuffer()[Integer.BYTES]++;
+    try (Socket socket = new Socket(serverAddress.getAddress(), serverAddress.getPort())) {
+      socket
+          .getOutputStream()
+          .write(new BinaryWriter().writeInt(handshake.getSize()).toByteArray());
+      socket.getOutputStream().write(handshake.toByteArray());
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void acceptsOnlyPeersWithACertificateOfTheSameAuthority(@TempDir Path directory)
+      throws Exception {
+    X509Bundle authority = createAuthority();
+    startServer(issueCertificate(directory, authority, authority))
+        .register(ECHO, (_, text) -> completedFuture(text));
+
+    NettyTransport member = startClient(issueCertificate(directory, authority, authority));
+    NettyTransport stranger =
+        startClient(issueCertificate(directory, createAuthority(), authority));
+
+    assertThat(member.send(SERVER, ECHO, "secret", TIMEOUT).join()).isEqualTo("secret");
+    assertFailsWith(stranger.send(SERVER, ECHO, "", TIMEOUT), Reason.UNREACHABLE);
+    assertFailsWith(startClient(null).send(SERVER, ECHO, "", TIMEOUT), Reason.UNREACHABLE);
+  }
+
+  @Test
+  void namesTheAddressWhenThePortIsInUse() throws IOException {
+    startServer(null);
+    assertThatThrownBy(() -> startServer(null))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(":" + serverAddress.getPort());
+  }
+
+  private NettyTransport startServer(TlsFiles tlsFiles) throws IOException {
+    return startTransport(SERVER, serverAddress, tlsFiles);
+  }
+
+  private NettyTransport startClient(TlsFiles tlsFiles) throws IOException {
+    NettyTransport client = startTransport(CLIENT, findFreeAddress(), tlsFiles);
+    client.setAddress(SERVER, serverAddress);
+    return client;
+  }
+
+  private NettyTransport startTransport(NodeId node, InetSocketAddress address, TlsFiles tlsFiles)
+      throws IOException {
+    transports.add(NettyTransport.start(node, address, address, tlsFiles));
+    return transports.getLast();
+  }
+
+  private static X509Bundle createAuthority() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=authority")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private static TlsFiles issueCertificate(Path parent, X509Bundle issuer, X509Bundle trusted)
+      throws Exception {
+    X509Bundle node = new CertificateBuilder().subject("CN=node").buildIssuedBy(issuer);
+    Path directory = Files.createTempDirectory(parent, "tls");
+    return new TlsFiles(
+        Files.writeString(directory.resolve("ca.crt"), trusted.getRootCertificatePEM()),
+        Files.writeString(directory.resolve("node.crt"), node.getCertificatePathPEM()),
+        Files.writeString(directory.resolve("node.key"), node.getPrivateKeyPEM()));
+  }
+
+  private static InetSocketAddress findFreeAddress() {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return (InetSocketAddress) socket.getLocalSocketAddress();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static Throwable getFailure(CompletableFuture<?> response) {
+    return KavraException.unwrap(catchThrowable(response::join));
+  }
+
+  private static void assertFailsWith(CompletableFuture<?> response, Reason reason) {
+    assertThat(getFailure(response))
+        .isInstanceOfSatisfying(
+            TransportException.class, e -> assertThat(e.getReason()).isEqualTo(reason));
+  }
+}
