@@ -123,8 +123,10 @@ final class ClusterCommand {
       String state = node.findProcess().map(process -> "pid " + process.pid()).orElse("stopped");
       System.out.printf("%-9s %s  %s%n", node.getName(), node.getUrl(), state);
     }
-    Optional<JsonNode> status = cluster.fetchFromAnyNode("/_kavra/cluster");
-    System.out.println(status.map(JsonNode::toPrettyString).orElse("No node answered."));
+    Optional<JsonNode> status = cluster.fetchStatus();
+    status.ifPresentOrElse(
+        new ClusterStatusPrinter(System.out)::printStatus,
+        () -> System.out.println("No node could report the cluster's state."));
     return status.isPresent() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 

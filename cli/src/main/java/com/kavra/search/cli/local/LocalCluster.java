@@ -96,13 +96,7 @@ public final class LocalCluster {
       Files.createFile(bootstrappedFile);
     }
     startNodes(getNodes());
-    waitForCluster(
-        START_TIMEOUT,
-        "become ready",
-        "/_cluster/health",
-        health ->
-            health.path("number_of_nodes").asInt() >= nodeCount
-                && !health.path("status").asString().equals("red"));
+    waitForCluster(START_TIMEOUT, "become ready", status -> isReady(status, nodeCount));
   }
 
   /** Starts {@code nodeCount} more nodes, and returns them once they have joined. */
@@ -129,7 +123,6 @@ public final class LocalCluster {
     waitForCluster(
         DRAIN_TIMEOUT,
         "drain " + names,
-        "/_kavra/cluster",
         status ->
             status
                 .required("nodes")
@@ -164,11 +157,11 @@ public final class LocalCluster {
     stopNodes(getNodes());
   }
 
-  /** Returns the first successful answer of a running node to a GET of {@code path}. */
-  public Optional<JsonNode> fetchFromAnyNode(String path) {
+  /** Returns the first successful answer of a running node to {@code GET /_kavra/cluster}. */
+  public Optional<JsonNode> fetchStatus() {
     return getNodes().stream()
         .filter(LocalNode::isRunning)
-        .flatMap(node -> fetch(node, path).stream())
+        .flatMap(node -> fetch(node, "/_kavra/cluster").stream())
         .findFirst();
   }
 
@@ -211,6 +204,15 @@ public final class LocalCluster {
     }
   }
 
+  /** Returns whether every node and shard is up, and the metadata group survives a failure. */
+  private static boolean isReady(JsonNode status, int nodeCount) {
+    long reachableCount =
+        status.path("nodes").valueStream().filter(n -> n.path("reachable").asBoolean()).count();
+    return reachableCount >= nodeCount
+        && status.path("metadata_voters").size() >= (nodeCount < 3 ? 1 : 3)
+        && !status.path("health").asString().equals("red");
+  }
+
   private static void waitUntilServing(LocalNode node, ProcessHandle process) {
     boolean isSettled =
         Polling.waitUntil(
@@ -223,9 +225,8 @@ public final class LocalCluster {
     }
   }
 
-  private void waitForCluster(
-      Duration timeout, String goal, String path, Predicate<JsonNode> condition) {
-    if (!Polling.waitUntil(timeout, () -> fetchFromAnyNode(path).filter(condition).isPresent())) {
+  private void waitForCluster(Duration timeout, String goal, Predicate<JsonNode> condition) {
+    if (!Polling.waitUntil(timeout, () -> fetchStatus().filter(condition).isPresent())) {
       throw new CommandException(
           "the cluster did not %s within %d s; see `cluster status`"
               .formatted(goal, timeout.toSeconds()));
