@@ -27,19 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoreScheduler implements Scheduler, AutoCloseable {
   private static final long SIMPLE_SLICE_NANOS = Duration.ofMillis(1).toNanos();
-  private static final long EXPENSIVE_SLICE_NANOS = 500_000;
 
   /** In cooperative mode, a busy worker runs one expensive slice in every such period. */
-  private static final long GUARANTEED_SLICE_PERIOD_NANOS = 10 * EXPENSIVE_SLICE_NANOS;
+  private static final long GUARANTEED_SLICE_PERIOD_NANOS = 10 * ExpensiveQueue.SLICE_NANOS;
 
   private static final int DEMOTION_MULTIPLE_OF_MEAN = 16;
   private static final long MIN_DEMOTION_NANOS = Duration.ofMillis(3).toNanos();
   private static final long MAX_DEMOTION_NANOS = Duration.ofMillis(25).toNanos();
-
-  /** Nice values 10 and 5 weigh 110 and 335 against a normal thread's 1,024. */
-  private static final int EXPENSIVE_NICE_VALUE = 10;
-
-  private static final int BACKGROUND_NICE_VALUE = 5;
 
   private static final int SIMPLE_CAPACITY = 8192;
   private static final int ADMITTED_CAPACITY = 512;
@@ -58,7 +52,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private final LoadShedder loadShedder = new LoadShedder(System.nanoTime());
   private final ExpensiveQueue expensiveQueue;
   private final WorkerPool searchWorkers;
-  private final @Nullable WorkerPool lowPriorityWorkers;
+  private final @Nullable LowPriorityWorkers lowPriorityWorkers;
   private final ThreadPoolExecutor backgroundExecutor;
   private final PausableExecutor indexingExecutor;
 
@@ -70,15 +64,13 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     searchWorkers =
         new WorkerPool(
             workerCount,
-            Thread.ofPlatform().name("search-", 0).daemon().factory(),
+            KernelPriority.NORMAL,
+            "search-",
             cooperative ? new CooperativeWork() : new SimpleWork());
     lowPriorityWorkers =
         cooperative
             ? null
-            : new WorkerPool(
-                workerCount,
-                LowPriorityThread.createFactory("expensive-", EXPENSIVE_NICE_VALUE),
-                new ExpensiveWork());
+            : new LowPriorityWorkers(workerCount, expensiveQueue, searchWorkers::enqueue);
     // A long merge and a long export must leave a thread for flushes, even on one core.
     int backgroundThreadCount = workerCount + 2;
     backgroundExecutor =
@@ -88,7 +80,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
             BACKGROUND_KEEP_ALIVE.toMillis(),
             TimeUnit.MILLISECONDS,
             new LinkedBlockingQueue<>(BACKGROUND_CAPACITY),
-            LowPriorityThread.createFactory("background-", BACKGROUND_NICE_VALUE));
+            KernelPriority.BACKGROUND.createThreadFactory("background-"));
     backgroundExecutor.allowCoreThreadTimeOut(true);
     indexingExecutor = new PausableExecutor(backgroundExecutor, BACKGROUND_CAPACITY);
   }
@@ -187,7 +179,11 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   private void wakeExpensiveWorker() {
-    (lowPriorityWorkers == null ? searchWorkers : lowPriorityWorkers).wakeWorker(0);
+    if (lowPriorityWorkers == null) {
+      searchWorkers.wakeWorker(0);
+    } else {
+      lowPriorityWorkers.wakeWorker();
+    }
   }
 
   private static void rejectTask(TaskEntry entry, SearchClass searchClass) {
@@ -243,13 +239,13 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     }
   }
 
-  private void runExpensiveStep() {
+  private void runCooperativeStep() {
     ExpensiveQueue.Turn turn = expensiveQueue.poll();
     if (turn == null) {
       return;
     }
     TaskEntry entry = turn.entry();
-    entry.runSlice(System.nanoTime(), EXPENSIVE_SLICE_NANOS);
+    entry.runSlice(System.nanoTime(), ExpensiveQueue.SLICE_NANOS);
     if (entry.hasEnded()) {
       searchWorkers.enqueue(entry);
     } else {
@@ -264,20 +260,8 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
-    public boolean isAvailable() {
+    public boolean isAvailable(int workerIndex) {
       return searchWorkers.getQueuedCount() > 0;
-    }
-  }
-
-  private final class ExpensiveWork implements WorkerPool.Work {
-    @Override
-    public void runStep(int workerIndex) {
-      runExpensiveStep();
-    }
-
-    @Override
-    public boolean isAvailable() {
-      return expensiveQueue.getSize() > 0;
     }
   }
 
@@ -289,14 +273,14 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     public void runStep(int workerIndex) {
       if (expensiveQueue.getSize() > 0 && isExpensiveTurn(workerIndex)) {
         lastExpensiveSliceNanos[workerIndex] = System.nanoTime();
-        runExpensiveStep();
+        runCooperativeStep();
       } else {
         runSimpleStep(workerIndex);
       }
     }
 
     @Override
-    public boolean isAvailable() {
+    public boolean isAvailable(int workerIndex) {
       return searchWorkers.getQueuedCount() > 0 || expensiveQueue.getSize() > 0;
     }
 

@@ -35,10 +35,6 @@ public final class DurationHistogram {
     return Stream.of(bucketCounts).mapToLong(LongAdder::sum).toArray();
   }
 
-  public long getTotalCount() {
-    return Stream.of(bucketCounts).mapToLong(LongAdder::sum).sum();
-  }
-
   public long getTotalNanos() {
     return totalNanos.sum();
   }

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * evicts its own kind. Thread-safe.
  */
 final class ExpensiveQueue {
+  static final long SLICE_NANOS = 500_000;
+
   /** A demoted search that has used this much no longer goes ahead of admitted ones. */
   static final long SHORT_TASK_CPU_NANOS = Duration.ofMillis(50).toNanos();
 

@@ -1,51 +1,111 @@
 package com.kavra.search.scheduler;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lowers the weight that the Linux scheduler gives to the calling thread. {@link
+ * How the Linux scheduler treats a thread, from the highest priority to the lowest. {@link
  * Thread#setPriority} has no effect on Linux unless the JVM runs as root with a special flag.
+ *
+ * <p>A new thread inherits its creator's priority and may not raise it, so a thread must never
+ * start one of a higher priority.
  */
-final class KernelPriority {
+enum KernelPriority {
+  NORMAL(0),
+
+  /** Weight 335 against a normal thread's 1,024: a quarter of a contended core. */
+  BACKGROUND(5),
+
+  /** Weight 110: a tenth of a contended core. */
+  LOW(10),
+
+  /**
+   * {@code SCHED_IDLE}. The kernel treats a core that runs only such threads as free, so a waking
+   * thread is placed there and preempts at once. On a contended core the share is 0.3%.
+   */
+  IDLE(19);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(KernelPriority.class);
+  private static final ThreadLocal<KernelPriority> CURRENT = ThreadLocal.withInitial(() -> NORMAL);
 
-  private KernelPriority() {}
+  private final int niceValue;
 
-  /** Returns whether the nice value belongs to a thread. On other systems it is process-wide. */
+  KernelPriority(int niceValue) {
+    this.niceValue = niceValue;
+  }
+
+  /** Returns whether a priority belongs to a thread. On other systems it is process-wide. */
   static boolean isSupported() {
     return System.getProperty("os.name", "").equals("Linux");
   }
 
+  /** Returns the priority that the calling thread has asked for. */
+  static KernelPriority getCurrent() {
+    return CURRENT.get();
+  }
+
+  /** Returns whether a thread started by the calling thread could have this priority. */
+  boolean isReachableFromCurrentThread() {
+    return compareTo(getCurrent()) >= 0;
+  }
+
   /**
-   * Sets the calling thread's nice value. A failure is logged, and leaves the priority as it is.
+   * Returns a factory of daemon threads of this priority, named {@code namePrefix} and a number.
    */
-  static void setNiceValue(int niceValue) {
-    if (!isSupported()) {
+  ThreadFactory createThreadFactory(String namePrefix) {
+    AtomicInteger nextNumber = new AtomicInteger();
+    return body ->
+        Thread.ofPlatform()
+            .name(namePrefix + nextNumber.getAndIncrement())
+            .daemon()
+            .unstarted(
+                () -> {
+                  applyToCurrentThread();
+                  body.run();
+                });
+  }
+
+  /** A failure is logged, and leaves the thread at a higher priority than intended. */
+  private void applyToCurrentThread() {
+    CURRENT.set(this);
+    if (this == NORMAL || !isSupported()) {
       return;
     }
-    try {
+    try (Arena arena = Arena.ofConfined()) {
       int status = (int) Libc.SET_PRIORITY.invokeExact(Libc.PRIO_PROCESS, 0, niceValue);
+      if (this == IDLE) {
+        status = (int) Libc.SET_SCHEDULER.invokeExact(0, Libc.SCHED_IDLE, arena.allocate(JAVA_INT));
+      }
       if (status != 0) {
-        LOGGER.debug("setpriority({}) was refused; the process may be niced further", niceValue);
+        LOGGER.debug("The kernel refused priority {}; the process may have a lower one", this);
       }
     } catch (Throwable e) {
-      LOGGER.warn("Cannot set nice value {}; the thread keeps its priority", niceValue, e);
+      LOGGER.warn("Cannot set kernel priority {}", this, e);
     }
   }
 
-  /** Links the native function on first use, which keeps the cost out of the node's start-up. */
+  /** Links the native functions on first use, which keeps the cost out of the node's start-up. */
   private static final class Libc {
     static final int PRIO_PROCESS = 0;
-    static final MethodHandle SET_PRIORITY =
-        Linker.nativeLinker()
-            .downcallHandle(
-                Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+    static final int SCHED_IDLE = 5;
+    static final MethodHandle SET_PRIORITY = link("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+    static final MethodHandle SET_SCHEDULER =
+        link("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
+
+    private static MethodHandle link(String name, MemoryLayout... parameters) {
+      Linker linker = Linker.nativeLinker();
+      return linker.downcallHandle(
+          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+    }
   }
 }

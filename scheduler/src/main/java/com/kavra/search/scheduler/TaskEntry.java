@@ -29,10 +29,13 @@ final class TaskEntry implements TimeSlice {
     this.submitNanos = submitNanos;
   }
 
-  /** Runs the task from {@code startNanos} for about {@code sliceNanos}, unless it is cancelled. */
-  void runSlice(long startNanos, long sliceNanos) {
+  /**
+   * Runs the task from {@code startNanos} for about {@code sliceNanos}, unless it is cancelled.
+   * Returns the CPU time of the slice.
+   */
+  long runSlice(long startNanos, long sliceNanos) {
     if (endIfCancelled()) {
-      return;
+      return 0;
     }
     if (!started) {
       started = true;
@@ -46,7 +49,9 @@ final class TaskEntry implements TimeSlice {
     } catch (RuntimeException | Error e) {
       endWithFailure(e);
     }
-    addCpuTime(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+    long sliceCpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+    addCpuTime(sliceCpuNanos);
+    return sliceCpuNanos;
   }
 
   void addCpuTime(long nanos) {

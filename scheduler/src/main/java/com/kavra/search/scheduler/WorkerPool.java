@@ -26,7 +26,7 @@ final class WorkerPool implements AutoCloseable {
     void runStep(int workerIndex);
 
     /** Returns whether {@link #runStep} would find something to do. */
-    boolean isAvailable();
+    boolean isAvailable(int workerIndex);
   }
 
   private enum State {
@@ -36,11 +36,14 @@ final class WorkerPool implements AutoCloseable {
   }
 
   private final Worker[] workers;
+  private final KernelPriority priority;
   private final Work work;
   private final AtomicInteger queuedCount = new AtomicInteger();
   private volatile boolean closed;
 
-  WorkerPool(int workerCount, ThreadFactory threadFactory, Work work) {
+  WorkerPool(int workerCount, KernelPriority priority, String threadNamePrefix, Work work) {
+    this.priority = priority;
+    ThreadFactory threadFactory = priority.createThreadFactory(threadNamePrefix);
     this.work = work;
     workers = new Worker[workerCount];
     for (int i = 0; i < workerCount; i++) {
@@ -82,7 +85,7 @@ final class WorkerPool implements AutoCloseable {
         return;
       }
     }
-    if (LowPriorityThread.isCurrentThread()) {
+    if (!priority.isReachableFromCurrentThread()) {
       return; // A new thread would inherit the priority. The running workers find the work.
     }
     for (int distance = 0; distance < workers.length; distance++) {
@@ -129,7 +132,7 @@ final class WorkerPool implements AutoCloseable {
     @Override
     public void run() {
       while (!closed) {
-        if (work.isAvailable()) {
+        if (work.isAvailable(index)) {
           runStep();
         } else {
           awaitWork();
@@ -147,7 +150,7 @@ final class WorkerPool implements AutoCloseable {
 
     private void awaitWork() {
       state.set(State.PARKED);
-      while (state.get() == State.PARKED && !work.isAvailable() && !closed) {
+      while (state.get() == State.PARKED && !work.isAvailable(index) && !closed) {
         LockSupport.park(this);
       }
       state.set(State.RUNNING);

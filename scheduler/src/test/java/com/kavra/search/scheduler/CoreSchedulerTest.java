@@ -34,7 +34,8 @@ class CoreSchedulerTest {
       for (int i = 0; i < 4_000; i++) {
         FakeTask task = FakeTask.createInstant();
         scheduler.submit(task, SearchClass.values()[i % 2], i / 2);
-        assertThat(task.outcome.join()).isNotInstanceOf(LowPriorityThread.class);
+        task.outcome.join();
+        assertThat(task.completionPriority).isEqualTo(KernelPriority.NORMAL);
       }
     }
   }
@@ -102,6 +103,16 @@ class CoreSchedulerTest {
 
       gate.complete(true);
       accepted.forEach(queued -> assertThat(queued.outcome).succeedsWithin(TIMEOUT));
+    }
+  }
+
+  @Test
+  void movesALongScanToIdlePriority() {
+    try (CoreScheduler scheduler = startScheduler(2, ExpensiveWorkMode.LOW_PRIORITY_POOL)) {
+      FakeTask scan = new FakeTask(_ -> KernelPriority.getCurrent() == KernelPriority.IDLE);
+      scheduler.submit(scan, SearchClass.EXPENSIVE, 0);
+
+      assertThat(scan.outcome).succeedsWithin(TIMEOUT);
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 /** A task whose slices the test supplies. {@code outcome} holds the thread that completed it. */
 final class FakeTask implements SearchTask {
   final CompletableFuture<Thread> outcome = new CompletableFuture<>();
+  volatile KernelPriority completionPriority;
   volatile boolean cancelled;
   private final Predicate<TimeSlice> sliceBody;
 
@@ -35,6 +36,7 @@ final class FakeTask implements SearchTask {
 
   @Override
   public void complete() {
+    completionPriority = KernelPriority.getCurrent();
     outcome.complete(Thread.currentThread());
   }
 
