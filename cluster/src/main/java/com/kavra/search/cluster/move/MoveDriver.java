@@ -1,0 +1,295 @@
+package com.kavra.search.cluster.move;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.ownership.ExportId;
+import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.MovePhase;
+import com.kavra.search.cluster.shard.ownership.MoveStatus;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.ChangeBatch;
+import com.kavra.search.cluster.shard.protocol.CommandResult.SourceState;
+import com.kavra.search.cluster.shard.protocol.CommandResult.TargetState;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.state.OutgoingMove;
+import com.kavra.search.cluster.shard.state.ShardMetadata;
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.replication.GroupStatus;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one move for as long as this replica leads the source in one term.
+ *
+ * <p>Each step is chosen from the last quorum-applied answer of the target's log, so the driver has
+ * no durable state, and after any failure it starts again by asking the target:
+ *
+ * <pre>
+ * target's answer        next step
+ * ACTIVATED              source: Drop
+ * ABORTED                source: Reclaim
+ * any, abort requested   target: Abort
+ * NOT_STARTED            export, download, then target: Import
+ * IMPORTING              target: ApplyChanges until the rest fits one batch,
+ *                        then source: Fence, then target: Activate
+ * </pre>
+ *
+ * A deposed leader's driver is harmless: it reads only committed state, and both logs refuse a step
+ * that no longer fits (I10). Confined to the source's writer thread.
+ */
+final class MoveDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(MoveDriver.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  /** Bounds the time for which one batch occupies either writer thread, and so the cutover. */
+  private static final int MAX_CHANGE_BATCH_BYTES = 128 << 10;
+
+  private final ShardReplica source;
+  private final MoveContext context;
+  private final OutgoingMove outgoing;
+  private final MoveId move;
+  private final ShardLocation target;
+  private final long term;
+  private @Nullable PartitionExport export;
+  private long copiedBytes;
+  private long targetSequenceNumber;
+  private long fenceStartNanos;
+  private boolean isImported;
+  private boolean wasCaughtUp;
+  private boolean isFenceQuorumApplied;
+  private boolean isStopped;
+
+  MoveDriver(ShardReplica source, MoveContext context, OutgoingMove outgoing, long term) {
+    this.source = source;
+    this.context = context;
+    this.outgoing = outgoing;
+    this.move = outgoing.getId();
+    this.term = term;
+    target = requireNonNull(getPartitionState().successor());
+  }
+
+  void start() {
+    wasCaughtUp = false;
+    sendToTarget(new ShardCommand.InspectImport(move));
+  }
+
+  void stop() {
+    isStopped = true;
+    discardExport();
+  }
+
+  /** Returns whether the move is unfinished, and this replica still leads in the driver's term. */
+  boolean isCurrent() {
+    GroupStatus status = source.getGroup().getStatus();
+    return !isStopped
+        && !source.isClosed()
+        && status.isLeader()
+        && status.term() == term
+        && outgoing.equals(getMetadata().findOutgoingMove(move.partition()));
+  }
+
+  /** Adds this driver's progress to {@code loggedPhase}, the phase in the source's log. */
+  MoveStatus getStatus(MovePhase loggedPhase) {
+    long pendingChangeCount = outgoing.countChangedIds(targetSequenceNumber);
+    if (loggedPhase == MovePhase.EXPORTING && !isImported) {
+      return export == null ? MoveStatus.of(loggedPhase) : export.getStatus(pendingChangeCount);
+    }
+    MovePhase phase = loggedPhase == MovePhase.EXPORTING ? MovePhase.CATCHING_UP : loggedPhase;
+    return new MoveStatus(phase, copiedBytes, copiedBytes, pendingChangeCount, 0);
+  }
+
+  private void chooseStep(TargetState state) {
+    switch (state.phase()) {
+      case ACTIVATED -> finishMove(new ShardCommand.Drop(move));
+      case ABORTED -> finishMove(new ShardCommand.Reclaim(move));
+      case NOT_STARTED -> {
+        if (outgoing.isAbortRequested()) {
+          source.scheduleWhileOpen(RETRY_DELAY, () -> sendToTarget(new ShardCommand.Abort(move)));
+        } else {
+          copyPartition();
+        }
+      }
+      case IMPORTING -> {
+        isImported = true;
+        targetSequenceNumber = state.nextSequenceNumber();
+        discardExport();
+        if (outgoing.isAbortRequested()) {
+          sendToTarget(new ShardCommand.Abort(move));
+        } else {
+          sendChanges(state);
+        }
+      }
+    }
+  }
+
+  private void copyPartition() {
+    if (export == null || export.awaitFiles().isCompletedExceptionally()) {
+      discardExport();
+      targetSequenceNumber = getEngine().getNextSequenceNumber(move.partition());
+      export =
+          new PartitionExport(
+              source,
+              context,
+              new ExportId(move, term, source.getGroup().getAppliedIndex()),
+              target);
+    }
+    PartitionExport current = export;
+    continueAfter(current.awaitFiles(), _ -> scheduleCopyPoll(current));
+  }
+
+  private void scheduleCopyPoll(PartitionExport current) {
+    source.scheduleWhileOpen(
+        current.getPollDelay(),
+        () -> {
+          if (outgoing.isAbortRequested()) {
+            sendToTarget(new ShardCommand.Abort(move));
+          } else {
+            continueAfter(
+                current.pollVoters(),
+                request -> request.ifPresentOrElse(this::sendToTarget, () -> recheckCopy(current)));
+          }
+        });
+  }
+
+  /**
+   * Voters refuse to stage once an earlier leader's import has arrived, which only the log shows.
+   */
+  private void recheckCopy(PartitionExport current) {
+    if (current.hasFailingVoter()) {
+      start();
+    } else {
+      scheduleCopyPoll(current);
+    }
+  }
+
+  private void sendChanges(TargetState state) {
+    long endSequenceNumber = getEngine().getNextSequenceNumber(move.partition());
+    checkState(
+        state.nextSequenceNumber() <= endSequenceNumber,
+        "the target has _seq_no %s, but this replica only %s",
+        state.nextSequenceNumber(),
+        endSequenceNumber);
+    ChangeBatch changes = collectChanges(state, endSequenceNumber);
+    boolean isCaughtUp = changes.endSequenceNumber() == endSequenceNumber;
+    if (isCaughtUp && isFenceQuorumApplied) {
+      sendToTarget(new ShardCommand.Activate(move, changes, getPartitionState().nextGeneration()));
+    } else if (isCaughtUp && wasCaughtUp) {
+      fencePartition(state);
+    } else {
+      wasCaughtUp = isCaughtUp;
+      sendToTarget(new ShardCommand.ApplyChanges(move, changes));
+    }
+  }
+
+  private ChangeBatch collectChanges(TargetState state, long endSequenceNumber) {
+    IndexSchema schema = getMetadata().getSchema();
+    BinaryWriter states = new BinaryWriter();
+    long batchEnd = endSequenceNumber;
+    for (Map.Entry<Long, String> change :
+        outgoing.getChangedIds(state.nextSequenceNumber()).entrySet()) {
+      if (states.getSize() >= MAX_CHANGE_BATCH_BYTES) {
+        batchEnd = change.getKey();
+        break;
+      }
+      DocumentState.CODEC.write(
+          states,
+          requireNonNull(getEngine().getDocumentState(move.partition(), change.getValue())));
+    }
+    return new ChangeBatch(
+        state.nextSequenceNumber(),
+        batchEnd,
+        states.toByteArray(),
+        schema.epoch() > state.schemaEpoch() ? schema : null);
+  }
+
+  /**
+   * Appends the record even if an earlier leader has, because only the result proves it
+   * quorum-applied.
+   */
+  private void fencePartition(TargetState state) {
+    fenceStartNanos = source.getWriterExecutor().getMonotonicNanos();
+    continueAfter(
+        source.appendCommand(new ShardCommand.Fence(move)),
+        result -> {
+          isFenceQuorumApplied = ((SourceState) result).phase() == MovePhase.CUTTING_OVER;
+          chooseStep(state);
+        });
+  }
+
+  private void finishMove(ShardCommand.SourceCommand lastStep) {
+    if (isFenceQuorumApplied) {
+      LOG.info(
+          "Move {} from shard {} to shard {}: {} bytes copied, fenced for {} ms",
+          move,
+          source.getShardId(),
+          target.shardId(),
+          copiedBytes,
+          TimeUnit.NANOSECONDS.toMillis(
+              source.getWriterExecutor().getMonotonicNanos() - fenceStartNanos));
+    }
+    continueAfter(source.appendCommand(lastStep), _ -> stop());
+  }
+
+  private void sendToTarget(ShardCommand.TargetCommand command) {
+    if (isCurrent()) {
+      continueAfter(
+          context.shardClient().execute(target, command, TargetState.class), this::chooseStep);
+    }
+  }
+
+  private <T> void continueAfter(CompletableFuture<T> operation, Consumer<T> nextStep) {
+    var _ =
+        operation
+            .thenAcceptAsync(
+                result -> {
+                  if (isCurrent()) {
+                    nextStep.accept(result);
+                  }
+                },
+                source.getWriterExecutor())
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    LOG.info(
+                        "Move {} from shard {} is retrying: {}",
+                        move,
+                        source.getShardId(),
+                        KavraException.unwrap(failure).toString());
+                    source.scheduleWhileOpen(RETRY_DELAY, this::start);
+                  }
+                });
+  }
+
+  private void discardExport() {
+    if (export != null) {
+      copiedBytes = export.getTotalBytes();
+      export.discard();
+      export = null;
+    }
+  }
+
+  private PartitionState getPartitionState() {
+    return getMetadata().getPartitions().getState(move.partition());
+  }
+
+  private ShardMetadata getMetadata() {
+    return source.getStateMachine().getMetadata();
+  }
+
+  private ShardEngine getEngine() {
+    return source.getStateMachine().getEngine();
+  }
+}

@@ -1,0 +1,185 @@
+package com.kavra.search.cluster.move;
+
+import com.kavra.search.cluster.move.StageMessage.Progress;
+import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.ownership.ExportId;
+import com.kavra.search.cluster.shard.ownership.MovePhase;
+import com.kavra.search.cluster.shard.ownership.MoveStatus;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.state.ShardDirectory;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.replication.files.FileSet;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The copy phase of a move: one export on the source's leader, and its download by each voter of
+ * the target. Confined to the source's writer thread.
+ */
+final class PartitionExport {
+  private static final Duration STAGE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A voter that misses the files must copy the whole shard, so a restart is worth this wait. */
+  private static final long FAILING_VOTER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final MoveContext context;
+  private final SerialExecutor executor;
+  private final ShardLocation target;
+  private final StageMessage.Request request;
+  private final Path directory;
+  private final IndexSchema schema;
+  private final CompletableFuture<Void> filesShared;
+  private final Map<NodeId, Long> failingSinceNanos = new HashMap<>();
+  private long copyStartNanos;
+  private long copiedBytes;
+  private long totalBytes;
+
+  /** Captures the partition as it is now, and starts to write its files. */
+  PartitionExport(ShardReplica source, MoveContext context, ExportId id, ShardLocation target) {
+    this.context = context;
+    this.executor = source.getWriterExecutor();
+    this.target = target;
+    request = new StageMessage.Request(target.shardId(), id);
+    directory = source.getDirectory().getExportsDirectory().resolve(id.toString());
+    schema = source.getStateMachine().getMetadata().getSchema();
+    filesShared =
+        source
+            .getStateMachine()
+            .getEngine()
+            .exportPartition(id.move().partition(), directory)
+            .thenApplyAsync(_ -> ShardDirectory.listNames(directory), context.fileExecutor())
+            .thenAcceptAsync(this::shareFiles, executor);
+  }
+
+  /** Completes on the writer thread when the files can be downloaded. */
+  CompletableFuture<Void> awaitFiles() {
+    return filesShared;
+  }
+
+  /**
+   * Asks each voter of the target for its progress, which also starts its download. Returns the
+   * record that imports this export once a majority is ready and no live voter is still copying.
+   */
+  CompletableFuture<Optional<ShardCommand.Import>> pollVoters() {
+    return context
+        .shardClient()
+        .getLeaderDirectory()
+        .probeLeader(target)
+        .thenComposeAsync(
+            leader -> {
+              List<NodeId> voters = leader.map(Leader::voters).orElse(target.replicas());
+              List<CompletableFuture<Progress>> replies =
+                  voters.stream()
+                      .map(
+                          voter ->
+                              context
+                                  .transport()
+                                  .send(voter, StageMessage.TYPE, request, STAGE_TIMEOUT)
+                                  .exceptionally(_ -> Progress.FAILING))
+                      .toList();
+              return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+                  .thenApplyAsync(
+                      _ ->
+                          evaluateProgress(
+                              voters, replies.stream().map(CompletableFuture::resultNow).toList()),
+                      executor);
+            },
+            executor);
+  }
+
+  /** Returns a delay for the next poll that is small against the time spent so far. */
+  Duration getPollDelay() {
+    return Duration.ofMillis(Math.clamp(getElapsedMillis() / 8, 5, 250));
+  }
+
+  MoveStatus getStatus(long pendingChangeCount) {
+    if (!filesShared.isDone()) {
+      return new MoveStatus(MovePhase.EXPORTING, 0, 0, pendingChangeCount, -1);
+    }
+    long remainingMillis =
+        copiedBytes == 0
+            ? -1
+            : (long) ((double) getElapsedMillis() * (totalBytes - copiedBytes) / copiedBytes);
+    return new MoveStatus(
+        MovePhase.COPYING, copiedBytes, totalBytes, pendingChangeCount, remainingMillis);
+  }
+
+  boolean hasFailingVoter() {
+    return !failingSinceNanos.isEmpty();
+  }
+
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
+  /** Deletes the files, as soon as they are no longer written or read. */
+  void discard() {
+    var _ =
+        filesShared.whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                context.fileTransfer().unshare(request.getShareName());
+              } else {
+                deleteFiles();
+              }
+            });
+  }
+
+  private void shareFiles(List<String> fileNames) {
+    context
+        .fileTransfer()
+        .share(request.getShareName(), new FileSet(directory, fileNames, this::deleteFiles));
+    copyStartNanos = executor.getMonotonicNanos();
+  }
+
+  private void deleteFiles() {
+    ShardDirectory.deleteInBackground(directory, context.fileExecutor());
+  }
+
+  private Optional<ShardCommand.Import> evaluateProgress(
+      List<NodeId> voters, List<Progress> replies) {
+    long nowNanos = executor.getMonotonicNanos();
+    List<NodeId> readyVoters = new ArrayList<>();
+    boolean isWaiting = false;
+    for (int i = 0; i < voters.size(); i++) {
+      NodeId voter = voters.get(i);
+      StageMessage.State state = replies.get(i).state();
+      if (state == StageMessage.State.FAILING) {
+        isWaiting |=
+            nowNanos - failingSinceNanos.computeIfAbsent(voter, _ -> nowNanos)
+                < FAILING_VOTER_TIMEOUT_NANOS;
+      } else {
+        failingSinceNanos.remove(voter);
+        isWaiting |= state == StageMessage.State.RUNNING;
+      }
+      if (state == StageMessage.State.READY) {
+        readyVoters.add(voter);
+      }
+      totalBytes = Math.max(totalBytes, replies.get(i).totalBytes());
+    }
+    copiedBytes =
+        replies.stream()
+            .filter(reply -> reply.state() == StageMessage.State.RUNNING)
+            .mapToLong(Progress::copiedBytes)
+            .min()
+            .orElse(readyVoters.isEmpty() ? 0 : totalBytes);
+    return isWaiting || readyVoters.size() * 2 <= voters.size()
+        ? Optional.empty()
+        : Optional.of(new ShardCommand.Import(request.export(), readyVoters, schema));
+  }
+
+  private long getElapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(executor.getMonotonicNanos() - copyStartNanos);
+  }
+}

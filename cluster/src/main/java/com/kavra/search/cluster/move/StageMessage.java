@@ -1,0 +1,36 @@
+package com.kavra.search.cluster.move;
+
+import com.kavra.search.cluster.shard.ownership.ExportId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.transport.MessageType;
+
+/** The message by which a source's leader has each replica of the target download an export. */
+final class StageMessage {
+  /** Starts the download unless it has started, and returns its progress. */
+  static final MessageType<Request, Progress> TYPE =
+      new MessageType<>(
+          "move.stage", Codec.ofRecord(Request.class), Codec.ofRecord(Progress.class));
+
+  private StageMessage() {}
+
+  /** The sender shares the files under {@link #getShareName}. */
+  record Request(ShardId targetId, ExportId export) {
+    String getShareName() {
+      return "export-" + targetId + "-" + export;
+    }
+  }
+
+  record Progress(State state, long copiedBytes, long totalBytes) {
+    static final Progress FAILING = new Progress(State.FAILING, 0, 0);
+  }
+
+  enum State {
+    /** The replica is downloading or loading the files. */
+    RUNNING,
+    /** The files are durable and loaded. */
+    READY,
+    /** The replica is absent, or has made no progress since its last failure. */
+    FAILING
+  }
+}

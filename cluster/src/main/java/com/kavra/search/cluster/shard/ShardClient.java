@@ -1,0 +1,235 @@
+package com.kavra.search.cluster.shard;
+
+import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
+import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.MoveStatus;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.shard.protocol.LeaderReply;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.cluster.shard.protocol.ShardMessages.CommandRequest;
+import com.kavra.search.cluster.shard.protocol.ShardMessages.LeadershipTransferRequest;
+import com.kavra.search.cluster.shard.protocol.ShardMessages.MoveRequest;
+import com.kavra.search.cluster.shard.protocol.ShardMessages.VoterChangeRequest;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Sends commands to the leader of any shard. Thread-safe; futures complete on any thread.
+ *
+ * <p>Every operation is idempotent, and its future completes when the effect is quorum-applied
+ * (I2). The client follows leader changes for a few seconds, and then fails with a 503. The
+ * operation may still take effect after that, and the caller repeats it.
+ */
+public final class ShardClient {
+  private static final Duration RETRY_PERIOD = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Long, because a new voter first copies the shard. */
+  private static final Duration VOTER_CHANGE_TIMEOUT = Duration.ofSeconds(20);
+
+  private final Transport transport;
+  private final SerialExecutor executor;
+  private final LeaderDirectory leaderDirectory;
+
+  public ShardClient(Transport transport, SerialExecutor executor) {
+    this.transport = transport;
+    this.executor = executor;
+    this.leaderDirectory = new LeaderDirectory(transport);
+  }
+
+  public LeaderDirectory getLeaderDirectory() {
+    return leaderDirectory;
+  }
+
+  /** Makes the shard use {@code schema} and refuse requests with older schema epochs. */
+  public CompletableFuture<Void> changeSchema(ShardInfo shard, IndexSchema schema) {
+    return executeWithoutResult(shard, new ShardCommand.ChangeSchema(schema));
+  }
+
+  /** Makes the shard refuse all later reads and writes. */
+  public CompletableFuture<Void> markIndexDeleted(ShardInfo shard) {
+    return executeWithoutResult(shard, new ShardCommand.DeleteIndex());
+  }
+
+  /** Creates empty partitions, ignoring any that the shard has ever known. */
+  public CompletableFuture<Void> createPartitions(ShardInfo shard, List<PartitionId> partitions) {
+    return executeWithoutResult(shard, new ShardCommand.CreatePartitions(partitions));
+  }
+
+  /**
+   * Seals partitions, and returns those that are now sealed here. The rest are fenced or owned by
+   * another shard.
+   *
+   * @param nextGenerationShards gives, for each of {@code partitions}, the shard of the same slot
+   *     in the next generation, whose creation must be quorum-applied
+   */
+  public CompletableFuture<List<PartitionId>> sealPartitions(
+      ShardInfo shard,
+      List<PartitionId> partitions,
+      Function<PartitionId, ShardInfo> nextGenerationShards) {
+    Map<ShardLocation, List<PartitionId>> partitionsByLocation = new LinkedHashMap<>();
+    for (PartitionId partition : partitions) {
+      partitionsByLocation
+          .computeIfAbsent(
+              ShardLocation.of(nextGenerationShards.apply(partition)), _ -> new ArrayList<>())
+          .add(partition);
+    }
+    List<ShardCommand.SealGroup> groups = new ArrayList<>();
+    partitionsByLocation.forEach(
+        (location, members) -> groups.add(new ShardCommand.SealGroup(members, location)));
+    return execute(
+            ShardLocation.of(shard), new ShardCommand.Seal(groups), CommandResult.Covered.class)
+        .thenApply(CommandResult.Covered::partitions);
+  }
+
+  /** Retires the partitions that are sealed and empty, and returns those that are now retired. */
+  public CompletableFuture<List<PartitionId>> retirePartitions(
+      ShardInfo shard, List<PartitionId> partitions) {
+    return execute(
+            ShardLocation.of(shard),
+            new ShardCommand.Retire(partitions),
+            CommandResult.Covered.class)
+        .thenApply(CommandResult.Covered::partitions);
+  }
+
+  /**
+   * Starts a move unless it has started, and returns its status. The source drives it from then on;
+   * call again until the phase is final. A move whose source does not own the partition is reported
+   * as aborted.
+   */
+  public CompletableFuture<MoveStatus> startMove(ShardInfo source, MoveId move, ShardInfo target) {
+    return sendToLeader(
+        ShardLocation.of(source),
+        ShardMessages.CONTROL_MOVE,
+        new MoveRequest(source.id(), move, ShardLocation.of(target)),
+        ATTEMPT_TIMEOUT);
+  }
+
+  /** Like {@link #startMove}, but asks for an abort. A move that has activated still completes. */
+  public CompletableFuture<MoveStatus> abortMove(ShardInfo source, MoveId move) {
+    return sendToLeader(
+        ShardLocation.of(source),
+        ShardMessages.CONTROL_MOVE,
+        new MoveRequest(source.id(), move, null),
+        ATTEMPT_TIMEOUT);
+  }
+
+  /** Calls {@link ReplicatedGroup#changeVoters} on the leader. */
+  public CompletableFuture<Void> changeVoters(
+      ShardInfo shard, List<NodeId> expectedVoters, List<NodeId> newVoters) {
+    return sendToLeader(
+            ShardLocation.of(shard),
+            ShardMessages.CHANGE_VOTERS,
+            new VoterChangeRequest(shard.id(), expectedVoters, newVoters),
+            VOTER_CHANGE_TIMEOUT)
+        .thenAccept(_ -> {});
+  }
+
+  /** Calls {@link ReplicatedGroup#transferLeadership} on the leader. */
+  public CompletableFuture<Void> transferLeadership(ShardInfo shard, NodeId target) {
+    return sendToLeader(
+            ShardLocation.of(shard),
+            ShardMessages.TRANSFER_LEADERSHIP,
+            new LeadershipTransferRequest(shard.id(), target),
+            ATTEMPT_TIMEOUT)
+        .thenAccept(_ -> {});
+  }
+
+  /** Appends any command to the log of {@code shard}. */
+  public <R extends CommandResult> CompletableFuture<R> execute(
+      ShardLocation shard, ShardCommand command, Class<R> resultType) {
+    return sendToLeader(
+            shard,
+            ShardMessages.COMMAND,
+            new CommandRequest(shard.shardId(), command),
+            ATTEMPT_TIMEOUT)
+        .thenApply(resultType::cast);
+  }
+
+  private CompletableFuture<Void> executeWithoutResult(ShardInfo shard, ShardCommand command) {
+    return execute(ShardLocation.of(shard), command, CommandResult.Done.class).thenAccept(_ -> {});
+  }
+
+  private <Q, R> CompletableFuture<R> sendToLeader(
+      ShardLocation shard,
+      MessageType<Q, LeaderReply<R>> type,
+      Q request,
+      Duration attemptTimeout) {
+    LeaderCall<R> call =
+        new LeaderCall<>(shard, leader -> transport.send(leader, type, request, attemptTimeout));
+    call.startAttempt();
+    return call.result;
+  }
+
+  /** One operation. Only one of its steps runs at a time. */
+  private final class LeaderCall<R> {
+    final ShardLocation shard;
+    final Function<NodeId, CompletableFuture<LeaderReply<R>>> sender;
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    final long deadlineNanos = executor.getMonotonicNanos() + RETRY_PERIOD.toNanos();
+
+    LeaderCall(ShardLocation shard, Function<NodeId, CompletableFuture<LeaderReply<R>>> sender) {
+      this.shard = shard;
+      this.sender = sender;
+    }
+
+    void startAttempt() {
+      Leader cached = leaderDirectory.findCachedLeader(shard.shardId());
+      if (cached != null) {
+        sendRequest(cached.node());
+        return;
+      }
+      var _ =
+          leaderDirectory
+              .probeLeader(shard)
+              .thenAccept(
+                  found ->
+                      found.ifPresentOrElse(
+                          leader -> sendRequest(leader.node()),
+                          () -> retryOrFail("no replica is the leader")));
+    }
+
+    void sendRequest(NodeId leader) {
+      var _ =
+          sender
+              .apply(leader)
+              .exceptionally(LeaderReply::fromFailure)
+              .thenAccept(
+                  reply -> {
+                    switch (reply) {
+                      case LeaderReply.Accepted<R>(R value) -> result.complete(value);
+                      case LeaderReply.Failed<R> failed -> {
+                        leaderDirectory.invalidateLeader(shard.shardId(), leader);
+                        retryOrFail(failed.message());
+                      }
+                    }
+                  });
+    }
+
+    void retryOrFail(String reason) {
+      if (executor.getMonotonicNanos() - deadlineNanos < 0) {
+        executor.schedule(RETRY_DELAY, this::startAttempt);
+      } else {
+        result.completeExceptionally(
+            ErrorType.UNAVAILABLE.createException(
+                "shard %s did not confirm the command: %s", shard.shardId(), reason));
+      }
+    }
+  }
+}

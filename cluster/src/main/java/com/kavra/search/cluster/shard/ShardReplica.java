@@ -1,0 +1,225 @@
+package com.kavra.search.cluster.shard;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.ImmutableSortedSet;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.protocol.BatchResult;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.shard.protocol.EntryResult;
+import com.kavra.search.cluster.shard.protocol.LeaderReply;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.cluster.shard.protocol.WriteBatch;
+import com.kavra.search.cluster.shard.state.ShardDirectory;
+import com.kavra.search.cluster.shard.state.ShardSnapshot;
+import com.kavra.search.cluster.shard.state.ShardStateMachine;
+import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.ReadBarrierException;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One node's copy of a shard: its state machine, and its member of the shard's replicated group.
+ * Thread-safe unless a method says otherwise.
+ */
+public final class ShardReplica {
+  /** Partition sizes in a report are at most this old. */
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
+
+  private final ShardId shardId;
+  private final ShardDirectory directory;
+  private final ShardStateMachine stateMachine;
+  private final ReplicatedGroup<EntryResult> group;
+  private final SerialExecutor writerExecutor;
+  private final WriteBatcher writeBatcher;
+  private volatile boolean isClosed;
+  private volatile PartitionSizes partitionSizes =
+      new PartitionSizes(ImmutableSortedMap.of(), ImmutableSortedSet.of());
+  private boolean isSizeUpdateScheduled;
+
+  private record PartitionSizes(
+      SortedMap<PartitionId, PartitionStatistics> statistics,
+      SortedSet<PartitionId> sealedPartitions) {}
+
+  /** Called on the writer thread. */
+  ShardReplica(
+      ShardId shardId,
+      ShardDirectory directory,
+      ShardStateMachine stateMachine,
+      ReplicatedGroup<EntryResult> group,
+      SerialExecutor writerExecutor,
+      ShardSettings settings) {
+    this.shardId = shardId;
+    this.directory = directory;
+    this.stateMachine = stateMachine;
+    this.group = group;
+    this.writerExecutor = writerExecutor;
+    writeBatcher =
+        new WriteBatcher(
+            group, () -> stateMachine.getEngine().isBufferFull(), writerExecutor, settings);
+    stateMachine.setPublishAction(this::scheduleSizeUpdate);
+    updatePartitionSizes();
+  }
+
+  public ShardId getShardId() {
+    return shardId;
+  }
+
+  /**
+   * Completes when {@link #acquireSnapshot} includes every write that was acknowledged before this
+   * call (I5). See {@link ReplicatedGroup#awaitReadBarrier}.
+   */
+  public CompletableFuture<Void> awaitReadBarrier() {
+    return group.awaitReadBarrier();
+  }
+
+  /**
+   * Returns the newest snapshot, which the caller releases. Takes no lock.
+   *
+   * @throws ReadBarrierException if the replica has not started to apply its log, or has closed
+   */
+  public ShardSnapshot acquireSnapshot() {
+    ShardSnapshot snapshot = stateMachine.acquireSnapshot();
+    if (snapshot == null) {
+      throw new ReadBarrierException(null, "the replica of shard " + shardId + " is not open");
+    }
+    return snapshot;
+  }
+
+  /** Passes the read barrier and acquires a snapshot. May complete on an I/O thread. */
+  public CompletableFuture<ShardSnapshot> readSnapshot() {
+    return awaitReadBarrier().thenApply(_ -> acquireSnapshot());
+  }
+
+  public ShardReport getReport() {
+    PartitionSizes sizes = partitionSizes;
+    return new ShardReport(
+        shardId,
+        group.getStatus(),
+        group.getAppliedIndex(),
+        sizes.statistics(),
+        sizes.sealedPartitions(),
+        stateMachine.getEngine().getStatistics());
+  }
+
+  public ReplicatedGroup<EntryResult> getGroup() {
+    return group;
+  }
+
+  public SerialExecutor getWriterExecutor() {
+    return writerExecutor;
+  }
+
+  public ShardDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Returns the state machine, for use on the writer thread. */
+  public ShardStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Runs {@code task} on the writer thread after {@code delay}, unless the replica has closed. */
+  public void scheduleWhileOpen(Duration delay, Runnable task) {
+    writerExecutor.schedule(
+        delay,
+        () -> {
+          if (!isClosed) {
+            task.run();
+          }
+        });
+  }
+
+  /**
+   * On the leader, appends {@code command}. Completes and fails like {@link
+   * ReplicatedGroup#append}.
+   */
+  public CompletableFuture<CommandResult> appendCommand(ShardCommand command) {
+    return group
+        .append(new ShardEntry.Command(command).encode())
+        .thenApply(CommandResult.class::cast);
+  }
+
+  CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch) {
+    CompletableFuture<LeaderReply<BatchResult>> reply = new CompletableFuture<>();
+    writerExecutor.execute(() -> writeBatcher.addBatch(batch, reply));
+    return reply;
+  }
+
+  /** Appends a command of another node, if this replica is in a position to. */
+  CompletableFuture<CommandResult> submitCommand(ShardCommand command) {
+    return command instanceof ShardCommand.Import request
+        ? writerExecutor.submit(() -> appendImport(request))
+        : appendCommand(command);
+  }
+
+  /**
+   * A replica that lacks the files copies a checkpoint from one that has applied the record, so a
+   * majority of the voters that will apply it must have them. Only the leader knows those voters.
+   */
+  private CompletableFuture<CommandResult> appendImport(ShardCommand.Import request) {
+    GroupStatus status = group.getStatus();
+    long stagedVoterCount =
+        status.voters().stream().filter(request.stagedReplicas()::contains).count();
+    boolean isApplicable =
+        !status.isChangingVoters()
+            && stagedVoterCount * 2 > status.voters().size()
+            && stateMachine.getImports().isPrepared(request.export());
+    return appendCommand(
+        isApplicable && status.isLeader()
+            ? request
+            : new ShardCommand.InspectImport(request.move()));
+  }
+
+  CompletableFuture<Void> close() {
+    return writerExecutor.submit(
+        () -> {
+          isClosed = true;
+          writeBatcher.close();
+          stateMachine.notifyListeners();
+          return group
+              .close()
+              .handle((_, _) -> stateMachine)
+              .thenComposeAsync(ShardStateMachine::close, writerExecutor);
+        });
+  }
+
+  private void scheduleSizeUpdate() {
+    if (!isSizeUpdateScheduled) {
+      isSizeUpdateScheduled = true;
+      scheduleWhileOpen(REPORT_INTERVAL, this::updatePartitionSizes);
+    }
+  }
+
+  private void updatePartitionSizes() {
+    isSizeUpdateScheduled = false;
+    ImmutableSortedMap.Builder<PartitionId, PartitionStatistics> sizes =
+        ImmutableSortedMap.naturalOrder();
+    stateMachine
+        .getMetadata()
+        .getPartitions()
+        .getStates()
+        .forEach(
+            (partition, state) -> {
+              if (state.phase().isOwned() || state.phase() == PartitionPhase.FENCED) {
+                sizes.put(partition, stateMachine.getEngine().getPartitionStatistics(partition));
+              }
+            });
+    partitionSizes =
+        new PartitionSizes(
+            sizes.buildOrThrow(),
+            ImmutableSortedSet.copyOf(
+                stateMachine.getMetadata().getPartitions().getSealedPartitions()));
+  }
+}

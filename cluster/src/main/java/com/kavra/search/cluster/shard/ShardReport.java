@@ -1,0 +1,23 @@
+package com.kavra.search.cluster.shard;
+
+import com.kavra.search.engine.EngineStatistics;
+import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.replication.GroupStatus;
+import java.util.SortedMap;
+import java.util.SortedSet;
+
+/**
+ * The role and the load of one replica, for the controller and for metrics.
+ *
+ * @param partitions the sizes of the owned and the fenced partitions, at most a moment old
+ * @param sealedPartitions those of {@code partitions} that were sealed at that moment
+ */
+public record ShardReport(
+    ShardId shardId,
+    GroupStatus group,
+    long appliedIndex,
+    SortedMap<PartitionId, PartitionStatistics> partitions,
+    SortedSet<PartitionId> sealedPartitions,
+    EngineStatistics engine) {}

@@ -1,0 +1,30 @@
+package com.kavra.search.cluster.shard;
+
+import java.time.Duration;
+
+/**
+ * Limits and periods shared by the shard replicas of one node.
+ *
+ * @param maxEntryBytes the leader adds no further write batch to a log entry of this size
+ * @param pipelineThresholdBytes while one entry is in flight, a second is appended only once this
+ *     many bytes wait; journal/write-batching.md has the measurements
+ * @param maxQueuedBytes the leader answers 429 when this many bytes wait for a log entry
+ * @param tombstoneRetention far longer than the longest search, which therefore never finds one id
+ *     in two generations
+ * @param sessionIdleTimeout far longer than a coordinator retries a write
+ */
+public record ShardSettings(
+    int maxEntryBytes,
+    int pipelineThresholdBytes,
+    int maxQueuedBytes,
+    Duration tombstoneRetention,
+    Duration sessionIdleTimeout) {
+  public static final ShardSettings DEFAULT =
+      new ShardSettings(
+          512 << 10, 32 << 10, 32 << 20, Duration.ofMinutes(10), Duration.ofMinutes(10));
+
+  public ShardSettings withTombstoneRetention(Duration retention) {
+    return new ShardSettings(
+        maxEntryBytes, pipelineThresholdBytes, maxQueuedBytes, retention, sessionIdleTimeout);
+  }
+}

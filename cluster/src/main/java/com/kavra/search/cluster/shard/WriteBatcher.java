@@ -1,0 +1,143 @@
+package com.kavra.search.cluster.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.cluster.shard.protocol.BatchResult;
+import com.kavra.search.cluster.shard.protocol.EntryResult;
+import com.kavra.search.cluster.shard.protocol.LeaderReply;
+import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.cluster.shard.protocol.WriteBatch;
+import com.kavra.search.replication.FollowerProgress;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On a shard's leader, packs the write batches of all coordinators into log entries.
+ *
+ * <p>An entry has a fixed cost of about a millisecond of CPU, so batches wait while one is in
+ * flight and then leave together: entries grow with the load, and an idle shard adds no delay. A
+ * second entry overlaps the first only when it is large enough to be worth that cost. Confined to
+ * the writer thread.
+ */
+final class WriteBatcher {
+  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+
+  private final ReplicatedGroup<EntryResult> group;
+  private final BooleanSupplier isLocalBufferFull;
+  private final SerialExecutor writerExecutor;
+  private final ShardSettings settings;
+  private final Queue<QueuedBatch> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private int entriesInFlight;
+  private boolean isClosed;
+
+  private record QueuedBatch(WriteBatch batch, CompletableFuture<LeaderReply<BatchResult>> reply) {}
+
+  WriteBatcher(
+      ReplicatedGroup<EntryResult> group,
+      BooleanSupplier isLocalBufferFull,
+      SerialExecutor writerExecutor,
+      ShardSettings settings) {
+    this.group = group;
+    this.isLocalBufferFull = isLocalBufferFull;
+    this.writerExecutor = writerExecutor;
+    this.settings = settings;
+  }
+
+  /** Queues {@code batch} for the next entry, or refuses it. Always completes {@code reply}. */
+  void addBatch(WriteBatch batch, CompletableFuture<LeaderReply<BatchResult>> reply) {
+    if (isClosed || !group.getStatus().isLeader()) {
+      reply.complete(
+          new LeaderReply.Failed<>(LeaderReply.Reason.NOT_LEADER, "the replica is not the leader"));
+    } else if (queuedBytes >= settings.maxQueuedBytes()) {
+      reply.complete(
+          new LeaderReply.Failed<>(
+              LeaderReply.Reason.BUSY,
+              "the shard's write queue is at its limit of "
+                  + settings.maxQueuedBytes()
+                  + " bytes"));
+    } else if (!batch.hasColumnUpdate() && isBufferFull()) {
+      reply.complete(
+          new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, ShardEntry.Writes.BUFFER_FULL_MESSAGE));
+    } else {
+      queue.add(new QueuedBatch(batch, reply));
+      queuedBytes += batch.getSizeBytes();
+      appendEntries();
+    }
+  }
+
+  /** Refuses the queued batches and all later ones. */
+  void close() {
+    isClosed = true;
+    List<QueuedBatch> refused = List.copyOf(queue);
+    queue.clear();
+    refused.forEach(queued -> addBatch(queued.batch(), queued.reply()));
+  }
+
+  private void appendEntries() {
+    while (!queue.isEmpty()
+        && (entriesInFlight == 0
+            || (entriesInFlight < MAX_ENTRIES_IN_FLIGHT
+                && queuedBytes >= settings.pipelineThresholdBytes()))) {
+      List<QueuedBatch> members = pollEntryMembers();
+      ShardEntry entry =
+          new ShardEntry.Writes(
+              Math.max(0, writerExecutor.getEpochMillis()),
+              isBufferFull(),
+              members.stream().map(QueuedBatch::batch).toList());
+      entriesInFlight++;
+      var _ =
+          group
+              .append(entry.encode())
+              .whenComplete((result, failure) -> finishEntry(members, result, failure));
+    }
+  }
+
+  private List<QueuedBatch> pollEntryMembers() {
+    List<QueuedBatch> members = new ArrayList<>();
+    long entryBytes = 0;
+    do {
+      QueuedBatch next = queue.remove();
+      members.add(next);
+      entryBytes += next.batch().getSizeBytes();
+    } while (!queue.isEmpty()
+        && entryBytes + queue.element().batch().getSizeBytes() <= settings.maxEntryBytes());
+    queuedBytes -= entryBytes;
+    return members;
+  }
+
+  private void finishEntry(
+      List<QueuedBatch> members, @Nullable EntryResult result, @Nullable Throwable failure) {
+    entriesInFlight--;
+    writerExecutor.execute(this::appendEntries);
+    for (int i = 0; i < members.size(); i++) {
+      members
+          .get(i)
+          .reply()
+          .complete(
+              result instanceof EntryResult.Writes writes
+                  ? new LeaderReply.Accepted<>(writes.results().get(i))
+                  : LeaderReply.fromFailure(requireNonNull(failure)));
+    }
+  }
+
+  /** A follower never blocks on its buffer, so the leader stops for the fullest replica. */
+  private boolean isBufferFull() {
+    if (isLocalBufferFull.getAsBoolean()) {
+      return true;
+    }
+    for (FollowerProgress follower : group.getFollowerProgress()) {
+      if (follower.backlogBytes() > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

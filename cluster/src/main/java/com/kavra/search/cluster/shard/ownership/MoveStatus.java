@@ -1,0 +1,21 @@
+package com.kavra.search.cluster.shard.ownership;
+
+/**
+ * The progress of a move. A final phase is quorum-applied; everything else is informational.
+ *
+ * @param copiedBytes what the slowest live replica of the target has downloaded
+ * @param totalBytes the size of the exported files, or 0 while it is unknown
+ * @param pendingChangeCount documents that changed on the source and have not reached the target
+ * @param estimatedRemainingMillis the time left for the copy at its rate so far, or -1 if unknown
+ */
+public record MoveStatus(
+    MovePhase phase,
+    long copiedBytes,
+    long totalBytes,
+    long pendingChangeCount,
+    long estimatedRemainingMillis) {
+  /** Returns a status that has no figures. */
+  public static MoveStatus of(MovePhase phase) {
+    return new MoveStatus(phase, 0, 0, 0, phase.isFinal() ? 0 : -1);
+  }
+}

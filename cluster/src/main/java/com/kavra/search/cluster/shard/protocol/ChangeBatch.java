@@ -1,0 +1,19 @@
+package com.kavra.search.cluster.shard.protocol;
+
+import com.kavra.search.model.mapping.IndexSchema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current state of the documents of a moving partition whose {@code _seq_no} is in a range.
+ * These are results, not requests, so the target evaluates no condition again.
+ *
+ * @param endSequenceNumber exclusive
+ * @param encodedStates a sequence of {@link DocumentState#CODEC} values
+ * @param schema the source's schema, if the target has an older one
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+public record ChangeBatch(
+    long firstSequenceNumber,
+    long endSequenceNumber,
+    byte[] encodedStates,
+    @Nullable IndexSchema schema) {}

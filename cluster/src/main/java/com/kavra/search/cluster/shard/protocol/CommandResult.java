@@ -1,0 +1,37 @@
+package com.kavra.search.cluster.shard.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.kavra.search.cluster.shard.ownership.MovePhase;
+import com.kavra.search.model.PartitionId;
+import java.util.List;
+
+/** What applying a {@link ShardCommand} produced. A sender sees it once it is quorum-applied. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface CommandResult extends EntryResult {
+  /** The result of a command that has nothing to report. */
+  record Done() implements CommandResult {}
+
+  /** The named partitions that are now sealed, or retired, whether by this command or before. */
+  record Covered(List<PartitionId> partitions) implements CommandResult {}
+
+  record SessionOpened(long sessionId) implements CommandResult {}
+
+  /** Where a move stands in the source's log. */
+  record SourceState(MovePhase phase) implements CommandResult {}
+
+  /**
+   * Where a move stands in the target's log.
+   *
+   * @param nextSequenceNumber while importing, the target holds every change below this
+   */
+  record TargetState(ImportPhase phase, long nextSequenceNumber, long schemaEpoch)
+      implements CommandResult {}
+
+  /** The states of a move on its target. The last two are final. */
+  enum ImportPhase {
+    NOT_STARTED,
+    IMPORTING,
+    ACTIVATED,
+    ABORTED
+  }
+}

@@ -1,0 +1,107 @@
+package com.kavra.search.cluster.shard.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.kavra.search.cluster.shard.ownership.ExportId;
+import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log record that is not a client write. Every command is idempotent, so a sender repeats it
+ * after any failure, and a late duplicate changes nothing.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ShardCommand {
+  Codec<ShardCommand> CODEC = Codec.ofRecord(ShardCommand.class);
+
+  /** Adopts {@code schema}, unless the shard has its epoch or a later one. */
+  record ChangeSchema(IndexSchema schema) implements ShardCommand {}
+
+  /** Makes the shard refuse all later reads and writes. */
+  record DeleteIndex() implements ShardCommand {}
+
+  /** Creates those of {@code partitions} that the log has never named, empty and unsealed. */
+  record CreatePartitions(List<PartitionId> partitions) implements ShardCommand {}
+
+  /** Seals the owned partitions of {@code groups}. Results in {@link CommandResult.Covered}. */
+  record Seal(List<SealGroup> groups) implements ShardCommand {}
+
+  /** Partitions to seal whose successors in the next generation are on one shard. */
+  record SealGroup(List<PartitionId> partitions, ShardLocation nextGeneration) {}
+
+  /**
+   * Retires those partitions that are sealed and empty. Results in {@link CommandResult.Covered}.
+   */
+  record Retire(List<PartitionId> partitions) implements ShardCommand {}
+
+  /** Registers a write session (I3). Results in {@link CommandResult.SessionOpened}. */
+  record OpenSession() implements ShardCommand {}
+
+  /** Ends the write sessions that no entry after {@code logIndex} has used. */
+  record ExpireSessions(long logIndex) implements ShardCommand {}
+
+  /** Removes tombstones older than {@code limitMillis} from the partitions that are not moving. */
+  record ExpireTombstones(long limitMillis) implements ShardCommand {}
+
+  /** A step of a move in the source's log. Results in {@link CommandResult.SourceState}. */
+  sealed interface SourceCommand extends ShardCommand {
+    MoveId move();
+  }
+
+  /** Starts to track the partition's changes. The source's leader then drives the move. */
+  record BeginMove(MoveId move, ShardLocation target) implements SourceCommand {}
+
+  /** Asks the source's leader to abort the move. Before {@link BeginMove}, it prevents the move. */
+  record RequestAbort(MoveId move) implements SourceCommand {}
+
+  /** Stops the reads and writes of the partition, unless an abort was requested. */
+  record Fence(MoveId move) implements SourceCommand {}
+
+  /** Removes the partition. Proposed only once {@link Activate} is quorum-applied. */
+  record Drop(MoveId move) implements SourceCommand {}
+
+  /** Takes the partition back. Proposed only once {@link Abort} is quorum-applied. */
+  record Reclaim(MoveId move) implements SourceCommand {}
+
+  /** A step of a move in the target's log. Results in {@link CommandResult.TargetState}. */
+  sealed interface TargetCommand extends ShardCommand {
+    MoveId move();
+  }
+
+  /** Changes nothing. Tells a new leader of the source how far the target has got. */
+  record InspectImport(MoveId move) implements TargetCommand {}
+
+  /**
+   * Attaches an export as a hidden partition. Only the first import of a move takes effect.
+   *
+   * @param stagedReplicas the replicas that hold the export's files durably
+   * @param schema the source's schema when it made the export
+   */
+  record Import(ExportId export, List<NodeId> stagedReplicas, IndexSchema schema)
+      implements TargetCommand {
+    @Override
+    public MoveId move() {
+      return export.move();
+    }
+  }
+
+  /** Stores later changes in the hidden partition, if they directly follow what it holds. */
+  record ApplyChanges(MoveId move, ChangeBatch changes) implements TargetCommand {}
+
+  /**
+   * Stores the last changes and takes ownership. Proposed only once {@link Fence} is
+   * quorum-applied.
+   *
+   * @param nextGeneration the partition's seal, as in {@link PartitionState}
+   */
+  record Activate(MoveId move, ChangeBatch changes, @Nullable ShardLocation nextGeneration)
+      implements TargetCommand {}
+
+  /** Ensures that the move never activates, unless it already has. */
+  record Abort(MoveId move) implements TargetCommand {}
+}

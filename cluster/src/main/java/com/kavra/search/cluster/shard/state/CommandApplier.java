@@ -1,0 +1,121 @@
+package com.kavra.search.cluster.shard.state;
+
+import com.kavra.search.cluster.shard.ownership.ExportId;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.engine.PreparedImport;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.PartitionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the log records that are not client writes. Confined to the writer thread. */
+final class CommandApplier {
+  private final ShardMetadata metadata;
+  private final ShardEngine engine;
+  private final MoveApplier moveApplier;
+
+  CommandApplier(
+      ShardMetadata metadata,
+      ShardEngine engine,
+      Function<ExportId, @Nullable PreparedImport> preparedImports) {
+    this.metadata = metadata;
+    this.engine = engine;
+    this.moveApplier = new MoveApplier(metadata, engine, preparedImports);
+  }
+
+  CommandResult applyCommand(long logIndex, ShardCommand command) {
+    return switch (command) {
+      case ShardCommand.ChangeSchema change ->
+          runAction(() -> metadata.upgradeSchema(change.schema(), engine));
+      case ShardCommand.DeleteIndex _ -> runAction(metadata::markIndexDeleted);
+      case ShardCommand.CreatePartitions create ->
+          runAction(() -> createPartitions(create.partitions()));
+      case ShardCommand.Seal seal -> sealPartitions(seal.groups());
+      case ShardCommand.Retire retire -> retirePartitions(retire.partitions());
+      case ShardCommand.OpenSession _ ->
+          new CommandResult.SessionOpened(metadata.getSessions().openSession(logIndex));
+      case ShardCommand.ExpireSessions expire ->
+          runAction(() -> metadata.getSessions().expireSessionsIdleSince(expire.logIndex()));
+      case ShardCommand.ExpireTombstones expire ->
+          runAction(() -> expireTombstones(expire.limitMillis()));
+      case ShardCommand.SourceCommand step -> moveApplier.applySourceCommand(step);
+      case ShardCommand.TargetCommand step -> moveApplier.applyTargetCommand(step);
+    };
+  }
+
+  private static CommandResult runAction(Runnable action) {
+    action.run();
+    return new CommandResult.Done();
+  }
+
+  private void createPartitions(List<PartitionId> partitions) {
+    Map<PartitionId, PartitionState> changes = new TreeMap<>();
+    for (PartitionId partition : partitions) {
+      if (getState(partition).equals(PartitionState.UNKNOWN)) {
+        changes.put(partition, PartitionState.UNKNOWN.withPhase(PartitionPhase.ACTIVE, null));
+      }
+    }
+    metadata.putPartitionStates(changes);
+  }
+
+  private CommandResult sealPartitions(List<ShardCommand.SealGroup> groups) {
+    Map<PartitionId, PartitionState> changes = new TreeMap<>();
+    List<PartitionId> covered = new ArrayList<>();
+    for (ShardCommand.SealGroup group : groups) {
+      for (PartitionId partition : group.partitions()) {
+        PartitionState state = getState(partition);
+        if (state.isSealed()) {
+          covered.add(partition);
+        } else if (state.phase().isOwned()) {
+          changes.put(partition, state.withNextGeneration(group.nextGeneration()));
+          covered.add(partition);
+        }
+      }
+    }
+    metadata.putPartitionStates(changes);
+    return new CommandResult.Covered(covered);
+  }
+
+  private CommandResult retirePartitions(List<PartitionId> partitions) {
+    Map<PartitionId, PartitionState> changes = new TreeMap<>();
+    List<PartitionId> covered = new ArrayList<>();
+    for (PartitionId partition : partitions) {
+      PartitionState state = getState(partition);
+      if (state.phase() == PartitionPhase.RETIRED) {
+        covered.add(partition);
+      } else if (state.phase() == PartitionPhase.ACTIVE && state.isSealed() && isEmpty(partition)) {
+        engine.dropPartition(partition);
+        changes.put(partition, state.withPhase(PartitionPhase.RETIRED, null));
+        covered.add(partition);
+      }
+    }
+    metadata.putPartitionStates(changes);
+    return new CommandResult.Covered(covered);
+  }
+
+  /**
+   * Skips moving partitions. On a source, the target would never learn of a delete whose tombstone
+   * had gone. On a target, the two copies would differ.
+   */
+  private void expireTombstones(long limitMillis) {
+    engine.expireTombstones(
+        partition -> getState(partition).phase() == PartitionPhase.ACTIVE, limitMillis);
+  }
+
+  private boolean isEmpty(PartitionId partition) {
+    PartitionStatistics statistics = engine.getPartitionStatistics(partition);
+    return statistics.documentCount() == 0 && statistics.tombstoneCount() == 0;
+  }
+
+  private PartitionState getState(PartitionId partition) {
+    return metadata.getPartitions().getState(partition);
+  }
+}

@@ -1,0 +1,218 @@
+package com.kavra.search.cluster.shard.state;
+
+import com.kavra.search.cluster.shard.ownership.ExportId;
+import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.MovePhase;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.ChangeBatch;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.shard.protocol.CommandResult.ImportPhase;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.PreparedImport;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.replication.CheckpointRequiredException;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the steps of partition moves, with the transitions that {@link PartitionPhase} lists.
+ *
+ * <p>A step whose epoch or phase does not match changes nothing, and its result tells the sender
+ * where the move stands. Of {@code Activate} and {@code Abort}, the first in the target's log wins
+ * (I10). Confined to the writer thread.
+ */
+final class MoveApplier {
+  private final ShardMetadata metadata;
+  private final ShardEngine engine;
+  private final Function<ExportId, @Nullable PreparedImport> preparedImports;
+
+  /**
+   * @param preparedImports hands over the loaded files of an export, if this replica has them
+   */
+  MoveApplier(
+      ShardMetadata metadata,
+      ShardEngine engine,
+      Function<ExportId, @Nullable PreparedImport> preparedImports) {
+    this.metadata = metadata;
+    this.engine = engine;
+    this.preparedImports = preparedImports;
+  }
+
+  CommandResult.SourceState applySourceCommand(ShardCommand.SourceCommand command) {
+    MoveId move = command.move();
+    switch (command) {
+      case ShardCommand.BeginMove begin -> beginMove(move, begin.target());
+      case ShardCommand.RequestAbort _ -> requestAbort(move);
+      case ShardCommand.Fence _ -> fencePartition(move);
+      case ShardCommand.Drop _ -> dropPartition(move);
+      case ShardCommand.Reclaim _ -> reclaimPartition(move);
+    }
+    // A move that has not begun is waiting for an earlier move of the partition to end.
+    return new CommandResult.SourceState(
+        Objects.requireNonNullElse(metadata.findSourcePhase(move), MovePhase.EXPORTING));
+  }
+
+  CommandResult.TargetState applyTargetCommand(ShardCommand.TargetCommand command) {
+    MoveId move = command.move();
+    switch (command) {
+      case ShardCommand.InspectImport _ -> {}
+      case ShardCommand.Import request -> importPartition(request);
+      case ShardCommand.ApplyChanges request -> {
+        if (canApplyChanges(move, request.changes())) {
+          applyChanges(move.partition(), request.changes());
+        }
+      }
+      case ShardCommand.Activate request -> activatePartition(request);
+      case ShardCommand.Abort _ -> abortImport(move);
+    }
+    return new CommandResult.TargetState(
+        getImportPhase(move),
+        engine.getNextSequenceNumber(move.partition()),
+        metadata.getSchema().epoch());
+  }
+
+  private void beginMove(MoveId move, ShardLocation target) {
+    PartitionState state = getState(move);
+    if (state.phase() == PartitionPhase.ACTIVE && move.epoch() > state.epoch()) {
+      putState(move, state.withEpoch(move.epoch()).withPhase(PartitionPhase.EXPORTING, target));
+      metadata.addOutgoingMove(new OutgoingMove(move));
+    } else {
+      preventMove(move);
+    }
+  }
+
+  private void requestAbort(MoveId move) {
+    OutgoingMove outgoing = findOutgoingMove(move);
+    if (outgoing != null) {
+      outgoing.requestAbort();
+    } else {
+      preventMove(move);
+    }
+  }
+
+  private void fencePartition(MoveId move) {
+    OutgoingMove outgoing = findOutgoingMove(move);
+    if (outgoing != null && !outgoing.isAbortRequested()) {
+      PartitionState state = getState(move);
+      putState(move, state.withPhase(PartitionPhase.FENCED, state.successor()));
+    }
+  }
+
+  private void dropPartition(MoveId move) {
+    PartitionState state = getState(move);
+    if (state.isInPhase(PartitionPhase.FENCED, move.epoch())) {
+      engine.dropPartition(move.partition());
+      metadata.removeOutgoingMove(move.partition());
+      putState(move, state.withPhase(PartitionPhase.MOVED, state.successor()).withMoveCompleted());
+    }
+  }
+
+  private void reclaimPartition(MoveId move) {
+    if (findOutgoingMove(move) != null) {
+      metadata.removeOutgoingMove(move.partition());
+      putState(move, getState(move).withPhase(PartitionPhase.ACTIVE, null));
+    }
+  }
+
+  private void importPartition(ShardCommand.Import request) {
+    MoveId move = request.move();
+    PartitionState state = getState(move);
+    boolean holdsNoData =
+        state.phase() == PartitionPhase.ABSENT || state.phase() == PartitionPhase.MOVED;
+    if (!holdsNoData || move.epoch() <= state.epoch()) {
+      return;
+    }
+    PreparedImport prepared = preparedImports.apply(request.export());
+    if (prepared == null) {
+      throw new CheckpointRequiredException(
+          "this replica lacks the files of export " + request.export());
+    }
+    metadata.upgradeSchema(request.schema(), engine);
+    engine.attachPartition(prepared);
+    putState(move, state.withEpoch(move.epoch()).withPhase(PartitionPhase.IMPORTING, null));
+  }
+
+  private boolean canApplyChanges(MoveId move, ChangeBatch changes) {
+    return getState(move).isInPhase(PartitionPhase.IMPORTING, move.epoch())
+        && changes.firstSequenceNumber() == engine.getNextSequenceNumber(move.partition());
+  }
+
+  private void applyChanges(PartitionId partition, ChangeBatch changes) {
+    IndexSchema schema = changes.schema();
+    if (schema != null) {
+      metadata.upgradeSchema(schema, engine);
+    }
+    BinaryReader reader = new BinaryReader(changes.encodedStates());
+    while (reader.getRemainingBytes() > 0) {
+      engine.putDocumentState(partition, DocumentState.CODEC.read(reader));
+    }
+    engine.advanceSequenceNumber(partition, changes.endSequenceNumber());
+  }
+
+  private void activatePartition(ShardCommand.Activate request) {
+    MoveId move = request.move();
+    if (canApplyChanges(move, request.changes())) {
+      applyChanges(move.partition(), request.changes());
+      putState(
+          move,
+          getState(move)
+              .withPhase(PartitionPhase.ACTIVE, null)
+              .withNextGeneration(request.nextGeneration())
+              .withMoveCompleted());
+    }
+  }
+
+  private void abortImport(MoveId move) {
+    PartitionState state = getState(move);
+    if (state.isInPhase(PartitionPhase.IMPORTING, move.epoch())) {
+      engine.dropPartition(move.partition());
+      putState(move, state.withPhase(PartitionPhase.ABSENT, null));
+    } else {
+      preventMove(move);
+    }
+  }
+
+  /**
+   * Uses up the epoch of a move that has not begun here, so that a delayed step cannot begin it.
+   */
+  private void preventMove(MoveId move) {
+    PartitionState state = getState(move);
+    boolean isInOtherMove =
+        state.phase() == PartitionPhase.IMPORTING
+            || metadata.findOutgoingMove(move.partition()) != null;
+    if (move.epoch() > state.epoch() && !isInOtherMove) {
+      putState(move, state.withEpoch(move.epoch()));
+    }
+  }
+
+  private ImportPhase getImportPhase(MoveId move) {
+    PartitionState state = getState(move);
+    if (state.hasCompletedMove(move.epoch())) {
+      return ImportPhase.ACTIVATED;
+    }
+    if (state.isInPhase(PartitionPhase.IMPORTING, move.epoch())) {
+      return ImportPhase.IMPORTING;
+    }
+    return move.epoch() <= state.epoch() ? ImportPhase.ABORTED : ImportPhase.NOT_STARTED;
+  }
+
+  private @Nullable OutgoingMove findOutgoingMove(MoveId move) {
+    OutgoingMove outgoing = metadata.findOutgoingMove(move.partition());
+    return outgoing != null && outgoing.getId().equals(move) ? outgoing : null;
+  }
+
+  private PartitionState getState(MoveId move) {
+    return metadata.getPartitions().getState(move.partition());
+  }
+
+  private void putState(MoveId move, PartitionState state) {
+    metadata.putPartitionState(move.partition(), state);
+  }
+}

@@ -1,0 +1,126 @@
+package com.kavra.search.cluster.shard.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.replication.files.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one replica:
+ *
+ * <pre>
+ * log/              the replicated log
+ * checkpoints/N/    complete checkpoints; recovery uses the highest N
+ * engine/N/         the running engine's files, discarded at each start
+ * imports/EXPORT/   partitions that are arriving, until a checkpoint covers them
+ * exports/EXPORT/   partitions that are leaving, discarded at each start
+ * </pre>
+ *
+ * A directory whose name ends in {@code .partial} is still being written. The methods that touch
+ * the disk block, and throw {@link UncheckedIOException}.
+ */
+public record ShardDirectory(Path root) {
+  private static final String PARTIAL_SUFFIX = ".partial";
+
+  public Path getLogDirectory() {
+    return root.resolve("log");
+  }
+
+  public Path getExportsDirectory() {
+    return root.resolve("exports");
+  }
+
+  Path getCheckpointsDirectory() {
+    return root.resolve("checkpoints");
+  }
+
+  Path getEnginesDirectory() {
+    return root.resolve("engine");
+  }
+
+  Path getImportsDirectory() {
+    return root.resolve("imports");
+  }
+
+  /** Creates the directories durably, and removes what does not survive a restart. */
+  void prepareForOpen() {
+    deleteRecursively(getEnginesDirectory());
+    deleteRecursively(getExportsDirectory());
+    try {
+      for (Path directory :
+          List.of(
+              getCheckpointsDirectory(),
+              getEnginesDirectory(),
+              getImportsDirectory(),
+              getExportsDirectory())) {
+        Files.createDirectories(directory);
+      }
+      DurableFiles.syncDirectory(root);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the name that {@code directory} has while it is written. */
+  static Path toPartial(Path directory) {
+    return directory.resolveSibling(directory.getFileName() + PARTIAL_SUFFIX);
+  }
+
+  static boolean isPartial(String name) {
+    return name.endsWith(PARTIAL_SUFFIX);
+  }
+
+  static String removePartialSuffix(String name) {
+    return isPartial(name) ? name.substring(0, name.length() - PARTIAL_SUFFIX.length()) : name;
+  }
+
+  /** Returns the names in {@code directory}, sorted. */
+  public static List<String> listNames(Path directory) {
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.map(child -> String.valueOf(child.getFileName())).sorted().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void renameDurably(Path source, Path target) {
+    try {
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncDirectory(requireNonNull(target.getParent()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Deletes {@code directory} and its content, if it exists. */
+  static void deleteRecursively(Path directory) {
+    try {
+      DurableFiles.deleteRecursively(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Deletes {@code directory} on {@code fileExecutor}. After a failure, the next start removes it.
+   */
+  public static void deleteInBackground(Path directory, Executor fileExecutor) {
+    fileExecutor.execute(
+        () -> {
+          try {
+            DurableFiles.deleteRecursively(directory);
+          } catch (IOException e) {
+            LoggerFactory.getLogger(ShardDirectory.class)
+                .warn("Cannot delete {}: {}", directory, e.toString());
+          }
+        });
+  }
+}

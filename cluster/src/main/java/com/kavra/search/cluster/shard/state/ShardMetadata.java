@@ -1,0 +1,146 @@
+package com.kavra.search.cluster.shard.state;
+
+import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.MovePhase;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.ownership.PartitionTable;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a shard apart from its documents. A checkpoint stores all of it. Confined
+ * to the writer thread, and changed only by applying the log.
+ */
+public final class ShardMetadata {
+  private static final Codec<StoredFields> STORED_FIELDS_CODEC = Codec.ofRecord(StoredFields.class);
+
+  private final SessionTable sessions;
+  private final SortedMap<PartitionId, OutgoingMove> outgoingMoves = new TreeMap<>();
+  private IndexSchema schema = new IndexSchema(0, Mapping.EMPTY, AnalysisSettings.EMPTY);
+  private boolean isIndexDeleted;
+  private PartitionTable partitions = PartitionTable.EMPTY;
+
+  private record StoredFields(
+      IndexSchema schema, boolean isIndexDeleted, List<StoredPartition> partitions) {}
+
+  private record StoredPartition(PartitionId id, PartitionState state) {}
+
+  /** Creates the state of a shard whose log is empty. */
+  ShardMetadata() {
+    this(new SessionTable());
+  }
+
+  private ShardMetadata(SessionTable sessions) {
+    this.sessions = sessions;
+  }
+
+  public IndexSchema getSchema() {
+    return schema;
+  }
+
+  public boolean isIndexDeleted() {
+    return isIndexDeleted;
+  }
+
+  public PartitionTable getPartitions() {
+    return partitions;
+  }
+
+  /** Returns the moves of the partitions that are exporting or fenced, in partition order. */
+  public Collection<OutgoingMove> getOutgoingMoves() {
+    return Collections.unmodifiableCollection(outgoingMoves.values());
+  }
+
+  public @Nullable OutgoingMove findOutgoingMove(PartitionId partition) {
+    return outgoingMoves.get(partition);
+  }
+
+  /** Returns whether a write session has been unused since {@code logIndex}. */
+  public boolean hasSessionIdleSince(long logIndex) {
+    return sessions.hasSessionIdleSince(logIndex);
+  }
+
+  /** Returns where {@code move} stands on this shard as its source, or null if it has not begun. */
+  public @Nullable MovePhase findSourcePhase(MoveId move) {
+    PartitionState state = partitions.getState(move.partition());
+    OutgoingMove outgoing = outgoingMoves.get(move.partition());
+    if (outgoing != null && outgoing.getId().equals(move)) {
+      if (outgoing.isAbortRequested()) {
+        return MovePhase.ABORTING;
+      }
+      return state.phase() == PartitionPhase.FENCED ? MovePhase.CUTTING_OVER : MovePhase.EXPORTING;
+    }
+    if (state.hasCompletedMove(move.epoch())) {
+      return MovePhase.COMPLETED;
+    }
+    return move.epoch() <= state.epoch() ? MovePhase.ABORTED : null;
+  }
+
+  SessionTable getSessions() {
+    return sessions;
+  }
+
+  /** Adopts {@code newSchema} here and in {@code engine}, if its epoch is higher. */
+  void upgradeSchema(IndexSchema newSchema, ShardEngine engine) {
+    if (newSchema.epoch() > schema.epoch()) {
+      schema = newSchema;
+      engine.setSchema(newSchema);
+    }
+  }
+
+  void markIndexDeleted() {
+    isIndexDeleted = true;
+  }
+
+  void putPartitionStates(Map<PartitionId, PartitionState> states) {
+    partitions = partitions.withStates(states);
+  }
+
+  void putPartitionState(PartitionId partition, PartitionState state) {
+    putPartitionStates(Map.of(partition, state));
+  }
+
+  void addOutgoingMove(OutgoingMove move) {
+    outgoingMoves.put(move.getId().partition(), move);
+  }
+
+  void removeOutgoingMove(PartitionId partition) {
+    outgoingMoves.remove(partition);
+  }
+
+  void writeTo(BinaryWriter writer) {
+    sessions.writeTo(writer);
+    List<StoredPartition> storedPartitions =
+        partitions.getStates().entrySet().stream()
+            .map(entry -> new StoredPartition(entry.getKey(), entry.getValue()))
+            .toList();
+    STORED_FIELDS_CODEC.write(writer, new StoredFields(schema, isIndexDeleted, storedPartitions));
+    writer.writeList(outgoingMoves.values(), (output, move) -> move.writeTo(output));
+  }
+
+  static ShardMetadata readFrom(BinaryReader reader) {
+    ShardMetadata metadata = new ShardMetadata(SessionTable.readFrom(reader));
+    StoredFields fields = STORED_FIELDS_CODEC.read(reader);
+    metadata.schema = fields.schema();
+    metadata.isIndexDeleted = fields.isIndexDeleted();
+    SortedMap<PartitionId, PartitionState> states = new TreeMap<>();
+    fields.partitions().forEach(partition -> states.put(partition.id(), partition.state()));
+    metadata.partitions = new PartitionTable(states);
+    reader.readList(OutgoingMove::readFrom).forEach(metadata::addOutgoingMove);
+    return metadata;
+  }
+}

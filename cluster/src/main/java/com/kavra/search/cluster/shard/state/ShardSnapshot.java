@@ -1,0 +1,24 @@
+package com.kavra.search.cluster.shard.state;
+
+import com.kavra.search.cluster.shard.ownership.PartitionTable;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.model.mapping.IndexSchema;
+
+/**
+ * One replica's documents, schema and partition ownership at one log index (I5). Immutable and
+ * thread-safe. Whoever acquires a snapshot calls {@link #release} once.
+ *
+ * @param isIndexDeleted if true, the shard must answer no read
+ * @param engine also holds hidden and fenced partitions, so a reader always filters by {@code
+ *     partitions}
+ */
+public record ShardSnapshot(
+    long appliedIndex,
+    IndexSchema schema,
+    boolean isIndexDeleted,
+    PartitionTable partitions,
+    EngineSnapshot engine) {
+  public void release() {
+    engine.release();
+  }
+}

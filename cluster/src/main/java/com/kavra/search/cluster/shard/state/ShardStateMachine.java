@@ -1,0 +1,307 @@
+package com.kavra.search.cluster.shard.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.shard.ownership.ExportId;
+import com.kavra.search.cluster.shard.ownership.PartitionTable;
+import com.kavra.search.cluster.shard.protocol.EntryResult;
+import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.engine.EngineFactory;
+import com.kavra.search.engine.PreparedImport;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.files.FileSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a shard's log to its engine and metadata, publishes snapshots, and recovers from
+ * checkpoints. Confined to the writer thread, except for {@link #acquireSnapshot} and {@link
+ * #getEngine}.
+ */
+public final class ShardStateMachine implements StateMachine<EntryResult> {
+  private final ShardDirectory directory;
+  private final EngineFactory engineFactory;
+  private final Executor writerExecutor;
+  private final Executor fileExecutor;
+  private final CheckpointStore checkpoints;
+  private final ImportStore imports;
+  private final byte @Nullable [] recoveredGroupState;
+  private final List<Listener> listeners = new ArrayList<>();
+  private volatile Content content;
+  private volatile @Nullable ShardSnapshot snapshot;
+  private Runnable publishAction = () -> {};
+  private long publishedIndex;
+  private int lastEngineNumber;
+  private boolean isControlStateChanged;
+  private CompletableFuture<?> pendingCheckpoint = completedFuture(true);
+
+  /** Observes a replica on its writer thread. */
+  public interface Listener {
+    /**
+     * A command was applied, a checkpoint was installed, the group's status has changed, or the
+     * replica has closed.
+     */
+    void onControlStateChanged();
+  }
+
+  /** Everything that installing a checkpoint replaces. */
+  private record Content(
+      ShardMetadata metadata,
+      ShardEngine engine,
+      Path engineDirectory,
+      WriteApplier writeApplier,
+      CommandApplier commandApplier) {}
+
+  private ShardStateMachine(
+      ShardDirectory directory,
+      EngineFactory engineFactory,
+      Executor writerExecutor,
+      Executor fileExecutor) {
+    this.directory = directory;
+    this.engineFactory = engineFactory;
+    this.writerExecutor = writerExecutor;
+    this.fileExecutor = fileExecutor;
+    directory.prepareForOpen();
+    checkpoints =
+        new CheckpointStore(directory.getCheckpointsDirectory(), writerExecutor, fileExecutor);
+    Path checkpoint = checkpoints.findNewestDirectory();
+    CheckpointState state =
+        checkpoint == null
+            ? new CheckpointState(null, new ShardMetadata())
+            : readCheckpointState(checkpoint);
+    recoveredGroupState = state.groupState();
+    content = openContent(checkpoint, state.metadata());
+    imports =
+        new ImportStore(
+            directory.getImportsDirectory(), content.engine(), writerExecutor, fileExecutor);
+  }
+
+  /**
+   * Recovers the newest checkpoint in {@code directory}, or starts empty. Completes on the writer
+   * thread. Fails with {@link CorruptCheckpointException} if the checkpoint cannot be read.
+   */
+  public static CompletableFuture<ShardStateMachine> open(
+      ShardDirectory directory,
+      EngineFactory engineFactory,
+      Executor writerExecutor,
+      Executor fileExecutor) {
+    return CompletableFuture.supplyAsync(
+            () -> new ShardStateMachine(directory, engineFactory, writerExecutor, fileExecutor),
+            fileExecutor)
+        .thenComposeAsync(
+            machine -> machine.reloadImports().thenApply(_ -> machine), writerExecutor);
+  }
+
+  /** Returns the group's part of the checkpoint that was recovered, or null if there was none. */
+  public byte @Nullable [] getRecoveredGroupState() {
+    return recoveredGroupState;
+  }
+
+  public ShardMetadata getMetadata() {
+    return content.metadata();
+  }
+
+  public ShardEngine getEngine() {
+    return content.engine();
+  }
+
+  public ImportStore getImports() {
+    return imports;
+  }
+
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** Sets an action that runs after each snapshot is published. It must be quick. */
+  public void setPublishAction(Runnable action) {
+    publishAction = action;
+  }
+
+  /** Returns the newest snapshot with a reference, or null before the first and after closing. */
+  public @Nullable ShardSnapshot acquireSnapshot() {
+    ShardSnapshot current = snapshot;
+    while (current != null && !current.engine().tryRetain()) {
+      current = snapshot;
+    }
+    return current;
+  }
+
+  @Override
+  public EntryResult apply(long index, byte[] command) {
+    return switch (ShardEntry.decode(command)) {
+      case ShardEntry.Writes writes -> content.writeApplier().applyEntry(index, writes);
+      case ShardEntry.Command entry -> {
+        isControlStateChanged = true;
+        yield content.commandApplier().applyCommand(index, entry.command());
+      }
+    };
+  }
+
+  @Override
+  public void publish(long appliedIndex) {
+    publishedIndex = appliedIndex;
+    ShardMetadata metadata = getMetadata();
+    replaceSnapshot(
+        new ShardSnapshot(
+            appliedIndex,
+            metadata.getSchema(),
+            metadata.isIndexDeleted(),
+            metadata.getPartitions(),
+            getEngine().createSnapshot()));
+    publishAction.run();
+    if (isControlStateChanged) {
+      isControlStateChanged = false;
+      imports.discardPreparedImports(
+          export -> metadata.getPartitions().hasSeenEpoch(export.move()));
+      notifyListeners();
+    }
+  }
+
+  @Override
+  public void onStatusChanged(GroupStatus status) {
+    notifyListeners();
+  }
+
+  @Override
+  public CompletableFuture<Void> writeCheckpoint(byte[] groupState) {
+    PartitionTable partitions = getMetadata().getPartitions();
+    byte[] state = new CheckpointState(groupState, getMetadata()).encode();
+    CompletableFuture<Void> result =
+        checkpoints
+            .addCheckpoint(path -> getEngine().writeCheckpoint(path, state))
+            .thenRunAsync(() -> imports.deleteDecidedExports(partitions), writerExecutor);
+    pendingCheckpoint = result;
+    return result;
+  }
+
+  @Override
+  public FileSet pinCheckpoint() {
+    return checkpoints.pinNewest();
+  }
+
+  /** Opens the peer's checkpoint before adopting it, so that a damaged one replaces nothing. */
+  @Override
+  public CompletableFuture<byte[]> installCheckpoint(Path download) {
+    CompletableFuture<byte[]> result =
+        CompletableFuture.supplyAsync(() -> readCheckpointState(download), fileExecutor)
+            .thenCompose(
+                state ->
+                    CompletableFuture.supplyAsync(
+                            () -> openContent(download, state.metadata()), fileExecutor)
+                        .thenComposeAsync(
+                            newContent -> adoptCheckpoint(download, newContent), writerExecutor)
+                        .thenApply(_ -> requireNonNull(state.groupState())));
+    pendingCheckpoint = result;
+    return result;
+  }
+
+  @Override
+  public long getBacklogBytes() {
+    return getEngine().isBufferFull() ? getEngine().getStatistics().bufferBytes() : 0;
+  }
+
+  /** Closes the engine once no checkpoint is being written. Call after the group has closed. */
+  public CompletableFuture<Void> close() {
+    replaceSnapshot(null);
+    return pendingCheckpoint.handleAsync(
+        (_, _) -> {
+          imports.discardPreparedImports(_ -> true);
+          getEngine().close();
+          return null;
+        },
+        writerExecutor);
+  }
+
+  private CompletableFuture<Void> adoptCheckpoint(Path download, Content newContent) {
+    return checkpoints
+        .addCheckpoint(
+            path ->
+                CompletableFuture.runAsync(
+                    () -> ShardDirectory.renameDurably(download, path), fileExecutor))
+        .whenCompleteAsync(
+            (_, failure) -> {
+              Content obsolete = failure == null ? content : newContent;
+              if (failure == null) {
+                content = newContent;
+                isControlStateChanged = true;
+              }
+              obsolete.engine().close();
+              ShardDirectory.deleteInBackground(obsolete.engineDirectory(), fileExecutor);
+            },
+            writerExecutor)
+        .thenComposeAsync(_ -> reloadImports(), writerExecutor);
+  }
+
+  /** Called when the metadata equals that of the newest checkpoint. */
+  private CompletableFuture<Void> reloadImports() {
+    imports.deleteDecidedExports(getMetadata().getPartitions());
+    return imports.prepareAll(getEngine());
+  }
+
+  private CheckpointState readCheckpointState(Path checkpoint) {
+    try {
+      return CheckpointState.decode(engineFactory.readCheckpointState(checkpoint));
+    } catch (IOException e) {
+      throw new CorruptCheckpointException(checkpoint, e);
+    }
+  }
+
+  /** Runs on the file executor, never twice at once. */
+  private Content openContent(@Nullable Path checkpoint, ShardMetadata metadata) {
+    Path engineDirectory =
+        directory.getEnginesDirectory().resolve(Integer.toString(++lastEngineNumber));
+    try {
+      ShardEngine engine =
+          engineFactory.open(
+              engineDirectory,
+              checkpoint,
+              metadata.getSchema(),
+              writerExecutor,
+              this::republishSnapshot);
+      return new Content(
+          metadata,
+          engine,
+          engineDirectory,
+          new WriteApplier(metadata, engine),
+          new CommandApplier(metadata, engine, this::takePreparedImport));
+    } catch (IOException e) {
+      throw checkpoint == null
+          ? new UncheckedIOException(e)
+          : new CorruptCheckpointException(checkpoint, e);
+    }
+  }
+
+  private @Nullable PreparedImport takePreparedImport(ExportId export) {
+    return imports.takePreparedImport(export);
+  }
+
+  /** Lets the engine free the leaves that a flush or merge has replaced. */
+  private void republishSnapshot() {
+    if (snapshot != null) {
+      publish(publishedIndex);
+    }
+  }
+
+  private void replaceSnapshot(@Nullable ShardSnapshot newSnapshot) {
+    ShardSnapshot previous = snapshot;
+    snapshot = newSnapshot;
+    if (previous != null) {
+      previous.release();
+    }
+  }
+
+  /** Defers the calls, so that a listener may use the group without re-entering it. */
+  public void notifyListeners() {
+    listeners.forEach(listener -> writerExecutor.execute(listener::onControlStateChanged));
+  }
+}

@@ -1,0 +1,112 @@
+package com.kavra.search.cluster.write;
+
+import com.kavra.search.cluster.shard.protocol.BatchResult;
+import com.kavra.search.cluster.shard.protocol.ItemResult;
+import com.kavra.search.cluster.shard.protocol.WriteBatch;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A batch that was sent and may have been applied. It is sent again, unchanged, until the shard's
+ * log answers or every attempt is known to have been refused. Confined to the coordinator's
+ * executor.
+ */
+final class OutstandingBatch {
+  final WriteBatch batch;
+  final List<WriteGroup> groups;
+
+  /** The positions in {@link #groups} whose timeout has elapsed, and which have their outcome. */
+  private final BitSet expiredGroups = new BitSet();
+
+  /** The attempts that have not been refused. At 0, the batch can never apply (I4). */
+  int possiblyAppliedCount;
+
+  /** The node of the latest attempt, or null once that attempt has failed. */
+  @Nullable NodeId awaitedNode;
+
+  int lastAttemptNumber;
+  long lastAttemptNanos;
+
+  /** Encodes {@code groups}, which share one schema epoch. */
+  OutstandingBatch(
+      long sessionId,
+      long sequenceNumber,
+      long lowWatermark,
+      List<WriteGroup> groups,
+      int encodedBytes) {
+    this.groups = groups;
+    BinaryWriter writer = new BinaryWriter(encodedBytes);
+    int writeCount = 0;
+    boolean hasColumnUpdate = false;
+    for (WriteGroup group : groups) {
+      writeCount += group.writes().size();
+      for (PendingWrite write : group.writes()) {
+        PendingWrite.Validated validated = write.getValidated();
+        byte[] operation = validated.encodedOperation();
+        writer
+            .writeVarInt(new PartitionId(write.generation, validated.slot()).toOrdinal())
+            .writeRawBytes(operation, 0, operation.length);
+        hasColumnUpdate |= validated.isColumnUpdate();
+      }
+    }
+    long schemaEpoch = groups.getFirst().getIndex().schema().epoch();
+    batch =
+        new WriteBatch(
+            sessionId,
+            sequenceNumber,
+            lowWatermark,
+            schemaEpoch,
+            hasColumnUpdate,
+            writeCount,
+            writer.toByteArray());
+  }
+
+  /**
+   * Passes each group that still waits, with a reader positioned at its results, to {@code
+   * consumer}.
+   */
+  void distributeResults(BatchResult result, BiConsumer<WriteGroup, BinaryReader> consumer) {
+    BinaryReader reader = new BinaryReader(result.encodedResults());
+    for (int i = 0; i < groups.size(); i++) {
+      if (expiredGroups.get(i)) {
+        groups.get(i).writes().forEach(_ -> ItemResult.CODEC.read(reader));
+      } else {
+        consumer.accept(groups.get(i), reader);
+      }
+    }
+  }
+
+  List<WriteGroup> getWaitingGroups() {
+    return IntStream.range(0, groups.size())
+        .filter(i -> !expiredGroups.get(i))
+        .mapToObj(groups::get)
+        .toList();
+  }
+
+  /** Stops waiting for the groups that {@code filter} accepts, and returns them. */
+  List<WriteGroup> expireGroups(Predicate<WriteGroup> filter) {
+    List<WriteGroup> expired = new ArrayList<>();
+    for (int i = expiredGroups.nextClearBit(0);
+        i < groups.size();
+        i = expiredGroups.nextClearBit(i + 1)) {
+      if (filter.test(groups.get(i))) {
+        expiredGroups.set(i);
+        expired.add(groups.get(i));
+      }
+    }
+    return expired;
+  }
+
+  boolean hasWaitingGroup() {
+    return expiredGroups.cardinality() < groups.size();
+  }
+}

@@ -1,0 +1,328 @@
+package com.kavra.search.cluster.write;
+
+import com.kavra.search.cluster.shard.LeaderDirectory;
+import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.BatchResult;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.shard.protocol.LeaderReply;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.cluster.shard.protocol.ShardMessages.WriteBatchRequest;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * One coordinator's write session with one shard: batches writes, finds the leader, and retries.
+ *
+ * <p>A write is either queued, and then certainly not applied, or in an {@link OutstandingBatch},
+ * and then possibly applied. Only a queued write is refused or sent to another shard (I4), so a
+ * write applies at most once across all shards (I3). Confined to the coordinator's executor.
+ */
+final class ShardChannel {
+  /** A queue of this size is sent without waiting for the batch delay. */
+  private static final int TARGET_BATCH_BYTES = 128 << 10;
+
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+  private static final long MIN_PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** A paused leader never answers, so after this long the replicas are asked for a new one. */
+  private static final long STALL_THRESHOLD_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final long NO_SESSION = -1;
+
+  private final ShardId shardId;
+  private final ChannelContext context;
+  private final SerialExecutor executor;
+  private final LeaderDirectory leaderDirectory;
+  private final Listener listener;
+  private final Deque<WriteGroup> queue = new ArrayDeque<>();
+  private final SortedMap<Long, OutstandingBatch> outstanding = new TreeMap<>();
+  private ShardLocation location;
+  private long queuedBytes;
+  private long sessionId = NO_SESSION;
+  private long nextSequenceNumber;
+  private long lastProbeNanos;
+  private boolean isOpeningSession;
+  private boolean isFlushScheduled;
+  private boolean isTickScheduled;
+
+  /** Receives the groups that need routing or validation next. */
+  interface Listener {
+    /** Must read one {@link ItemResult} for each write of {@code group}. */
+    void onGroupApplied(ShardId shardId, WriteGroup group, BinaryReader results);
+
+    /** The group was not applied, and must be validated again. */
+    void onSchemaOutdated(WriteGroup group);
+
+    /** The group was not applied, and the shard no longer exists. */
+    void onShardDeleted(WriteGroup group);
+  }
+
+  ShardChannel(ShardLocation location, ChannelContext context, Listener listener) {
+    this.shardId = location.shardId();
+    this.location = location;
+    this.context = context;
+    this.executor = context.executor();
+    this.leaderDirectory = context.shardClient().getLeaderDirectory();
+    this.listener = listener;
+    lastProbeNanos = executor.getMonotonicNanos() - MIN_PROBE_INTERVAL_NANOS;
+  }
+
+  void addGroup(WriteGroup group) {
+    queue.add(group);
+    queuedBytes += group.computeEncodedBytes();
+    scheduleTick();
+    if (outstanding.isEmpty() || queuedBytes >= TARGET_BATCH_BYTES) {
+      flushQueue();
+    } else if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      executor.schedule(
+          context.settings().batchDelay(),
+          () -> {
+            isFlushScheduled = false;
+            flushQueue();
+          });
+    }
+  }
+
+  private void flushQueue() {
+    if (queue.isEmpty()) {
+      return;
+    }
+    Leader leader = leaderDirectory.findCachedLeader(shardId);
+    if (leader == null) {
+      probeLeader();
+    } else if (sessionId == NO_SESSION) {
+      openSession();
+    } else {
+      while (!queue.isEmpty()) {
+        sendAttempt(createBatch(), leader.node());
+      }
+    }
+  }
+
+  private OutstandingBatch createBatch() {
+    long schemaEpoch = queue.element().getIndex().schema().epoch();
+    List<WriteGroup> groups = new ArrayList<>();
+    int batchBytes = 0;
+    while (!queue.isEmpty() && queue.element().getIndex().schema().epoch() == schemaEpoch) {
+      int groupBytes = queue.element().computeEncodedBytes();
+      if (!groups.isEmpty() && batchBytes + groupBytes > 2 * TARGET_BATCH_BYTES) {
+        break;
+      }
+      groups.add(queue.remove());
+      batchBytes += groupBytes;
+    }
+    queuedBytes -= batchBytes;
+    long sequenceNumber = nextSequenceNumber++;
+    long lowWatermark = outstanding.isEmpty() ? sequenceNumber : outstanding.firstKey();
+    OutstandingBatch batch =
+        new OutstandingBatch(sessionId, sequenceNumber, lowWatermark, groups, batchBytes);
+    outstanding.put(sequenceNumber, batch);
+    return batch;
+  }
+
+  private void sendAttempt(OutstandingBatch batch, NodeId leader) {
+    int attemptNumber = ++batch.lastAttemptNumber;
+    batch.possiblyAppliedCount++;
+    batch.awaitedNode = leader;
+    batch.lastAttemptNanos = executor.getMonotonicNanos();
+    var _ =
+        context
+            .transport()
+            .send(
+                leader,
+                ShardMessages.WRITE,
+                new WriteBatchRequest(shardId, batch.batch),
+                ATTEMPT_TIMEOUT)
+            .exceptionally(LeaderReply::fromFailure)
+            .thenAccept(
+                reply -> executor.execute(() -> handleReply(batch, leader, attemptNumber, reply)));
+  }
+
+  private void handleReply(
+      OutstandingBatch batch, NodeId node, int attemptNumber, LeaderReply<BatchResult> reply) {
+    if (!outstanding.containsKey(batch.batch.sequenceNumber())) {
+      return;
+    }
+    if (attemptNumber == batch.lastAttemptNumber) {
+      batch.awaitedNode = null;
+    }
+    switch (reply) {
+      case LeaderReply.Accepted<BatchResult>(BatchResult result) -> handleResult(batch, result);
+      case LeaderReply.Failed<BatchResult> failure -> handleFailure(batch, node, failure);
+    }
+    if (outstanding.isEmpty()) {
+      flushQueue();
+    }
+  }
+
+  private void handleResult(OutstandingBatch batch, BatchResult result) {
+    outstanding.remove(batch.batch.sequenceNumber());
+    switch (result.status()) {
+      case APPLIED ->
+          batch.distributeResults(
+              result, (group, reader) -> listener.onGroupApplied(shardId, group, reader));
+      case SCHEMA_MISMATCH -> batch.getWaitingGroups().forEach(listener::onSchemaOutdated);
+      case EXPIRED -> {
+        if (sessionId == batch.batch.sessionId()) {
+          sessionId = NO_SESSION;
+        }
+        batch
+            .getWaitingGroups()
+            .forEach(batch.possiblyAppliedCount == 1 ? this::addGroup : this::reportUnknownOutcome);
+      }
+    }
+  }
+
+  private void handleFailure(
+      OutstandingBatch batch, NodeId node, LeaderReply.Failed<BatchResult> failure) {
+    LeaderReply.Reason reason = failure.reason();
+    if (reason == LeaderReply.Reason.NOT_LEADER || reason == LeaderReply.Reason.OUTCOME_UNKNOWN) {
+      leaderDirectory.invalidateLeader(shardId, node);
+      probeLeader();
+    }
+    if (reason == LeaderReply.Reason.OUTCOME_UNKNOWN || --batch.possiblyAppliedCount > 0) {
+      return;
+    }
+    outstanding.remove(batch.batch.sequenceNumber());
+    if (reason == LeaderReply.Reason.NOT_LEADER) {
+      batch.getWaitingGroups().forEach(this::addGroup);
+    } else {
+      ErrorType type = reason == LeaderReply.Reason.BUSY ? ErrorType.BUSY : ErrorType.UNAVAILABLE;
+      KavraException error =
+          type.createException("shard %s refused the write: %s", shardId, failure.message());
+      batch.getWaitingGroups().forEach(group -> group.fail(error));
+    }
+  }
+
+  private void openSession() {
+    if (isOpeningSession) {
+      return;
+    }
+    isOpeningSession = true;
+    var _ =
+        context
+            .shardClient()
+            .execute(location, new ShardCommand.OpenSession(), CommandResult.SessionOpened.class)
+            .whenCompleteAsync(
+                (opened, failure) -> {
+                  isOpeningSession = false;
+                  if (failure == null) {
+                    sessionId = opened.sessionId();
+                    flushQueue();
+                  }
+                },
+                executor);
+  }
+
+  private void probeLeader() {
+    long nowNanos = executor.getMonotonicNanos();
+    if (nowNanos - lastProbeNanos < MIN_PROBE_INTERVAL_NANOS) {
+      return;
+    }
+    lastProbeNanos = nowNanos;
+    ShardInfo shard = context.mapSource().getMap().findShard(shardId);
+    if (shard != null) {
+      location = ShardLocation.of(shard);
+    }
+    var _ =
+        leaderDirectory
+            .probeLeader(location)
+            .thenAcceptAsync(
+                leader -> {
+                  if (leader.isPresent()) {
+                    resendBatches();
+                    flushQueue();
+                  } else {
+                    var _ = context.mapSource().refreshMap();
+                  }
+                },
+                executor);
+  }
+
+  /** Repeats the batches whose last attempt failed, or went to a node that no longer leads. */
+  private void resendBatches() {
+    Leader leader = leaderDirectory.findCachedLeader(shardId);
+    for (OutstandingBatch batch : outstanding.values()) {
+      if (leader != null && !leader.node().equals(batch.awaitedNode)) {
+        sendAttempt(batch, leader.node());
+      }
+    }
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled && !(queue.isEmpty() && outstanding.isEmpty())) {
+      isTickScheduled = true;
+      executor.schedule(TICK_INTERVAL, this::runTick);
+    }
+  }
+
+  /** Enforces the timeouts, and restarts whatever has stalled. */
+  private void runTick() {
+    isTickScheduled = false;
+    long nowNanos = executor.getMonotonicNanos();
+    boolean isShardDeleted = context.mapSource().getMap().isShardDeleted(shardId);
+    expireOutstandingGroups(nowNanos, isShardDeleted);
+    if (isShardDeleted) {
+      removeQueuedGroups(_ -> true).forEach(listener::onShardDeleted);
+    }
+    for (WriteGroup expired : removeQueuedGroups(group -> group.bulk().isExpired(nowNanos))) {
+      expired.fail(
+          ErrorType.UNAVAILABLE.createException(
+              "shard %s had no leader with a majority of its replicas within the timeout",
+              shardId));
+    }
+    if (outstanding.values().stream()
+        .anyMatch(
+            batch ->
+                batch.awaitedNode == null
+                    || nowNanos - batch.lastAttemptNanos >= STALL_THRESHOLD_NANOS)) {
+      probeLeader();
+    }
+    flushQueue();
+    scheduleTick();
+  }
+
+  private void expireOutstandingGroups(long nowNanos, boolean isShardDeleted) {
+    for (OutstandingBatch batch : List.copyOf(outstanding.values())) {
+      boolean isUnanswerable = isShardDeleted && batch.awaitedNode == null;
+      List<WriteGroup> expired =
+          batch.expireGroups(group -> isUnanswerable || group.bulk().isExpired(nowNanos));
+      if (!batch.hasWaitingGroup()) {
+        outstanding.remove(batch.batch.sequenceNumber());
+      }
+      expired.forEach(this::reportUnknownOutcome);
+    }
+  }
+
+  private List<WriteGroup> removeQueuedGroups(Predicate<WriteGroup> filter) {
+    List<WriteGroup> removed = queue.stream().filter(filter).toList();
+    if (!removed.isEmpty()) {
+      queue.removeIf(filter);
+      removed.forEach(group -> queuedBytes -= group.computeEncodedBytes());
+    }
+    return removed;
+  }
+
+  private void reportUnknownOutcome(WriteGroup group) {
+    group.fail(
+        ErrorType.WRITE_OUTCOME_UNKNOWN.createException(
+            "shard %s did not confirm the write; it may or may not apply, at most once", shardId));
+  }
+}

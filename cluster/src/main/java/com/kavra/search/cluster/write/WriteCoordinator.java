@@ -1,0 +1,113 @@
+package com.kavra.search.cluster.write;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+
+/**
+ * Accepts client writes on any node, and answers each once it is quorum-applied (I2), refused for
+ * good, or out of time with an unknown outcome (I4).
+ *
+ * <p>Thread-safe. Documents are validated and encoded on the calling thread. Routing, batching and
+ * retries run on one executor.
+ */
+public final class WriteCoordinator {
+  /** How long a write is retried unless the client says otherwise. */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ClusterMapSource mapSource;
+  private final SerialExecutor executor;
+  private final WriteSettings settings;
+  private final WriteValidator validator;
+  private final WriteRouter router;
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private final LongAdder rejectedWriteCount = new LongAdder();
+
+  /**
+   * @param random used only during this call
+   */
+  public WriteCoordinator(
+      Transport transport,
+      ShardClient shardClient,
+      ClusterMapSource mapSource,
+      ClusterAdmin admin,
+      SerialExecutor executor,
+      RandomGenerator random,
+      WriteSettings settings) {
+    this.mapSource = mapSource;
+    this.executor = executor;
+    this.settings = settings;
+    validator = new WriteValidator(new DocumentIdGenerator(random));
+    router =
+        new WriteRouter(
+            new ChannelContext(transport, shardClient, mapSource, executor, settings),
+            new SchemaResolver(validator, mapSource, admin, executor));
+  }
+
+  /**
+   * Executes {@code requests} and returns one outcome for each, in order. Writes to one id apply in
+   * that order. The future never fails, and its dependants must not block.
+   */
+  public CompletableFuture<List<WriteOutcome>> write(
+      List<WriteRequest> requests, Duration timeout) {
+    if (requests.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    long sizeBytes = 0;
+    for (WriteRequest request : requests) {
+      sizeBytes += PendingWrite.estimateSizeBytes(request);
+    }
+    if (!tryAdmit(sizeBytes)) {
+      rejectedWriteCount.add(requests.size());
+      KavraException error =
+          ErrorType.BUSY.createException(
+              "this node has reached its limit of %d bytes of pending writes",
+              settings.maxPendingBytes());
+      return completedFuture(Collections.nCopies(requests.size(), new WriteOutcome.Failure(error)));
+    }
+    long admittedBytes = sizeBytes;
+    PendingBulk bulk =
+        new PendingBulk(
+            requests,
+            executor.getMonotonicNanos() + timeout.toNanos(),
+            settings.maxChunkBytes(),
+            router::submitChunk,
+            () -> pendingBytes.addAndGet(-admittedBytes));
+    validator.validateUntilSchemaChange(bulk.getWrites(), mapSource.getMap());
+    executor.execute(bulk::startNextChunk);
+    return bulk.getResult();
+  }
+
+  /** Returns the estimated size of the writes that are admitted and unanswered. */
+  public long getPendingBytes() {
+    return pendingBytes.get();
+  }
+
+  /** Returns how many writes got 429 because of {@link WriteSettings#maxPendingBytes}. */
+  public long getRejectedWriteCount() {
+    return rejectedWriteCount.sum();
+  }
+
+  /**
+   * Admits while the total is below the limit, so that small requests cannot starve a large one.
+   */
+  private boolean tryAdmit(long sizeBytes) {
+    long limit = settings.maxPendingBytes();
+    return pendingBytes.getAndUpdate(total -> total < limit ? total + sizeBytes : total) < limit;
+  }
+}

@@ -1,0 +1,54 @@
+package com.kavra.search.cluster.write;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.IndexMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Writes of one chunk that take their next step together, in request order. A group is never split
+ * between batches, and all unfinished writes to one id are in one group.
+ *
+ * @param writes not empty
+ */
+record WriteGroup(PendingBulk bulk, List<PendingWrite> writes) {
+  /** Ends every write of this group with {@code error}. */
+  void fail(KavraException error) {
+    if (error.getType() == ErrorType.WRITE_OUTCOME_UNKNOWN) {
+      bulk.markOutcomeUnknown();
+    }
+    writes.forEach(write -> write.setFailure(error));
+    bulk.markFinished(writes.size());
+  }
+
+  /**
+   * Reports the writes that have an outcome to the bulk, and passes any others to {@code nextStep}.
+   */
+  void continueUnfinished(Consumer<WriteGroup> nextStep) {
+    List<PendingWrite> unfinished = new ArrayList<>();
+    for (PendingWrite write : writes) {
+      if (write.outcome == null) {
+        unfinished.add(write);
+      }
+    }
+    bulk.markFinished(writes.size() - unfinished.size());
+    if (!unfinished.isEmpty()) {
+      nextStep.accept(new WriteGroup(bulk, unfinished));
+    }
+  }
+
+  /** Returns the index of a group that is routed to a shard; its writes share one definition. */
+  IndexMetadata getIndex() {
+    return writes.getFirst().getValidated().index();
+  }
+
+  int computeEncodedBytes() {
+    int byteCount = 0;
+    for (PendingWrite write : writes) {
+      byteCount += Integer.BYTES + write.getValidated().encodedOperation().length;
+    }
+    return byteCount;
+  }
+}

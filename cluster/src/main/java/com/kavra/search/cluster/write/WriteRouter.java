@@ -1,0 +1,177 @@
+package com.kavra.search.cluster.write;
+
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.ItemResult;
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.Generation;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.codec.BinaryReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each write to the shard that should own its id, and follows redirects until one does.
+ *
+ * <p>A write starts at the oldest partition of its slot and only moves to a later generation on a
+ * quorum-applied answer that the older ones are sealed and lack the id (I9). The cluster map only
+ * chooses the shard to ask (I1). Confined to the coordinator's executor.
+ */
+final class WriteRouter implements ShardChannel.Listener {
+  private static final int MAX_REDIRECT_DELAY_MILLIS = 50;
+  private static final int REDIRECT_COUNT_BEFORE_REFRESH = 4;
+  private static final Duration SCHEMA_RETRY_DELAY = Duration.ofMillis(100);
+
+  private final ChannelContext context;
+  private final SchemaResolver schemaResolver;
+  private final SortedMap<ShardId, ShardChannel> channels = new TreeMap<>();
+
+  WriteRouter(ChannelContext context, SchemaResolver schemaResolver) {
+    this.context = context;
+    this.schemaResolver = schemaResolver;
+    context
+        .mapSource()
+        .addListener(map -> context.executor().execute(() -> removeDeletedShards(map)));
+  }
+
+  /** Starts a chunk whose writes were validated against one cluster map, or not at all. */
+  void submitChunk(WriteGroup chunk) {
+    if (chunk.writes().getLast().validated != null) {
+      routeGroup(chunk);
+    } else {
+      schemaResolver.resolveGroup(chunk, this::routeGroup);
+    }
+  }
+
+  @Override
+  public void onGroupApplied(ShardId shardId, WriteGroup group, BinaryReader results) {
+    for (PendingWrite write : group.writes()) {
+      PendingWrite.Validated validated = write.getValidated();
+      switch (ItemResult.CODEC.read(results)) {
+        case ItemResult.Finished(OperationOutcome outcome) ->
+            write.outcome = outcome.toWriteOutcome(validated.index().name(), validated.id());
+        case ItemResult.Redirected redirect -> recordRedirect(write, shardId, redirect);
+      }
+    }
+    group.continueUnfinished(this::routeAfterRedirect);
+  }
+
+  @Override
+  public void onSchemaOutdated(WriteGroup group) {
+    ClusterMap map = context.mapSource().getMap();
+    IndexMetadata current = map.findIndex(group.getIndex().id());
+    if (current == null || current.schema().epoch() != group.getIndex().schema().epoch()) {
+      schemaResolver.resolveGroup(group, this::routeGroup);
+      return;
+    }
+    var _ = context.mapSource().refreshMap();
+    var _ =
+        context
+            .mapSource()
+            .awaitNewerMap(map.getVersion(), SCHEMA_RETRY_DELAY)
+            .thenRunAsync(
+                () -> schemaResolver.resolveGroup(group, this::routeGroup), context.executor());
+  }
+
+  @Override
+  public void onShardDeleted(WriteGroup group) {
+    routeGroup(group);
+  }
+
+  private void routeGroup(WriteGroup group) {
+    if (group.bulk().isExpired(context.executor().getMonotonicNanos())) {
+      group.fail(
+          ErrorType.UNAVAILABLE.createException("no shard accepted the write within the timeout"));
+      return;
+    }
+    ClusterMap map = context.mapSource().getMap();
+    Map<ShardChannel, List<PendingWrite>> writesByChannel = new LinkedHashMap<>();
+    List<PendingWrite> unroutable = new ArrayList<>();
+    for (PendingWrite write : group.writes()) {
+      ShardChannel channel = chooseChannel(write, map);
+      (channel == null
+              ? unroutable
+              : writesByChannel.computeIfAbsent(channel, _ -> new ArrayList<>()))
+          .add(write);
+    }
+    writesByChannel.forEach(
+        (channel, writes) -> channel.addGroup(new WriteGroup(group.bulk(), writes)));
+    if (!unroutable.isEmpty()) {
+      onSchemaOutdated(new WriteGroup(group.bulk(), unroutable));
+    }
+  }
+
+  /** Returns null if the index is deleted, or if the map lacks a generation that a shard named. */
+  private @Nullable ShardChannel chooseChannel(PendingWrite write, ClusterMap map) {
+    ShardLocation target = write.redirectTarget;
+    write.redirectTarget = null;
+    if (target != null && !map.isShardDeleted(target.shardId())) {
+      return channels.computeIfAbsent(
+          target.shardId(), _ -> new ShardChannel(target, context, this));
+    }
+    PendingWrite.Validated validated = write.getValidated();
+    for (Generation generation : map.getRouting(validated.index().id()).getAllGenerations()) {
+      // A gap in the numbers is a retired generation, which is sealed and empty.
+      if (generation.number() >= write.generation) {
+        write.generation = generation.number();
+        return channels.computeIfAbsent(
+            generation.getShard(validated.slot()),
+            shardId -> new ShardChannel(ShardLocation.of(map.getShard(shardId)), context, this));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The location in a seal is as old as the seal, so for a later generation the map is preferred,
+   * unless it names the shard that has just declined.
+   */
+  private void recordRedirect(
+      PendingWrite write, ShardId decliningShard, ItemResult.Redirected redirect) {
+    PendingWrite.Validated validated = write.getValidated();
+    ShardId mappedShard =
+        context
+            .mapSource()
+            .getMap()
+            .getRouting(validated.index().id())
+            .findShard(new PartitionId(redirect.generation(), validated.slot()));
+    if (redirect.generation() == write.generation
+        || mappedShard == null
+        || mappedShard.equals(decliningShard)) {
+      write.redirectTarget = redirect.location();
+      write.redirectCount++;
+    }
+    write.generation = redirect.generation();
+  }
+
+  /** Between fence and activation both shards decline, so repeated redirects back off. */
+  private void routeAfterRedirect(WriteGroup group) {
+    int redirectCount =
+        group.writes().stream().mapToInt(write -> write.redirectCount).max().orElseThrow();
+    if (redirectCount < REDIRECT_COUNT_BEFORE_REFRESH) {
+      routeGroup(group);
+      return;
+    }
+    var _ = context.mapSource().refreshMap();
+    context
+        .executor()
+        .schedule(
+            Duration.ofMillis(Math.min(redirectCount, MAX_REDIRECT_DELAY_MILLIS)),
+            () -> routeGroup(group));
+  }
+
+  private void removeDeletedShards(ClusterMap map) {
+    // A removed channel still finishes what it holds.
+    channels.keySet().removeIf(map::isShardDeleted);
+    context.shardClient().getLeaderDirectory().removeDeletedShards(map);
+  }
+}

@@ -1,0 +1,20 @@
+package com.kavra.search.cluster.write;
+
+import java.time.Duration;
+
+/**
+ * The limits of one node's write coordinator.
+ *
+ * @param maxPendingBytes requests get 429 while admitted writes of this size are unanswered (I12)
+ * @param maxChunkBytes a bulk request is sent in consecutive chunks of about this size
+ * @param batchDelay while a batch to a shard is unanswered, how long later writes wait to share the
+ *     next one
+ */
+public record WriteSettings(long maxPendingBytes, int maxChunkBytes, Duration batchDelay) {
+  public static final WriteSettings DEFAULT =
+      new WriteSettings(32 << 20, 1 << 20, Duration.ofMillis(1));
+
+  public WriteSettings withMaxPendingBytes(long bytes) {
+    return new WriteSettings(bytes, maxChunkBytes, batchDelay);
+  }
+}

@@ -1,0 +1,128 @@
+package com.kavra.search.cluster.write;
+
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.model.DocumentIds;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.ParsedDocument;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks writes against a mapping and encodes them for the log. Thread-safe. */
+final class WriteValidator {
+  /** Leaves room for the headers within {@link ReplicatedGroup#MAX_COMMAND_BYTES}. */
+  private static final int MAX_OPERATION_BYTES = 15 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(WriteValidator.class);
+
+  private final DocumentIdGenerator idGenerator;
+
+  WriteValidator(DocumentIdGenerator idGenerator) {
+    this.idGenerator = idGenerator;
+  }
+
+  /**
+   * Gives each write that has no outcome a validated form or a failure. Stops at the first write
+   * that needs a new index or new fields, and then returns false.
+   */
+  boolean validateUntilSchemaChange(List<PendingWrite> writes, ClusterMap map) {
+    BinaryWriter buffer = new BinaryWriter();
+    for (PendingWrite write : writes) {
+      try {
+        if (write.outcome == null && !validateWrite(write, map, buffer)) {
+          return false;
+        }
+      } catch (KavraException e) {
+        write.setFailure(e);
+      } catch (RuntimeException e) {
+        LOG.error("Validation of a write failed unexpectedly", e);
+        write.setFailure(KavraException.from(e));
+      }
+    }
+    return true;
+  }
+
+  /** Returns {@code mapping} with the fields that {@code request} adds, or throws a 400. */
+  static Mapping extendMapping(Mapping mapping, WriteRequest request, int fieldLimit) {
+    if (request.id() != null) {
+      DocumentIds.validate(request.id());
+    }
+    return switch (request.action()) {
+      case WriteAction.Index index -> extendMapping(mapping, index.source(), fieldLimit);
+      case WriteAction.Create create -> extendMapping(mapping, create.source(), fieldLimit);
+      case WriteAction.Update update ->
+          extendMapping(
+              extendMapping(mapping, update.upsert(), fieldLimit), update.patch(), fieldLimit);
+      case WriteAction.Delete _ -> mapping;
+    };
+  }
+
+  private static Mapping extendMapping(Mapping mapping, byte @Nullable [] json, int fieldLimit) {
+    Mapping update = json == null ? null : DocumentParser.parse(mapping, json).dynamicUpdate();
+    if (json == null || update == null) {
+      return mapping;
+    }
+    Mapping extended = mapping.mergeDynamic(update, fieldLimit);
+    // A value can contradict the type that an earlier value of the same document chose.
+    DocumentParser.parse(extended, json);
+    return extended;
+  }
+
+  private boolean validateWrite(PendingWrite write, ClusterMap map, BinaryWriter buffer) {
+    WriteRequest request = write.request;
+    IndexMetadata index = map.getNameResolver().findSingleIndex(request.index());
+    if (index == null) {
+      return false;
+    }
+    String id = request.id() != null ? request.id() : idGenerator.generateId();
+    DocumentIds.validate(id);
+    WriteOperation operation = createOperation(id, request, index.schema().mapping());
+    if (operation == null) {
+      return false;
+    }
+    buffer.clear();
+    WriteOperation.CODEC.write(buffer, operation);
+    if (buffer.getSize() > MAX_OPERATION_BYTES) {
+      throw ErrorType.TOO_LARGE.createException(
+          "a document must be at most %d bytes, got %d", MAX_OPERATION_BYTES, buffer.getSize());
+    }
+    write.validated =
+        new PendingWrite.Validated(
+            index, id, index.computeSlot(id), operation.isColumnUpdate(), buffer.toByteArray());
+    return true;
+  }
+
+  /** Returns null if the mapping lacks a field of the request. */
+  private static @Nullable WriteOperation createOperation(
+      String id, WriteRequest request, Mapping mapping) {
+    WriteAction action = request.action();
+    if (action instanceof WriteAction.Update update) {
+      ParsedDocument patch = DocumentParser.parse(mapping, update.patch());
+      return patch.dynamicUpdate() == null && isFullyMapped(mapping, update.upsert())
+          ? WriteOperation.createUpdate(id, update, request.condition(), patch)
+          : null;
+    }
+    byte[] source =
+        switch (action) {
+          case WriteAction.Index index -> index.source();
+          case WriteAction.Create create -> create.source();
+          case WriteAction.Update _, WriteAction.Delete _ -> null;
+        };
+    return isFullyMapped(mapping, source)
+        ? WriteOperation.create(id, action, request.condition())
+        : null;
+  }
+
+  private static boolean isFullyMapped(Mapping mapping, byte @Nullable [] json) {
+    return json == null || DocumentParser.parse(mapping, json).dynamicUpdate() == null;
+  }
+}
