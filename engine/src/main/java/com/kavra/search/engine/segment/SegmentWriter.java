@@ -231,7 +231,7 @@ public final class SegmentWriter {
         new SegmentWriteState(
             InfoStream.NO_OUTPUT,
             directory,
-            metadata.createSegmentInfo(directory, baseName),
+            metadata.createSegmentInfo(directory.getDelegate(), baseName),
             metadata.createFieldInfos(),
             /* segUpdates= */ null,
             IOContext.DEFAULT);

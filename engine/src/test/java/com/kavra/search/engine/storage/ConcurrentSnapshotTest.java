@@ -1,0 +1,134 @@
+package com.kavra.search.engine.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.column.DocumentBits;
+import com.kavra.search.engine.column.NumericColumn;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Reads snapshots on real threads while the writer overwrites columns in place, and flushes and
+ * merges run. Each batch moves stock between two documents, so every snapshot has the same total.
+ */
+final class ConcurrentSnapshotTest {
+  private static final int DOCUMENT_COUNT = 2_000;
+  private static final int INITIAL_STOCK = 1_000;
+  private static final int TRANSFER_COUNT = 150_000;
+
+  private final Queue<Runnable> writerTasks = new ConcurrentLinkedQueue<>();
+  private final long[] stocks = new long[DOCUMENT_COUNT];
+  private volatile EngineSnapshot published;
+  private volatile boolean isFinished;
+
+  @Test
+  void everySnapshotIsConsistent(@TempDir Path directory) throws Exception {
+    try (ExecutorService threads = Executors.newFixedThreadPool(6);
+        ShardEngine engine =
+            new LuceneEngineFactory(threads, threads, EngineHarness.createSettings(500))
+                .open(directory, null, EngineHarness.SCHEMA, writerTasks::add, () -> {})) {
+      for (int number = 0; number < DOCUMENT_COUNT; number++) {
+        addStock(engine, number, INITIAL_STOCK, /* isRewritten= */ true);
+      }
+      published = engine.createSnapshot();
+      Callable<Integer> reader = this::readUntilFinished;
+      List<Future<Integer>> readers = List.of(threads.submit(reader), threads.submit(reader));
+      try {
+        transferStock(engine);
+      } finally {
+        isFinished = true;
+      }
+      for (Future<Integer> verifiedCount : readers) {
+        assertThat(verifiedCount.get()).isPositive();
+      }
+      assertThat(engine.getStatistics().segmentCount()).isPositive();
+      verifySnapshot(published);
+      published.release();
+    }
+  }
+
+  private void transferStock(ShardEngine engine) {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < TRANSFER_COUNT; i++) {
+      // Late amounts exceed an int, which widens the columns under the readers.
+      long amount = random.nextLong(1, i < TRANSFER_COUNT / 2 ? 100 : 1L << 33);
+      addStock(engine, random.nextInt(DOCUMENT_COUNT), amount, random.nextInt(10) == 0);
+      addStock(engine, random.nextInt(50), -amount, /* isRewritten= */ false);
+      EngineHarness.runTask(writerTasks);
+      EngineSnapshot previous = published;
+      published = engine.createSnapshot();
+      previous.release();
+    }
+  }
+
+  private void addStock(ShardEngine engine, int number, long amount, boolean isRewritten) {
+    stocks[number] += amount;
+    String id = Integer.toString(number);
+    WriteOperation operation =
+        isRewritten
+            ? EngineHarness.createIndex(id, formatSource(id, stocks[number]))
+            : EngineHarness.createUpdate(
+                EngineHarness.SCHEMA, id, "{\"stock\":" + stocks[number] + "}");
+    engine.apply(EngineHarness.PARTITION, operation, 0);
+  }
+
+  private int readUntilFinished() throws IOException {
+    int verifiedCount = 0;
+    while (!isFinished) {
+      EngineSnapshot snapshot = published;
+      if (snapshot.tryRetain()) {
+        verifySnapshot(snapshot);
+        snapshot.release();
+        verifiedCount++;
+      }
+    }
+    return verifiedCount;
+  }
+
+  private static void verifySnapshot(EngineSnapshot snapshot) throws IOException {
+    long totalStock = 0;
+    int matchCount = 0;
+    for (Leaf leaf : snapshot.getLeaves()) {
+      TermsEnum terms = leaf.getTerms("title").iterator();
+      assertThat(terms.seekExact(new BytesRef("common"))).isTrue();
+      PostingsEnum postings = terms.postings(null);
+      DocumentBits live = leaf.getLiveDocuments();
+      NumericColumn column = leaf.getColumn("stock");
+      while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
+        int document = postings.docID();
+        if (live.get(document)) {
+          long stock = column.get(document);
+          totalStock += stock;
+          matchCount++;
+          assertThat(new String(leaf.getSource(document), UTF_8))
+              .isEqualTo(formatSource(leaf.getId(document), stock));
+        }
+      }
+    }
+    assertThat(matchCount).isEqualTo(DOCUMENT_COUNT);
+    assertThat(totalStock).isEqualTo((long) DOCUMENT_COUNT * INITIAL_STOCK);
+    assertThat(snapshot.getDocument("7", _ -> true)).isNotNull();
+  }
+
+  private static String formatSource(String id, long stock) {
+    return "{\"title\":\"common w" + id + "\",\"stock\":" + stock + "}";
+  }
+}

@@ -1,0 +1,170 @@
+package com.kavra.search.engine.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.PreparedImport;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.MappingParser;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** An engine whose background and writer tasks run only when the test says so. */
+final class EngineHarness implements AutoCloseable {
+  static final PartitionId PARTITION = new PartitionId(0, 0);
+  static final IndexSchema SCHEMA =
+      parseSchema(
+          """
+          {"dynamic": false, "properties": {
+            "title": {"type": "text"}, "brand": {"type": "keyword"},
+            "price": {"type": "double"}, "stock": {"type": "long"}, "sizes": {"type": "integer"},
+            "rating": {"type": "float"}, "active": {"type": "boolean"}, "created": {"type": "date"},
+            "cost": {"type": "scaled_float", "scaling_factor": 100},
+            "box": {"properties": {"width": {"type": "integer"}}}}}""");
+
+  final Queue<Runnable> indexingTasks = new ArrayDeque<>();
+  final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+  final Queue<Runnable> writerTasks = new ArrayDeque<>();
+  private final Path directory;
+  private final LuceneEngineFactory factory;
+  private IndexSchema schema = SCHEMA;
+  private ShardEngine engine;
+  private int directoryCount;
+
+  EngineHarness(Path directory, EngineSettings settings) throws IOException {
+    this.directory = directory;
+    this.factory = new LuceneEngineFactory(indexingTasks::add, backgroundTasks::add, settings);
+    this.engine = factory.open(getWorkingDirectory(), null, schema, writerTasks::add, () -> {});
+  }
+
+  /** Returns settings that flush every {@code chunkDocumentCount} documents. */
+  static EngineSettings createSettings(int chunkDocumentCount) {
+    return new EngineSettings(chunkDocumentCount, 1 << 24, 1 << 28, 16, 3, 1_000_000);
+  }
+
+  static IndexSchema parseSchema(String mappingJson) {
+    return new IndexSchema(
+        1, MappingParser.parse(Json.MAPPER.readTree(mappingJson)), AnalysisSettings.EMPTY);
+  }
+
+  static WriteOperation createUpdate(IndexSchema schema, String id, String patch) {
+    byte[] bytes = patch.getBytes(UTF_8);
+    return WriteOperation.createUpdate(
+        id,
+        new WriteAction.Update(bytes, null, /* detectNoop= */ true),
+        WriteCondition.NONE,
+        DocumentParser.parse(schema.mapping(), bytes));
+  }
+
+  static WriteOperation createIndex(String id, String source) {
+    return WriteOperation.create(
+        id, new WriteAction.Index(source.getBytes(UTF_8)), WriteCondition.NONE);
+  }
+
+  static WriteOperation createDelete(String id) {
+    return WriteOperation.create(id, new WriteAction.Delete(), WriteCondition.NONE);
+  }
+
+  ShardEngine getEngine() {
+    return engine;
+  }
+
+  LuceneEngineFactory getFactory() {
+    return factory;
+  }
+
+  Path getWorkingDirectory() {
+    return directory.resolve("working");
+  }
+
+  void setSchema(IndexSchema newSchema) {
+    schema = newSchema;
+    engine.setSchema(newSchema);
+  }
+
+  /** Applies {@code operation} after a round trip through its codec. */
+  OperationOutcome apply(PartitionId partition, WriteOperation operation, long timestampMillis) {
+    WriteOperation decoded = WriteOperation.CODEC.decode(WriteOperation.CODEC.encode(operation));
+    return engine.apply(partition, decoded, timestampMillis);
+  }
+
+  OperationOutcome apply(WriteOperation operation) {
+    return apply(PARTITION, operation, 1);
+  }
+
+  OperationOutcome index(String id, String source) {
+    return apply(createIndex(id, source));
+  }
+
+  OperationOutcome update(String id, String patch) {
+    return apply(createUpdate(schema, id, patch));
+  }
+
+  String getSource(String id) {
+    DocumentState state = engine.getDocumentState(PARTITION, id);
+    return new String(state.source(), UTF_8);
+  }
+
+  /** Runs tasks until none is left. */
+  void runAllTasks() {
+    while (runTask(indexingTasks) || runTask(writerTasks) || runTask(backgroundTasks)) {}
+  }
+
+  static boolean runTask(Queue<Runnable> tasks) {
+    Runnable task = tasks.poll();
+    if (task != null) {
+      task.run();
+    }
+    return task != null;
+  }
+
+  /** Runs background tasks, but no flush or merge, until {@code future} is complete. */
+  <T> T await(CompletableFuture<T> future) {
+    while (!future.isDone() && runTask(backgroundTasks)) {}
+    return future.join();
+  }
+
+  Path createDirectoryName() {
+    return directory.resolve("copy-" + directoryCount++);
+  }
+
+  Path writeCheckpoint() {
+    Path checkpoint = createDirectoryName();
+    await(engine.writeCheckpoint(checkpoint, new byte[] {1, 2, 3}));
+    return checkpoint;
+  }
+
+  Path export(PartitionId partition) {
+    Path export = createDirectoryName();
+    await(engine.exportPartition(partition, export));
+    return export;
+  }
+
+  void attach(Path export) {
+    PreparedImport prepared = await(engine.prepareImport(export));
+    engine.attachPartition(prepared);
+  }
+
+  void reopen(Path checkpoint) throws IOException {
+    engine.close();
+    engine = factory.open(getWorkingDirectory(), checkpoint, schema, writerTasks::add, () -> {});
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+    runAllTasks();
+  }
+}

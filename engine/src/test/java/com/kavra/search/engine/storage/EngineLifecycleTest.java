@@ -1,0 +1,142 @@
+package com.kavra.search.engine.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.EngineStatistics;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.model.PartitionId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backpressure, the number of leaves, failed background work, and damaged checkpoints. */
+final class EngineLifecycleTest {
+  private static final PartitionId LARGE = new PartitionId(0, 1);
+
+  @TempDir Path directory;
+
+  @Test
+  void pausedIndexingFillsTheBufferAndSurvivesRestart() throws IOException {
+    EngineSettings settings = EngineHarness.createSettings(50).withBufferLimitBytes(500_000);
+    try (EngineHarness harness = new EngineHarness(directory, settings)) {
+      int documentCount = 0;
+      while (!harness.getEngine().isBufferFull()) {
+        indexDocuments(harness, EngineHarness.PARTITION, documentCount++, 1);
+      }
+
+      harness.reopen(harness.writeCheckpoint());
+      assertThat(getStatistics(harness).bufferDocumentCount()).isEqualTo(documentCount);
+      assertThat(harness.getEngine().isBufferFull()).isTrue();
+
+      harness.runAllTasks();
+      assertThat(harness.getEngine().isBufferFull()).isFalse();
+      assertThat(getStatistics(harness).bufferDocumentCount()).isZero();
+      assertThat(
+              harness.getEngine().getPartitionStatistics(EngineHarness.PARTITION).documentCount())
+          .isEqualTo(documentCount);
+    }
+  }
+
+  @Test
+  void segmentsStayFewAndDeadDocumentsAreReclaimed() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(20))) {
+      for (int batch = 0; batch < 200; batch++) {
+        indexDocuments(harness, EngineHarness.PARTITION, batch % 50 * 20, 20);
+        harness.runAllTasks();
+        assertThat(getStatistics(harness).segmentCount()).isLessThanOrEqualTo(8);
+      }
+      EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+      assertThat(snapshot.getLeaves().stream().mapToInt(Leaf::getMaxDocument).sum())
+          .isBetween(1_000, 1_500);
+      snapshot.release();
+    }
+  }
+
+  @Test
+  void largePartitionIsExportedByHardLink() throws IOException {
+    EngineSettings settings = new EngineSettings(50, 1 << 24, 1 << 28, 16, 3, 300);
+    try (EngineHarness harness = new EngineHarness(directory, settings)) {
+      for (int batch = 0; batch < 8; batch++) {
+        indexDocuments(harness, LARGE, batch * 45, 45);
+        indexDocuments(harness, EngineHarness.PARTITION, batch * 5, 5);
+        harness.runAllTasks();
+      }
+      EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+      assertThat(snapshot.getLeaves())
+          .anyMatch(
+              leaf ->
+                  leaf.getPartitions().equals(Set.of(LARGE)) && leaf.getLiveDocumentCount() >= 300);
+      snapshot.release();
+
+      Path linkedSource = harness.export(LARGE).resolve("0.source");
+
+      assertThat((int) Files.getAttribute(linkedSource, "unix:nlink")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void failedFlushKeepsItsDocuments() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(10))) {
+      indexDocuments(harness, EngineHarness.PARTITION, 0, 10);
+      Files.delete(harness.getWorkingDirectory());
+
+      harness.runAllTasks();
+
+      assertThat(getStatistics(harness).bufferDocumentCount()).isEqualTo(10);
+      assertThat(harness.getSource("3")).contains("listing 3");
+    }
+  }
+
+  @Test
+  void damageToAnyCheckpointFileIsDetected() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(10))) {
+      indexDocuments(harness, EngineHarness.PARTITION, 0, 15);
+      harness.runAllTasks();
+      Path checkpoint = harness.writeCheckpoint();
+      assertThat(harness.getFactory().readCheckpointState(checkpoint)).containsExactly(1, 2, 3);
+      harness.getEngine().close();
+      harness.runAllTasks();
+
+      for (Path file : listFiles(checkpoint)) {
+        byte[] original = Files.readAllBytes(file);
+        byte[] damaged = original.clone();
+        damaged[damaged.length / 2] ^= 1;
+        for (byte[] content : List.of(damaged, new byte[0])) {
+          Files.write(file, content);
+          assertThatThrownBy(() -> harness.reopen(checkpoint), "%s", file)
+              .isInstanceOf(IOException.class);
+        }
+        Files.write(file, original);
+      }
+
+      harness.reopen(checkpoint);
+      assertThat(harness.getSource("14")).contains("listing 14");
+    }
+  }
+
+  private static List<Path> listFiles(Path path) throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.toList();
+    }
+  }
+
+  private static void indexDocuments(
+      EngineHarness harness, PartitionId partition, int firstNumber, int count) {
+    for (int number = firstNumber; number < firstNumber + count; number++) {
+      String source = "{\"title\":\"listing " + number + "\",\"stock\":" + number + "}";
+      harness.apply(partition, EngineHarness.createIndex(Integer.toString(number), source), 0);
+    }
+  }
+
+  private static EngineStatistics getStatistics(EngineHarness harness) {
+    harness.getEngine().createSnapshot().release();
+    return harness.getEngine().getStatistics();
+  }
+}
