@@ -24,8 +24,13 @@ public record Route(
 
   /** Returns this route with more URL parameters. */
   public Route withParameters(String... names) {
+    return withParameters(List.of(names));
+  }
+
+  /** Returns this route with more URL parameters. */
+  public Route withParameters(List<String> names) {
     Set<String> combined = new HashSet<>(parameters);
-    combined.addAll(List.of(names));
+    combined.addAll(names);
     return new Route(role, methods, paths, Set.copyOf(combined), acceptsBody);
   }
 

@@ -1,0 +1,73 @@
+package com.kavra.search.server.rest.common;
+
+import com.google.common.base.Splitter;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.server.http.RestRequest;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The indices that a request addresses.
+ *
+ * @param expression names, aliases and patterns, separated by commas
+ * @param ignoreUnavailable whether an unknown name is left out instead of failing with 404
+ */
+public record IndexSelector(String expression, boolean ignoreUnavailable) {
+  public static final List<String> PARAMETERS =
+      List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
+
+  /** Matches nothing, because no index or alias starts with an underscore. */
+  private static final String NO_INDICES = "_*";
+
+  /** Reads the path variable {@code index}, all indices by default, and {@link #PARAMETERS}. */
+  public static IndexSelector of(RestRequest request) {
+    if (request.hasParameters()) {
+      Parameters.checkChoice(request, "allow_no_indices", "true");
+      Parameters.checkChoice(
+          request, "expand_wildcards", "open", "all", "open,closed", "open,hidden");
+    }
+    return new IndexSelector(
+        Objects.requireNonNullElse(request.findPathVariable("index"), "_all"),
+        request.getBoolean("ignore_unavailable", false));
+  }
+
+  /** Returns the selected indices in {@code map}, by name. */
+  public List<IndexMetadata> resolve(ClusterMap map) {
+    return map.getNameResolver().resolveExpression(narrowExpression(map)).stream()
+        .sorted(Comparator.comparing(IndexMetadata::name))
+        .toList();
+  }
+
+  /** Returns the selected indices as of now: a change that was acknowledged earlier is seen. */
+  public CompletableFuture<List<IndexMetadata>> fetchIndices(ClusterMapSource mapSource) {
+    return mapSource.refreshMap().thenApply(this::resolve);
+  }
+
+  /** Returns an expression for a callee that resolves names itself and fails on unknown ones. */
+  public CompletableFuture<String> fetchExpression(ClusterMapSource mapSource) {
+    return ignoreUnavailable
+        ? mapSource.refreshMap().thenApply(this::narrowExpression)
+        : CompletableFuture.completedFuture(expression);
+  }
+
+  private String narrowExpression(ClusterMap map) {
+    if (!ignoreUnavailable) {
+      return expression;
+    }
+    List<String> terms =
+        Splitter.on(',')
+            .splitToStream(expression)
+            .filter(
+                term ->
+                    term.startsWith("-")
+                        || IndexNameResolver.isPattern(term)
+                        || !map.getNameResolver().findIndices(term).isEmpty())
+            .toList();
+    return terms.isEmpty() ? NO_INDICES : String.join(",", terms);
+  }
+}

@@ -1,0 +1,222 @@
+package com.kavra.search.server.rest.index;
+
+import static com.kavra.search.server.rest.common.Parameters.CONTROLLER_TIMEOUTS;
+
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.mapping.MappingRenderer;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Route;
+import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.common.IndexSelector;
+import com.kavra.search.server.rest.common.Parameters;
+import com.kavra.search.server.rest.common.Responses;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Creates, describes, changes and deletes indices. */
+public final class IndexEndpoints {
+  /** The largest mapping or settings. They are parsed into a tree and sent to every node. */
+  private static final int MAX_DEFINITION_BYTES = 4 << 20;
+
+  private record Definition(JsonNode settings, JsonNode mappings, List<String> aliases) {}
+
+  private final ClusterMapSource mapSource;
+  private final ClusterAdmin admin;
+
+  public IndexEndpoints(ClusterMapSource mapSource, ClusterAdmin admin) {
+    this.mapSource = mapSource;
+    this.admin = admin;
+  }
+
+  public void register(Router router) {
+    router.register(
+        createRoute(Role.ADMIN, "PUT", "/{index}").withParameters("wait_for_active_shards").withBody(),
+        this::createIndex);
+    router.register(createRoute(Role.ADMIN, "DELETE", "/{index}"), this::deleteIndices);
+    router.register(createRoute(Role.SEARCH, "HEAD", "/{index}"), this::checkExistence);
+    router.register(
+        createRoute(Role.SEARCH, "GET", "/{index}").withParameters("flat_settings"),
+        this::getIndices);
+    router.register(
+        createRoute(Role.SEARCH, "GET", "/_mapping", "/{index}/_mapping"), this::getMappings);
+    router.register(
+        createRoute(Role.ADMIN, "PUT POST", "/{index}/_mapping").withBody(), this::putMapping);
+    router.register(
+        createRoute(Role.SEARCH, "GET", "/_settings", "/{index}/_settings")
+            .withParameters("flat_settings"),
+        this::getSettings);
+    router.register(
+        createRoute(Role.ADMIN, "PUT", "/_settings", "/{index}/_settings").withBody(),
+        this::putSettings);
+    router.register(
+        createRoute(Role.SEARCH, "GET POST", "/_refresh", "/{index}/_refresh"), this::refresh);
+  }
+
+  private static Route createRoute(Role role, String methods, String... paths) {
+    return Route.of(role, methods, paths)
+        .withParameters(IndexSelector.PARAMETERS)
+        .withParameters(CONTROLLER_TIMEOUTS);
+  }
+
+  private CompletableFuture<RestResponse> createIndex(RestRequest request) {
+    Parameters.checkChoice(request, "wait_for_active_shards", "0", "1");
+    String name = request.getPathVariable("index");
+    Definition definition =
+        JsonCursor.parse(
+            request.getBody().length == 0 ? new byte[] {'{', '}'} : getDefinitionBody(request),
+            IndexEndpoints::readDefinition);
+    return admin
+        .createIndex(name, definition.settings(), definition.mappings(), definition.aliases())
+        .thenApply(
+            _ ->
+                RestResponse.ofJson(
+                    200,
+                    json ->
+                        json.writeStartObject()
+                            .writeBooleanProperty("acknowledged", true)
+                            .writeBooleanProperty("shards_acknowledged", true)
+                            .writeStringProperty("index", name)
+                            .writeEndObject()));
+  }
+
+  private static Definition readDefinition(JsonCursor cursor) {
+    JsonNode settings = Json.MAPPER.createObjectNode();
+    JsonNode mappings = Json.MAPPER.createObjectNode();
+    List<String> aliases = List.of();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "settings" -> settings = readTree(cursor);
+        case "mappings" -> mappings = readTree(cursor);
+        case "aliases" -> aliases = AliasEndpoints.readAliasNames(cursor);
+        default -> throw JsonCursor.rejectField("create index", key);
+      }
+    }
+    return new Definition(settings, mappings, aliases);
+  }
+
+  private static JsonNode readTree(JsonCursor cursor) {
+    return Json.MAPPER.readTree(cursor.readRawObject());
+  }
+
+  private static byte[] getDefinitionBody(RestRequest request) {
+    byte[] body = request.getRequiredBody();
+    if (body.length > MAX_DEFINITION_BYTES) {
+      throw ErrorType.TOO_LARGE.createException(
+          "an index definition may have at most %d bytes, got %d", MAX_DEFINITION_BYTES, body.length);
+    }
+    return body;
+  }
+
+  private CompletableFuture<RestResponse> deleteIndices(RestRequest request) {
+    return IndexSelector.of(request)
+        .fetchExpression(mapSource)
+        .thenCompose(admin::deleteIndices)
+        .thenApply(_ -> Responses.ACKNOWLEDGED);
+  }
+
+  private CompletableFuture<RestResponse> putMapping(RestRequest request) {
+    JsonNode mappings = JsonCursor.parse(getDefinitionBody(request), IndexEndpoints::readTree);
+    return IndexSelector.of(request)
+        .fetchExpression(mapSource)
+        .thenCompose(expression -> admin.putMapping(expression, mappings))
+        .thenApply(_ -> Responses.ACKNOWLEDGED);
+  }
+
+  private CompletableFuture<RestResponse> putSettings(RestRequest request) {
+    JsonNode body = JsonCursor.parse(getDefinitionBody(request), IndexEndpoints::readTree);
+    JsonNode settings = body.size() == 1 && body.has("settings") ? body.get("settings") : body;
+    if (settings.isEmpty()) {
+      throw ErrorType.VALIDATION.createException("no settings to update");
+    }
+    return IndexSelector.of(request)
+        .fetchExpression(mapSource)
+        .thenCompose(expression -> admin.updateSettings(expression, settings))
+        .thenApply(_ -> Responses.ACKNOWLEDGED);
+  }
+
+  /** An unknown name fails with 404, which is also the answer to {@code HEAD}. */
+  private CompletableFuture<RestResponse> checkExistence(RestRequest request) {
+    return IndexSelector.of(request)
+        .fetchIndices(mapSource)
+        .thenApply(indices -> Responses.ofExistence(!indices.isEmpty()));
+  }
+
+  private CompletableFuture<RestResponse> getIndices(RestRequest request) {
+    String expression = request.getPathVariable("index");
+    if (expression.startsWith("_") && !expression.equals("_all")) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "no handler found for uri [/%s] and method [GET]", expression);
+    }
+    boolean isFlat = request.getBoolean("flat_settings", false);
+    return describeIndices(
+        request,
+        (index, description) -> {
+          index.aliases().forEach(description.putObject("aliases")::putObject);
+          description.set("mappings", MappingRenderer.render(index.schema().mapping()));
+          description.set("settings", SettingsRenderer.render(index, isFlat));
+        });
+  }
+
+  private CompletableFuture<RestResponse> getMappings(RestRequest request) {
+    return describeIndices(
+        request,
+        (index, description) ->
+            description.set("mappings", MappingRenderer.render(index.schema().mapping())));
+  }
+
+  private CompletableFuture<RestResponse> getSettings(RestRequest request) {
+    boolean isFlat = request.getBoolean("flat_settings", false);
+    return describeIndices(
+        request,
+        (index, description) ->
+            description.set("settings", SettingsRenderer.render(index, isFlat)));
+  }
+
+  /** The descriptions are built while the response is rendered, not on the control thread. */
+  private CompletableFuture<RestResponse> describeIndices(
+      RestRequest request, BiConsumer<IndexMetadata, ObjectNode> describer) {
+    return IndexSelector.of(request)
+        .fetchIndices(mapSource)
+        .thenApply(
+            indices ->
+                RestResponse.ofJson(
+                        200,
+                        json -> {
+                          ObjectNode root = Json.MAPPER.createObjectNode();
+                          indices.forEach(
+                              index -> describer.accept(index, root.putObject(index.name())));
+                          json.writeTree(root);
+                        })
+                    .withLarge(true));
+  }
+
+  /** Changes nothing, since every acknowledged write is visible, but still checks the names. */
+  private CompletableFuture<RestResponse> refresh(RestRequest request) {
+    IndexSelector selector = IndexSelector.of(request);
+    return mapSource
+        .refreshMap()
+        .thenApply(
+            map -> {
+              int shardCount =
+                  selector.resolve(map).stream()
+                      .mapToInt(index -> map.getShards(index.id()).size())
+                      .sum();
+              return RestResponse.ofJson(
+                  200,
+                  json -> {
+                    Responses.writeShards(json.writeStartObject(), shardCount);
+                    json.writeEndObject();
+                  });
+            });
+  }
+}

@@ -1,0 +1,55 @@
+package com.kavra.search.server.rest.index;
+
+import com.google.common.base.Splitter;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.IndexSetting;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Renders the settings of an index as OpenSearch does: every value is a string or a list of them. */
+final class SettingsRenderer {
+  /** Shown even when they have their default. */
+  private static final List<IndexSetting> ALWAYS_SHOWN =
+      List.of(
+          IndexSetting.NUMBER_OF_SHARDS,
+          IndexSetting.NUMBER_OF_REPLICAS,
+          IndexSetting.PARTITIONS_PER_GENERATION);
+
+  /** Analysis options that clients expect as an array even with one element. */
+  private static final Set<String> LIST_OPTIONS = Set.of("filter", "synonyms");
+
+  private SettingsRenderer() {}
+
+  static ObjectNode render(IndexMetadata index, boolean isFlat) {
+    SortedMap<String, List<String>> values = new TreeMap<>(index.settings().values());
+    for (IndexSetting setting : ALWAYS_SHOWN) {
+      values.put(setting.getKey(), List.of(Long.toString(index.settings().getValue(setting))));
+    }
+    values.put("index.provided_name", List.of(index.name()));
+    values.put("index.uuid", List.of(index.id().toString()));
+    values.put("index.creation_date", List.of(Long.toString(index.creationEpochMillis())));
+    ObjectNode root = Json.MAPPER.createObjectNode();
+    values.forEach((key, value) -> putSetting(root, key, value, isFlat));
+    return root;
+  }
+
+  private static void putSetting(ObjectNode root, String key, List<String> value, boolean isFlat) {
+    List<String> names = Splitter.on('.').splitToList(key);
+    ObjectNode parent = root;
+    if (!isFlat) {
+      for (String name : names.subList(0, names.size() - 1)) {
+        parent = parent.withObjectProperty(name);
+      }
+    }
+    String name = isFlat ? key : names.getLast();
+    if (value.size() == 1 && !LIST_OPTIONS.contains(names.getLast())) {
+      parent.put(name, value.getFirst());
+    } else {
+      value.forEach(parent.putArray(name)::add);
+    }
+  }
+}
