@@ -45,13 +45,13 @@ public record IndexSelector(String expression, boolean ignoreUnavailable) {
 
   /** Returns the selected indices as of now: a change that was acknowledged earlier is seen. */
   public CompletableFuture<List<IndexMetadata>> fetchIndices(ClusterMapSource mapSource) {
-    return mapSource.refreshMap().thenApply(this::resolve);
+    return mapSource.confirmLatestMap().thenApply(this::resolve);
   }
 
   /** Returns an expression for a callee that resolves names itself and fails on unknown ones. */
   public CompletableFuture<String> fetchExpression(ClusterMapSource mapSource) {
     return ignoreUnavailable
-        ? mapSource.refreshMap().thenApply(this::narrowExpression)
+        ? mapSource.confirmLatestMap().thenApply(this::narrowExpression)
         : CompletableFuture.completedFuture(expression);
   }
 

@@ -25,9 +25,14 @@ public final class Parameters {
   }
 
   /** Any replica gives the same answer, so a preference matters only if it leaves shards out. */
+  public static boolean isShardSubset(String preference) {
+    return preference.startsWith("_shards:");
+  }
+
+  /** Fails if the {@code preference} parameter would change the result. */
   public static void checkPreference(RestRequest request) {
     String preference = request.findParameter("preference");
-    if (preference != null && preference.startsWith("_shards:")) {
+    if (preference != null && isShardSubset(preference)) {
       throw request.rejectParameter("preference", "a value that selects all shards");
     }
   }

@@ -204,7 +204,7 @@ public final class IndexEndpoints {
   private CompletableFuture<RestResponse> refresh(RestRequest request) {
     IndexSelector selector = IndexSelector.of(request);
     return mapSource
-        .refreshMap()
+        .confirmLatestMap()
         .thenApply(
             map -> {
               int shardCount =

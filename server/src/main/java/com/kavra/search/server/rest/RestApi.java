@@ -1,0 +1,40 @@
+package com.kavra.search.server.rest;
+
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.cluster.CatEndpoints;
+import com.kavra.search.server.rest.cluster.HealthEndpoint;
+import com.kavra.search.server.rest.cluster.InfoEndpoint;
+import com.kavra.search.server.rest.document.GetEndpoints;
+import com.kavra.search.server.rest.document.WriteEndpoints;
+import com.kavra.search.server.rest.index.AliasEndpoints;
+import com.kavra.search.server.rest.index.AnalyzeEndpoint;
+import com.kavra.search.server.rest.index.IndexEndpoints;
+import com.kavra.search.server.rest.search.SearchEndpoints;
+
+/** The supported subset of the OpenSearch API, which docs/api.md describes. */
+public final class RestApi {
+  private RestApi() {}
+
+  /** Adds every endpoint to {@code router}. */
+  public static void register(
+      Router router,
+      String nodeName,
+      ClusterMapSource mapSource,
+      ClusterAdmin admin,
+      WriteCoordinator writeCoordinator,
+      SearchCoordinator searchCoordinator) {
+    new InfoEndpoint(nodeName, mapSource).register(router);
+    new HealthEndpoint(mapSource, admin).register(router);
+    new CatEndpoints(mapSource, admin).register(router);
+    new IndexEndpoints(mapSource, admin).register(router);
+    new AliasEndpoints(mapSource, admin).register(router);
+    new AnalyzeEndpoint(mapSource).register(router);
+    new WriteEndpoints(writeCoordinator).register(router);
+    new GetEndpoints(searchCoordinator).register(router);
+    new SearchEndpoints(mapSource, searchCoordinator).register(router);
+  }
+}

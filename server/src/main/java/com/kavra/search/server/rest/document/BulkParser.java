@@ -1,0 +1,116 @@
+package com.kavra.search.server.rest.document;
+
+import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.server.rest.common.LineReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the body of a bulk request. A bad action line fails the whole request, since the lines
+ * after it cannot be paired with certainty. Any other fault fails only its item.
+ */
+final class BulkParser {
+  /** Bounds the objects that a body of tiny actions expands to. */
+  static final int MAX_ITEM_COUNT = 100_000;
+
+  private final byte[] body;
+  private final LineReader lines;
+  private final String defaultIndex;
+
+  private BulkParser(byte[] body, @Nullable String defaultIndex) {
+    this.body = body;
+    this.lines = new LineReader(body, "bulk");
+    this.defaultIndex = defaultIndex == null ? "" : defaultIndex;
+  }
+
+  static List<BulkItem> parse(byte[] body, @Nullable String defaultIndex) {
+    return new BulkParser(body, defaultIndex).readItems();
+  }
+
+  private List<BulkItem> readItems() {
+    List<BulkItem> items = new ArrayList<>();
+    while (lines.advance()) {
+      if (lines.isBlank()) {
+        continue;
+      }
+      if (items.size() == MAX_ITEM_COUNT) {
+        throw ErrorType.TOO_LARGE.createException(
+            "a bulk request may have at most %d actions", MAX_ITEM_COUNT);
+      }
+      items.add(readItem(readActionLine()));
+    }
+    if (items.isEmpty()) {
+      throw ErrorType.VALIDATION.createException("the bulk request has no action");
+    }
+    return items;
+  }
+
+  private BulkItem readItem(WriteBuilder write) {
+    if (write.kind != WriteKind.DELETE && !lines.advance()) {
+      throw ILLEGAL_ARGUMENT.createException(
+          "the [%s] action on line [%d] is not followed by a document",
+          write.kind.getActionName(), lines.getLineNumber());
+    }
+    try {
+      return new BulkItem.Valid(write.kind, write.build(body, lines.getOffset(), lines.getLength()));
+    } catch (KavraException e) {
+      return new BulkItem.Invalid(write.kind, write.index, write.id, e);
+    }
+  }
+
+  private WriteBuilder readActionLine() {
+    try {
+      return JsonCursor.parse(body, lines.getOffset(), lines.getLength(), this::readAction);
+    } catch (KavraException e) {
+      throw ILLEGAL_ARGUMENT.createException(
+          "Malformed action/metadata line [%d], %s", lines.getLineNumber(), e.getMessage());
+    }
+  }
+
+  private WriteBuilder readAction(JsonCursor cursor) {
+    String actionName = JsonCursor.require(cursor.firstField(), "bulk", "an action");
+    WriteKind kind =
+        switch (actionName) {
+          case "index" -> WriteKind.INDEX;
+          case "create" -> WriteKind.CREATE;
+          case "update" -> WriteKind.UPDATE;
+          case "delete" -> WriteKind.DELETE;
+          default ->
+              throw JsonCursor.createError(
+                  "expected one of [create, delete, index, update] but found [%s]", actionName);
+        };
+    WriteBuilder write = new WriteBuilder(kind, defaultIndex);
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      if (!cursor.isNull()) {
+        readMetadata(cursor, key, write);
+      }
+    }
+    if (cursor.nextField() != null) {
+      throw JsonCursor.createError("expected one action but found several");
+    }
+    if (write.index.isEmpty()) {
+      throw JsonCursor.createError("[_index] is missing");
+    }
+    return write;
+  }
+
+  private static void readMetadata(JsonCursor cursor, String key, WriteBuilder write) {
+    switch (key) {
+      case "_index" -> write.index = cursor.readString();
+      case "_id" -> write.id = cursor.readString();
+      case "if_seq_no" -> write.ifSeqNo = cursor.readLong();
+      case "if_primary_term" -> write.ifPrimaryTerm = cursor.readLong();
+      case "version" -> write.version = cursor.readLong();
+      case "version_type" -> write.versionType = cursor.readString();
+      // An update is one log entry, so it has no conflict to retry.
+      case "retry_on_conflict" -> cursor.readInt(0, Integer.MAX_VALUE);
+      case "require_alias", "_source" -> cursor.readConstant("false");
+      default -> throw JsonCursor.rejectField(write.kind.getActionName(), key);
+    }
+  }
+}

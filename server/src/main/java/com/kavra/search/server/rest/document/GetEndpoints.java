@@ -1,0 +1,194 @@
+package com.kavra.search.server.rest.document;
+
+import static com.kavra.search.model.codec.JsonCursor.rejectField;
+
+import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.cluster.search.get.GetRequest;
+import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.search.SourceFilter;
+import com.kavra.search.server.http.ErrorJson;
+import com.kavra.search.server.http.RawJson;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Route;
+import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.common.Parameters;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Get, exists and {@code _mget}. */
+public final class GetEndpoints {
+  private static final int MAX_DOCUMENT_COUNT = 10_000;
+  private static final int MAX_INLINE_DOCUMENT_COUNT = 200;
+
+  private record Item(GetRequest request, SourceFilter filter) {}
+
+  private final SearchCoordinator coordinator;
+
+  public GetEndpoints(SearchCoordinator coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  public void register(Router router) {
+    router.register(
+        createRoute("GET HEAD", "/{index}/_doc/{id}").withParameters("version", "version_type"),
+        this::getDocument);
+    router.register(createRoute("GET HEAD", "/{index}/_source/{id}"), this::getSource);
+    router.register(
+        createRoute("GET POST", "/_mget", "/{index}/_mget").withBody(), this::getDocuments);
+  }
+
+  /** Every read is real-time, so {@code realtime} and {@code refresh} change nothing. */
+  private static Route createRoute(String methods, String... paths) {
+    return Route.of(Role.SEARCH, methods, paths)
+        .withParameters(Parameters.SOURCE_FILTER)
+        .withParameters("realtime", "refresh", "preference");
+  }
+
+  private static SourceFilter readSourceFilter(RestRequest request) {
+    Parameters.checkPreference(request);
+    return Objects.requireNonNullElse(Parameters.findSourceFilter(request), SourceFilter.ALL);
+  }
+
+  private CompletableFuture<RestResponse> getDocument(RestRequest request) {
+    SourceFilter filter = readSourceFilter(request);
+    Parameters.checkChoice(request, "version_type", "internal", "external", "external_gte");
+    Long expectedVersion = request.findLong("version");
+    return fetchOne(
+        request,
+        result -> {
+          if (result instanceof GetResult.Found found
+              && expectedVersion != null
+              && expectedVersion != found.version()) {
+            throw ErrorType.VERSION_CONFLICT.createException(
+                "[%s]: version conflict, current version [%d] is different than the one provided [%d]",
+                found.id(), found.version(), expectedVersion);
+          }
+          return RestResponse.ofJson(
+              result instanceof GetResult.Found ? 200 : 404,
+              json -> writeResult(json, result, filter));
+        });
+  }
+
+  private CompletableFuture<RestResponse> getSource(RestRequest request) {
+    SourceFilter filter = readSourceFilter(request);
+    if (!filter.fetch()) {
+      throw request.rejectParameter("_source", "true or a list of fields");
+    }
+    return fetchOne(
+        request,
+        result -> {
+          if (!(result instanceof GetResult.Found found)) {
+            throw ErrorType.NOT_FOUND.createException(
+                "Document not found [%s]/[%s]", result.index(), result.id());
+          }
+          return RestResponse.ofJson(
+              200, json -> RawJson.writeValue(json, filter.apply(found.source())));
+        });
+  }
+
+  private CompletableFuture<RestResponse> fetchOne(
+      RestRequest request, Function<GetResult, RestResponse> renderer) {
+    GetRequest get = new GetRequest(request.getPathVariable("index"), request.getPathVariable("id"));
+    return coordinator
+        .getDocuments(List.of(get))
+        .thenApply(
+            results ->
+                results.getFirst() instanceof GetResult.Failed failed
+                    ? RestResponse.ofError(failed.error())
+                    : renderer.apply(results.getFirst()));
+  }
+
+  private CompletableFuture<RestResponse> getDocuments(RestRequest request) {
+    String defaultIndex = request.findPathVariable("index");
+    SourceFilter defaultFilter = readSourceFilter(request);
+    List<Item> items =
+        JsonCursor.parse(
+            request.getRequiredBody(), cursor -> readItems(cursor, defaultIndex, defaultFilter));
+    if (items.isEmpty() || items.size() > MAX_DOCUMENT_COUNT) {
+      throw ErrorType.VALIDATION.createException(
+          "[mget] requires 1 to %d documents, got %d", MAX_DOCUMENT_COUNT, items.size());
+    }
+    return coordinator
+        .getDocuments(items.stream().map(Item::request).toList())
+        .thenApply(
+            results ->
+                RestResponse.ofJson(200, json -> writeResults(json, results, items))
+                    .withLarge(items.size() > MAX_INLINE_DOCUMENT_COUNT));
+  }
+
+  private static List<Item> readItems(
+      JsonCursor cursor, @Nullable String index, SourceFilter filter) {
+    List<Item> items = new ArrayList<>();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      items.addAll(
+          switch (key) {
+            case "docs" -> cursor.readArray(() -> readItem(cursor, index, filter));
+            case "ids" -> cursor.readArray(() -> createItem(index, cursor.readString(), filter));
+            default -> throw rejectField("mget", key);
+          });
+    }
+    return items;
+  }
+
+  private static Item readItem(
+      JsonCursor cursor, @Nullable String defaultIndex, SourceFilter defaultFilter) {
+    String index = defaultIndex;
+    String id = null;
+    SourceFilter filter = defaultFilter;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "_index" -> index = cursor.readString();
+        case "_id" -> id = cursor.readString();
+        case "_source" -> filter = SourceFilter.read(cursor);
+        default -> throw rejectField("docs", key);
+      }
+    }
+    return createItem(index, id, filter);
+  }
+
+  private static Item createItem(@Nullable String index, @Nullable String id, SourceFilter filter) {
+    if (index == null || id == null) {
+      throw ErrorType.VALIDATION.createException(
+          "%s is missing for a document of [mget]", index == null ? "index" : "id");
+    }
+    return new Item(new GetRequest(index, id), filter);
+  }
+
+  private static void writeResults(JsonGenerator json, List<GetResult> results, List<Item> items) {
+    json.writeStartObject().writeArrayPropertyStart("docs");
+    for (int index = 0; index < results.size(); index++) {
+      writeResult(json, results.get(index), items.get(index).filter());
+    }
+    json.writeEndArray().writeEndObject();
+  }
+
+  private static void writeResult(JsonGenerator json, GetResult result, SourceFilter filter) {
+    json.writeStartObject()
+        .writeStringProperty("_index", result.index())
+        .writeStringProperty("_id", result.id());
+    switch (result) {
+      case GetResult.Found found -> {
+        json.writeNumberProperty("_version", found.version())
+            .writeNumberProperty("_seq_no", found.seqNo())
+            .writeNumberProperty("_primary_term", WriteCondition.PRIMARY_TERM)
+            .writeBooleanProperty("found", true);
+        if (filter.fetch()) {
+          RawJson.writeValue(json.writeName("_source"), filter.apply(found.source()));
+        }
+      }
+      case GetResult.Missing _ -> json.writeBooleanProperty("found", false);
+      case GetResult.Failed failed -> ErrorJson.writeErrorWithRootCause(json, failed.error());
+    }
+    json.writeEndObject();
+  }
+}

@@ -1,0 +1,122 @@
+package com.kavra.search.server.rest.document;
+
+import static com.kavra.search.model.ErrorType.VALIDATION;
+
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteRequest;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one write from a URL or a bulk action line, and then from its body. */
+final class WriteBuilder {
+  final WriteKind kind;
+  String index;
+  @Nullable String id;
+  @Nullable Long ifSeqNo;
+  @Nullable Long ifPrimaryTerm;
+  @Nullable Long version;
+  @Nullable String versionType;
+
+  WriteBuilder(WriteKind kind, String index) {
+    this.kind = kind;
+    this.index = index;
+  }
+
+  /**
+   * Returns the write whose body is a range of {@code bytes}, or fails with a 400. The write
+   * coordinator validates the id and the document.
+   */
+  WriteRequest build(byte[] bytes, int offset, int length) {
+    WriteAction action =
+        switch (kind) {
+          case INDEX -> new WriteAction.Index(copyRange(bytes, offset, length));
+          case CREATE -> new WriteAction.Create(copyRange(bytes, offset, length));
+          case UPDATE -> JsonCursor.parse(bytes, offset, length, this::readUpdate);
+          case DELETE -> new WriteAction.Delete();
+        };
+    WriteCondition condition = buildCondition();
+    if (id == null && (kind == WriteKind.UPDATE || kind == WriteKind.DELETE)) {
+      throw VALIDATION.createException("[%s] requires an [_id]", kind.getActionName());
+    }
+    if (condition != WriteCondition.NONE) {
+      checkCondition(action);
+    }
+    return new WriteRequest(index, id, action, condition);
+  }
+
+  private static byte[] copyRange(byte[] bytes, int offset, int length) {
+    return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
+  }
+
+  private WriteAction readUpdate(JsonCursor cursor) {
+    byte[] patch = null;
+    byte[] upsert = null;
+    boolean docAsUpsert = false;
+    boolean detectNoop = true;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "doc" -> patch = cursor.readRawObject();
+        case "upsert" -> upsert = cursor.readRawObject();
+        case "doc_as_upsert" -> docAsUpsert = cursor.readBoolean();
+        case "detect_noop" -> detectNoop = cursor.readBoolean();
+        case "if_seq_no" -> ifSeqNo = cursor.readLong();
+        case "if_primary_term" -> ifPrimaryTerm = cursor.readLong();
+        case "_source", "scripted_upsert" -> cursor.readConstant("false");
+        default -> throw JsonCursor.rejectField("update", key);
+      }
+    }
+    if (patch == null) {
+      throw VALIDATION.createException("[update] requires [doc]");
+    }
+    return new WriteAction.Update(patch, docAsUpsert ? patch : upsert, detectNoop);
+  }
+
+  private WriteCondition buildCondition() {
+    boolean hasVersionType = versionType != null && !versionType.equals("internal");
+    if (ifSeqNo != null || ifPrimaryTerm != null) {
+      if (ifSeqNo == null || ifSeqNo < 0 || ifPrimaryTerm == null || ifPrimaryTerm < 1) {
+        throw VALIDATION.createException(
+            "[if_seq_no] must be at least 0 and [if_primary_term] at least 1, got [%s] and [%s]",
+            ifSeqNo, ifPrimaryTerm);
+      }
+      if (version != null || hasVersionType) {
+        throw VALIDATION.createException("[if_seq_no] cannot be combined with [version]");
+      }
+      return new WriteCondition.IfSeqNo(ifSeqNo, ifPrimaryTerm);
+    }
+    if (!hasVersionType) {
+      if (version != null) {
+        throw VALIDATION.createException(
+            "[version] requires [version_type] external or external_gte; for optimistic"
+                + " concurrency control use [if_seq_no] and [if_primary_term]");
+      }
+      return WriteCondition.NONE;
+    }
+    boolean allowEqual = "external_gte".equals(versionType);
+    if (!allowEqual && !"external".equals(versionType)) {
+      throw VALIDATION.createException(
+          "[version_type] must be internal, external or external_gte, got [%s]", versionType);
+    }
+    if (version == null || version < 0) {
+      throw VALIDATION.createException(
+          "[version_type] %s requires a [version] of at least 0, got [%s]", versionType, version);
+    }
+    return new WriteCondition.ExternalVersion(version, allowEqual);
+  }
+
+  private void checkCondition(WriteAction action) {
+    String parameter = version == null ? "if_seq_no" : "version";
+    if (id == null) {
+      throw VALIDATION.createException("[%s] requires an [_id]", parameter);
+    }
+    if (kind == WriteKind.CREATE || (kind == WriteKind.UPDATE && version != null)) {
+      throw VALIDATION.createException(
+          "%s operations do not support [%s], use index instead", kind.getActionName(), parameter);
+    }
+    if (action instanceof WriteAction.Update update && update.upsert() != null) {
+      throw VALIDATION.createException("[if_seq_no] cannot be combined with an upsert");
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package com.kavra.search.server.rest.document;
+
+import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Route;
+import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.common.Parameters;
+import com.kavra.search.server.rest.common.Responses;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Index, create, update, delete and {@code _bulk}. A disconnect never cancels a write. */
+public final class WriteEndpoints {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  private static final List<String> CONDITION_PARAMETERS =
+      List.of("if_seq_no", "if_primary_term", "version", "version_type");
+
+  /**
+   * The URL parameters that all writes have.
+   *
+   * @param forcedRefresh whether the client asked for a refresh, which the response then confirms
+   */
+  private record Options(Duration timeout, boolean forcedRefresh) {
+    static final Options DEFAULT = new Options(DEFAULT_TIMEOUT, false);
+
+    static Options read(RestRequest request) {
+      if (!request.hasParameters()) {
+        return DEFAULT;
+      }
+      Parameters.checkChoice(request, "refresh", "", "true", "false", "wait_for");
+      Parameters.checkChoice(request, "wait_for_active_shards", "1");
+      Parameters.checkChoice(request, "require_alias", "false");
+      return new Options(
+          request.getDuration("timeout", DEFAULT_TIMEOUT),
+          !"wait_for".equals(request.findParameter("refresh"))
+              && request.getBoolean("refresh", false));
+    }
+  }
+
+  private final WriteCoordinator coordinator;
+
+  public WriteEndpoints(WriteCoordinator coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  public void register(Router router) {
+    router.register(
+        createSingleRoute("PUT POST", "/{index}/_doc/{id}").withParameters("op_type").withBody(),
+        this::indexDocument);
+    router.register(
+        createSingleRoute("POST", "/{index}/_doc").withParameters("op_type").withBody(),
+        this::indexDocument);
+    router.register(
+        createSingleRoute("PUT POST", "/{index}/_create/{id}").withBody(),
+        request -> writeDocument(request, WriteKind.CREATE));
+    router.register(
+        createSingleRoute("POST", "/{index}/_update/{id}")
+            .withParameters("retry_on_conflict")
+            .withBody(),
+        request -> writeDocument(request, WriteKind.UPDATE));
+    router.register(
+        createSingleRoute("DELETE", "/{index}/_doc/{id}"),
+        request -> writeDocument(request, WriteKind.DELETE));
+    router.register(createRoute("PUT POST", "/_bulk", "/{index}/_bulk").withBody(), this::writeBulk);
+  }
+
+  private static Route createRoute(String methods, String... paths) {
+    return Route.of(Role.WRITE, methods, paths)
+        .withParameters("refresh", "timeout", "wait_for_active_shards", "require_alias");
+  }
+
+  private static Route createSingleRoute(String methods, String path) {
+    return createRoute(methods, path).withParameters(CONDITION_PARAMETERS);
+  }
+
+  private CompletableFuture<RestResponse> indexDocument(RestRequest request) {
+    Parameters.checkChoice(request, "op_type", "index", "create");
+    boolean isCreate = "create".equals(request.findParameter("op_type"));
+    return writeDocument(request, isCreate ? WriteKind.CREATE : WriteKind.INDEX);
+  }
+
+  private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteKind kind) {
+    Options options = Options.read(request);
+    WriteBuilder builder = new WriteBuilder(kind, request.getPathVariable("index"));
+    builder.id = request.findPathVariable("id");
+    builder.ifSeqNo = request.findLong("if_seq_no");
+    builder.ifPrimaryTerm = request.findLong("if_primary_term");
+    builder.version = request.findLong("version");
+    builder.versionType = request.findParameter("version_type");
+    byte[] body = kind == WriteKind.DELETE ? request.getBody() : request.getRequiredBody();
+    return coordinator
+        .write(List.of(builder.build(body, 0, body.length)), options.timeout())
+        .thenApply(
+            outcomes -> WriteResponses.renderSingle(outcomes.getFirst(), options.forcedRefresh()));
+  }
+
+  private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
+    long startNanos = System.nanoTime();
+    Options options = Options.read(request);
+    List<BulkItem> items =
+        BulkParser.parse(request.getRequiredBody(), request.findPathVariable("index"));
+    List<WriteRequest> writes = new ArrayList<>(items.size());
+    for (BulkItem item : items) {
+      if (item instanceof BulkItem.Valid valid) {
+        writes.add(valid.request());
+      }
+    }
+    CompletableFuture<List<WriteOutcome>> written =
+        writes.isEmpty()
+            ? CompletableFuture.completedFuture(List.of())
+            : coordinator.write(writes, options.timeout());
+    return written.thenApply(
+        outcomes ->
+            WriteResponses.renderBulk(
+                items,
+                addInvalidItems(items, outcomes),
+                Responses.computeTookMillis(startNanos),
+                options.forcedRefresh()));
+  }
+
+  /** Returns an outcome for each item, given those of the valid items. */
+  private static List<WriteOutcome> addInvalidItems(
+      List<BulkItem> items, List<WriteOutcome> outcomes) {
+    if (outcomes.size() == items.size()) {
+      return outcomes;
+    }
+    List<WriteOutcome> allOutcomes = new ArrayList<>(items.size());
+    Iterator<WriteOutcome> remaining = outcomes.iterator();
+    for (BulkItem item : items) {
+      allOutcomes.add(
+          item instanceof BulkItem.Invalid invalid
+              ? new WriteOutcome.Failure(invalid.error())
+              : remaining.next());
+    }
+    return allOutcomes;
+  }
+}

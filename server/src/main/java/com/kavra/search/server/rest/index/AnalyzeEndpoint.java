@@ -1,0 +1,158 @@
+package com.kavra.search.server.rest.index;
+
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.engine.analysis.Token;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.AnalysisSettings.Definition;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Route;
+import com.kavra.search.server.http.Router;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** {@code _analyze}: shows the tokens that an analyzer, a field or an ad hoc chain produces. */
+public final class AnalyzeEndpoint {
+  private static final int MAX_BODY_BYTES = 64 << 10;
+  private static final int MAX_FILTER_COUNT = 32;
+
+  private record AnalyzeRequest(
+      List<String> texts,
+      @Nullable String analyzer,
+      @Nullable String field,
+      @Nullable String tokenizer,
+      List<Definition> filters) {}
+
+  private final ClusterMapSource mapSource;
+
+  public AnalyzeEndpoint(ClusterMapSource mapSource) {
+    this.mapSource = mapSource;
+  }
+
+  public void register(Router router) {
+    router.register(
+        Route.of(Role.SEARCH, "GET POST", "/_analyze", "/{index}/_analyze").withBody(),
+        this::analyze);
+  }
+
+  private CompletableFuture<RestResponse> analyze(RestRequest request) {
+    byte[] body = request.getRequiredBody();
+    if (body.length > MAX_BODY_BYTES) {
+      throw ErrorType.TOO_LARGE.createException(
+          "an analyze request may have at most %d bytes, got %d", MAX_BODY_BYTES, body.length);
+    }
+    AnalyzeRequest analysis = JsonCursor.parse(body, AnalyzeEndpoint::readRequest);
+    String indexName = request.findPathVariable("index");
+    if (indexName == null) {
+      if (analysis.field() != null) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException("[field] requires an index in the path");
+      }
+      return renderTokens(analysis, Mapping.EMPTY, AnalysisSettings.EMPTY).toFuture();
+    }
+    return mapSource
+        .confirmLatestMap()
+        .thenApply(
+            map -> {
+              IndexMetadata index = map.getNameResolver().findSingleIndex(indexName);
+              if (index == null) {
+                throw IndexNameResolver.createNotFoundException(indexName);
+              }
+              return renderTokens(analysis, index.schema().mapping(), index.schema().analysis());
+            });
+  }
+
+  /** Building a synonym filter can be slow, so the analysis is part of a large response. */
+  private static RestResponse renderTokens(
+      AnalyzeRequest request, Mapping mapping, AnalysisSettings settings) {
+    return RestResponse.ofJson(
+            200, json -> writeTokens(json, listTokens(request, mapping, settings)))
+        .withLarge(true);
+  }
+
+  private static List<Token> listTokens(
+      AnalyzeRequest request, Mapping mapping, AnalysisSettings settings) {
+    IndexAnalyzers analyzers = IndexAnalyzers.forSettings(settings);
+    if (request.tokenizer() != null) {
+      return analyzers.listTokens(request.tokenizer(), request.filters(), request.texts());
+    }
+    FieldMapping field = request.field() == null ? null : mapping.findField(request.field());
+    if (request.analyzer() == null && field != null) {
+      return analyzers.getIndexAnalyzer(field).listTokens(request.texts());
+    }
+    return analyzers
+        .getAnalyzer(
+            Objects.requireNonNullElse(request.analyzer(), AnalysisSettings.DEFAULT_ANALYZER_NAME))
+        .listTokens(request.texts());
+  }
+
+  private static AnalyzeRequest readRequest(JsonCursor cursor) {
+    List<String> texts = null;
+    String analyzer = null;
+    String field = null;
+    String tokenizer = null;
+    List<Definition> filters = List.of();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "text" -> texts = cursor.readList(cursor::readString);
+        case "analyzer" -> analyzer = cursor.readString();
+        case "field" -> field = cursor.readString();
+        case "tokenizer" -> tokenizer = cursor.readString();
+        case "filter" -> filters = cursor.readList(() -> readFilter(cursor));
+        case "explain" -> cursor.readConstant("false");
+        default -> throw JsonCursor.rejectField("analyze", key);
+      }
+    }
+    if (tokenizer == null ? !filters.isEmpty() : analyzer != null) {
+      throw JsonCursor.createError("[filter] requires [tokenizer], which excludes [analyzer]");
+    }
+    if (filters.size() > MAX_FILTER_COUNT) {
+      throw JsonCursor.createError(
+          "[filter] may have at most %d entries, got %d", MAX_FILTER_COUNT, filters.size());
+    }
+    return new AnalyzeRequest(
+        JsonCursor.require(texts, "analyze", "text"), analyzer, field, tokenizer, filters);
+  }
+
+  /** Reads the name or the definition of a filter. */
+  private static Definition readFilter(JsonCursor cursor) {
+    SortedMap<String, List<String>> parameters = new TreeMap<>();
+    if (cursor.isObject()) {
+      for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+        parameters.put(key, cursor.readList(cursor::readString));
+      }
+    } else {
+      parameters.put("type", List.of(cursor.readString()));
+    }
+    return new Definition(parameters);
+  }
+
+  private static void writeTokens(JsonGenerator json, List<Token> tokens) {
+    json.writeStartObject().writeArrayPropertyStart("tokens");
+    for (Token token : tokens) {
+      json.writeStartObject()
+          .writeStringProperty("token", token.term())
+          .writeNumberProperty("start_offset", token.startOffset())
+          .writeNumberProperty("end_offset", token.endOffset())
+          .writeStringProperty("type", token.type())
+          .writeNumberProperty("position", token.position());
+      if (token.positionLength() > 1) {
+        json.writeNumberProperty("positionLength", token.positionLength());
+      }
+      json.writeEndObject();
+    }
+    json.writeEndArray().writeEndObject();
+  }
+}

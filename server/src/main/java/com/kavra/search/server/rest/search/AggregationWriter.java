@@ -1,0 +1,158 @@
+package com.kavra.search.server.rest.search;
+
+import com.kavra.search.engine.search.result.AggregationResult;
+import com.kavra.search.engine.search.result.AggregationResult.Bucket;
+import com.kavra.search.engine.search.result.AggregationResult.FilterResult;
+import com.kavra.search.engine.search.result.AggregationResult.HistogramResult;
+import com.kavra.search.engine.search.result.AggregationResult.MetricResult;
+import com.kavra.search.engine.search.result.AggregationResult.RangeBucket;
+import com.kavra.search.engine.search.result.AggregationResult.RangeResult;
+import com.kavra.search.engine.search.result.AggregationResult.TermsResult;
+import com.kavra.search.model.search.Aggregation.MetricType;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes aggregation results in OpenSearch's shape. */
+record AggregationWriter(JsonGenerator json, boolean typedKeys) {
+  /** Returns the buckets at all levels. */
+  static int countBuckets(List<AggregationResult> results) {
+    int count = 0;
+    for (AggregationResult result : results) {
+      count +=
+          switch (result) {
+            case TermsResult terms -> countBuckets(terms.buckets(), Bucket::subAggregations);
+            case HistogramResult histogram ->
+                countBuckets(histogram.buckets(), Bucket::subAggregations);
+            case RangeResult range -> countBuckets(range.buckets(), RangeBucket::subAggregations);
+            case FilterResult filter -> countBuckets(filter.subAggregations());
+            case MetricResult _ -> 0;
+          };
+    }
+    return count;
+  }
+
+  private static <B> int countBuckets(
+      List<B> buckets, Function<B, List<AggregationResult>> children) {
+    int count = buckets.size();
+    for (B bucket : buckets) {
+      count += countBuckets(children.apply(bucket));
+    }
+    return count;
+  }
+
+  /** Writes one field for each result into an open object. */
+  void writeAll(List<AggregationResult> results) {
+    for (AggregationResult result : results) {
+      json.writeObjectPropertyStart(
+          typedKeys ? result.getTypeName() + "#" + result.name() : result.name());
+      switch (result) {
+        case TermsResult terms -> {
+          json.writeNumberProperty("doc_count_error_upper_bound", 0)
+              .writeNumberProperty("sum_other_doc_count", terms.otherDocCount());
+          writeBuckets(terms.buckets(), null, this::writeBucket);
+        }
+        case HistogramResult histogram ->
+            writeBuckets(
+                histogram.buckets(),
+                histogram.keyed() ? AggregationWriter::formatKey : null,
+                this::writeBucket);
+        case RangeResult range ->
+            writeBuckets(
+                range.buckets(),
+                range.keyed() ? RangeBucket::key : null,
+                bucket -> writeRangeBucket(bucket, range.keyed()));
+        case FilterResult filter -> writeContent(filter.docCount(), filter.subAggregations());
+        case MetricResult metric -> writeMetric(metric);
+      }
+      json.writeEndObject();
+    }
+  }
+
+  /** Writes an array of buckets or, given {@code keyFunction}, an object. */
+  private <B> void writeBuckets(
+      List<B> buckets, @Nullable Function<B, String> keyFunction, Consumer<B> fieldWriter) {
+    if (keyFunction == null) {
+      json.writeArrayPropertyStart("buckets");
+    } else {
+      json.writeObjectPropertyStart("buckets");
+    }
+    for (B bucket : buckets) {
+      if (keyFunction != null) {
+        json.writeName(keyFunction.apply(bucket));
+      }
+      json.writeStartObject();
+      fieldWriter.accept(bucket);
+      json.writeEndObject();
+    }
+    if (keyFunction == null) {
+      json.writeEndArray();
+    } else {
+      json.writeEndObject();
+    }
+  }
+
+  private static String formatKey(Bucket bucket) {
+    return Objects.requireNonNullElse(
+        bucket.keyAsString(), Double.toString(bucket.key().toDouble()));
+  }
+
+  private void writeBucket(Bucket bucket) {
+    SearchResponseWriter.writeSortValue(json.writeName("key"), bucket.key());
+    writeOptionalString("key_as_string", bucket.keyAsString());
+    writeContent(bucket.docCount(), bucket.subAggregations());
+  }
+
+  private void writeRangeBucket(RangeBucket bucket, boolean keyed) {
+    writeOptionalString("key", keyed ? null : bucket.key());
+    if (Double.isFinite(bucket.from())) {
+      json.writeNumberProperty("from", bucket.from());
+      writeOptionalString("from_as_string", bucket.fromAsString());
+    }
+    if (Double.isFinite(bucket.to())) {
+      json.writeNumberProperty("to", bucket.to());
+      writeOptionalString("to_as_string", bucket.toAsString());
+    }
+    writeContent(bucket.docCount(), bucket.subAggregations());
+  }
+
+  private void writeContent(long docCount, List<AggregationResult> subAggregations) {
+    json.writeNumberProperty("doc_count", docCount);
+    writeAll(subAggregations);
+  }
+
+  private void writeMetric(MetricResult metric) {
+    switch (metric.type()) {
+      case VALUE_COUNT -> json.writeNumberProperty("value", metric.summary().count());
+      case STATS -> {
+        json.writeNumberProperty("count", metric.summary().count());
+        writeMetricValue("min", metric, MetricType.MIN);
+        writeMetricValue("max", metric, MetricType.MAX);
+        writeMetricValue("avg", metric, MetricType.AVG);
+        writeMetricValue("sum", metric, MetricType.SUM);
+      }
+      case MIN, MAX, SUM, AVG -> writeMetricValue("value", metric, metric.type());
+    }
+  }
+
+  private void writeMetricValue(String name, MetricResult metric, MetricType type) {
+    double value = metric.summary().getValue(type);
+    if (Double.isNaN(value)) {
+      json.writeNullProperty(name);
+      return;
+    }
+    json.writeNumberProperty(name, value);
+    if (metric.summary().count() > 0 || metric.type() == MetricType.SUM) {
+      writeOptionalString(name + "_as_string", metric.format().formatValue(value));
+    }
+  }
+
+  private void writeOptionalString(String name, @Nullable String value) {
+    if (value != null) {
+      json.writeStringProperty(name, value);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package com.kavra.search.server.rest.search;
+
+import com.kavra.search.cluster.search.query.SearchResponse;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.server.http.ErrorJson;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.rest.common.IndexSelector;
+import com.kavra.search.server.rest.common.LineReader;
+import com.kavra.search.server.rest.common.Parameters;
+import com.kavra.search.server.rest.common.Responses;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * One {@code _msearch}. A malformed line fails the request before any search starts; after that,
+ * each search succeeds or fails alone.
+ */
+final class MultiSearch {
+  private static final int MAX_SEARCH_COUNT = 512;
+
+  /** All hits are held until the last search ends. */
+  private static final int MAX_TOTAL_SIZE = 50_000;
+
+  private static final int DEFAULT_CONCURRENCY = 16;
+  private static final int MAX_INLINE_SEARCH_COUNT = 8;
+
+  private record Item(IndexSelector selector, ParsedSearch search) {}
+
+  /** The result of one search, as the fields of its entry in {@code responses}. */
+  private sealed interface Outcome {
+    record Success(SearchResponseWriter writer) implements Outcome {}
+
+    record Failure(KavraException error) implements Outcome {}
+  }
+
+  private final long startNanos = System.nanoTime();
+  private final BiFunction<IndexSelector, ParsedSearch, CompletableFuture<SearchResponse>> searcher;
+  private final ResponseFormat format;
+  private final List<Item> items;
+  private final int concurrency;
+
+  MultiSearch(
+      RestRequest request,
+      BiFunction<IndexSelector, ParsedSearch, CompletableFuture<SearchResponse>> searcher) {
+    this.searcher = searcher;
+    this.format = ResponseFormat.read(request);
+    this.items = readItems(request, format);
+    Long requested = request.findLong("max_concurrent_searches");
+    if (requested != null && requested < 1) {
+      throw request.rejectParameter("max_concurrent_searches", "at least 1");
+    }
+    this.concurrency =
+        (int) Math.min(requested == null ? DEFAULT_CONCURRENCY : requested, DEFAULT_CONCURRENCY);
+  }
+
+  /** Starts each search when the one {@code concurrency} positions before it has ended. */
+  CompletableFuture<RestResponse> start() {
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (int index = 0; index < items.size(); index++) {
+      Item item = items.get(index);
+      outcomes.add(
+          index < concurrency
+              ? runSearch(item)
+              : outcomes.get(index - concurrency).thenCompose(_ -> runSearch(item)));
+    }
+    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> render(outcomes.stream().map(CompletableFuture::resultNow).toList()));
+  }
+
+  private CompletableFuture<Outcome> runSearch(Item item) {
+    long searchStartNanos = System.nanoTime();
+    return searcher
+        .apply(item.selector(), item.search())
+        .handle(
+            (response, failure) ->
+                failure != null
+                    ? new Outcome.Failure(KavraException.from(failure))
+                    : new Outcome.Success(
+                        new SearchResponseWriter(
+                            item.search().request(),
+                            format,
+                            response,
+                            Responses.computeTookMillis(searchStartNanos))));
+  }
+
+  private RestResponse render(List<Outcome> outcomes) {
+    long tookMillis = Responses.computeTookMillis(startNanos);
+    boolean isLarge =
+        outcomes.size() > MAX_INLINE_SEARCH_COUNT
+            || outcomes.stream()
+                .anyMatch(outcome -> outcome instanceof Outcome.Success(var writer) && writer.isLarge());
+    return RestResponse.ofJson(
+            200,
+            json -> {
+              json.writeStartObject()
+                  .writeNumberProperty("took", tookMillis)
+                  .writeArrayPropertyStart("responses");
+              outcomes.forEach(outcome -> writeOutcome(json, outcome));
+              json.writeEndArray().writeEndObject();
+            })
+        .withLarge(isLarge);
+  }
+
+  private static void writeOutcome(JsonGenerator json, Outcome outcome) {
+    json.writeStartObject();
+    switch (outcome) {
+      case Outcome.Success(SearchResponseWriter writer) -> {
+        writer.writeFields(json);
+        json.writeNumberProperty("status", 200);
+      }
+      case Outcome.Failure(KavraException error) -> {
+        ErrorJson.writeErrorWithRootCause(json, error);
+        json.writeNumberProperty("status", error.getType().getHttpStatus());
+      }
+    }
+    json.writeEndObject();
+  }
+
+  private static List<Item> readItems(RestRequest request, ResponseFormat format) {
+    byte[] body = request.getRequiredBody();
+    IndexSelector defaults = IndexSelector.of(request);
+    LineReader lines = new LineReader(body, "msearch");
+    List<Item> items = new ArrayList<>();
+    int totalSize = 0;
+    while (lines.advance()) {
+      boolean hasHeader = !lines.isBlank();
+      IndexSelector selector =
+          hasHeader
+              ? JsonCursor.parse(
+                  body, lines.getOffset(), lines.getLength(), cursor -> readHeader(cursor, defaults))
+              : defaults;
+      if (!lines.advance()) {
+        if (hasHeader) {
+          throw ErrorType.ILLEGAL_ARGUMENT.createException(
+              "the header on line [%d] is not followed by a search", lines.getLineNumber());
+        }
+        break;
+      }
+      byte[] line = Arrays.copyOfRange(body, lines.getOffset(), lines.getOffset() + lines.getLength());
+      ParsedSearch search = SearchBodies.parseSearch(line, request, format);
+      items.add(new Item(selector, search));
+      totalSize += search.request().size();
+      if (items.size() > MAX_SEARCH_COUNT || totalSize > MAX_TOTAL_SIZE) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "an msearch may have at most %d searches, with a total [size] of at most %d",
+            MAX_SEARCH_COUNT, MAX_TOTAL_SIZE);
+      }
+    }
+    if (items.isEmpty()) {
+      throw ErrorType.VALIDATION.createException("the msearch request has no search");
+    }
+    return items;
+  }
+
+  private static IndexSelector readHeader(JsonCursor cursor, IndexSelector defaults) {
+    String expression = defaults.expression();
+    boolean ignoreUnavailable = defaults.ignoreUnavailable();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "index", "indices" -> {
+          List<String> names = cursor.readList(cursor::readString);
+          expression = names.isEmpty() ? expression : String.join(",", names);
+        }
+        case "ignore_unavailable" -> ignoreUnavailable = cursor.readBoolean();
+        case "allow_no_indices" -> cursor.readConstant("true");
+        case "preference" -> {
+          if (Parameters.isShardSubset(cursor.readString())) {
+            throw cursor.rejectValue("a value that selects all shards");
+          }
+        }
+        default -> {
+          if (!SearchEndpoints.TUNING_PARAMETERS.contains(key)) {
+            throw JsonCursor.rejectField("msearch header", key);
+          }
+          cursor.skipValue();
+        }
+      }
+    }
+    return new IndexSelector(expression, ignoreUnavailable);
+  }
+}

@@ -1,0 +1,114 @@
+package com.kavra.search.server.rest.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.SearchRequestParser;
+import com.kavra.search.model.search.SourceFilter;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.rest.common.Parameters;
+import java.util.List;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns a request into one JSON body, so that other nodes need nothing else to run the search. */
+final class SearchBodies {
+  /** URL parameters that replace the body's field of the same name. The parser takes quoted values. */
+  static final List<String> SCALAR_PARAMETERS =
+      List.of(
+          "from",
+          "size",
+          "track_total_hits",
+          "track_scores",
+          "version",
+          "seq_no_primary_term",
+          "timeout",
+          "explain");
+
+  private static final byte[] EMPTY_OBJECT = {'{', '}'};
+  private static final byte[] MATCH_ALL = "{\"match_all\":{}}".getBytes(UTF_8);
+  private static final byte[] COUNT_PREFIX =
+      "{\"size\":0,\"track_total_hits\":true,\"query\":".getBytes(UTF_8);
+
+  private SearchBodies() {}
+
+  /** Parses {@code body}, which may be empty, with the URL parameters of {@code request} applied. */
+  static ParsedSearch parseSearch(byte[] body, RestRequest request, ResponseFormat format) {
+    byte[] json = body.length == 0 ? EMPTY_OBJECT : body;
+    if (!request.hasParameters()) {
+      return ParsedSearch.parse(json);
+    }
+    ObjectNode overrides = readOverrides(request);
+    if (overrides.isEmpty() && !format.totalHitsAsInt()) {
+      return ParsedSearch.parse(json);
+    }
+    SearchRequestParser.checkBodySize(json.length);
+    ObjectNode merged = Json.MAPPER.createObjectNode();
+    if (format.totalHitsAsInt()) {
+      merged.put("track_total_hits", true);
+    }
+    merged.setAll(
+        (ObjectNode) JsonCursor.parse(json, cursor -> Json.MAPPER.readTree(cursor.readRawObject())));
+    ParsedSearch search = ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(merged.setAll(overrides)));
+    int countLimit = search.request().trackTotalHitsUpTo();
+    if (format.totalHitsAsInt()
+        && countLimit != SearchRequest.TRACK_ALL_HITS
+        && countLimit != SearchRequest.TRACK_NO_HITS) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "[rest_total_hits_as_int] cannot be used if the tracking of total hits is not accurate,"
+              + " got %d",
+          countLimit);
+    }
+    return search;
+  }
+
+  /** Parses the body of a {@code _count}, which may be empty, as a search for no hits. */
+  static ParsedSearch parseCount(byte[] body) {
+    byte[] query = body.length == 0 ? MATCH_ALL : JsonCursor.parse(body, SearchBodies::readQuery);
+    return ParsedSearch.parse(Bytes.concat(COUNT_PREFIX, query, new byte[] {'}'}));
+  }
+
+  private static byte[] readQuery(JsonCursor cursor) {
+    byte[] query = MATCH_ALL;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      if (!key.equals("query")) {
+        throw JsonCursor.rejectField("count", key);
+      }
+      query = cursor.readRawObject();
+    }
+    return query;
+  }
+
+  private static ObjectNode readOverrides(RestRequest request) {
+    ObjectNode overrides = Json.MAPPER.createObjectNode();
+    for (String name : SCALAR_PARAMETERS) {
+      String value = request.findParameter(name);
+      if (value != null) {
+        overrides.put(name, value.isEmpty() ? "true" : value);
+      }
+    }
+    for (String key : request.getList("sort")) {
+      ArrayNode sort = overrides.withArrayProperty("sort");
+      int colonIndex = key.lastIndexOf(':');
+      if (colonIndex < 0) {
+        sort.add(key);
+      } else {
+        sort.addObject().put(key.substring(0, colonIndex), key.substring(colonIndex + 1));
+      }
+    }
+    SourceFilter filter = Parameters.findSourceFilter(request);
+    if (filter != null && filter.fetch()) {
+      ObjectNode source = overrides.putObject("_source");
+      filter.includes().forEach(source.putArray("includes")::add);
+      filter.excludes().forEach(source.putArray("excludes")::add);
+    } else if (filter != null) {
+      overrides.put("_source", false);
+    }
+    return overrides;
+  }
+}

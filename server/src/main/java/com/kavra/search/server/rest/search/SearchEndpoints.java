@@ -1,0 +1,126 @@
+package com.kavra.search.server.rest.search;
+
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.cluster.search.query.SearchResponse;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Route;
+import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.common.IndexSelector;
+import com.kavra.search.server.rest.common.Parameters;
+import com.kavra.search.server.rest.common.Responses;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code _search}, {@code _count} and {@code _msearch}. A disconnect cancels the searches. */
+public final class SearchEndpoints {
+  /**
+   * Accepted without effect. They tune how OpenSearch fans out; here statistics are always
+   * cluster-wide and results are never partial.
+   */
+  static final List<String> TUNING_PARAMETERS =
+      List.of(
+          "search_type",
+          "request_cache",
+          "allow_partial_search_results",
+          "batched_reduce_size",
+          "max_concurrent_shard_requests",
+          "pre_filter_shard_size",
+          "ccs_minimize_roundtrips");
+
+  private final ClusterMapSource mapSource;
+  private final SearchCoordinator coordinator;
+
+  public SearchEndpoints(ClusterMapSource mapSource, SearchCoordinator coordinator) {
+    this.mapSource = mapSource;
+    this.coordinator = coordinator;
+  }
+
+  public void register(Router router) {
+    router.register(
+        createRoute("_search")
+            .withParameters(SearchBodies.SCALAR_PARAMETERS)
+            .withParameters(Parameters.SOURCE_FILTER)
+            .withParameters(ResponseFormat.PARAMETERS)
+            .withParameters(TUNING_PARAMETERS)
+            .withParameters("sort"),
+        this::search);
+    router.register(createRoute("_count"), this::count);
+    router.register(
+        createRoute("_msearch")
+            .withParameters(ResponseFormat.PARAMETERS)
+            .withParameters(TUNING_PARAMETERS)
+            .withParameters("max_concurrent_searches"),
+        this::searchMany);
+  }
+
+  private static Route createRoute(String name) {
+    return Route.of(Role.SEARCH, "GET POST", "/" + name, "/{index}/" + name)
+        .withParameters(IndexSelector.PARAMETERS)
+        .withParameters("preference")
+        .withBody();
+  }
+
+  private CompletableFuture<RestResponse> search(RestRequest request) {
+    long startNanos = System.nanoTime();
+    admitRequest(request);
+    ResponseFormat format = ResponseFormat.read(request);
+    ParsedSearch search = SearchBodies.parseSearch(request.getBody(), request, format);
+    return startSearch(request, IndexSelector.of(request), search)
+        .thenApply(
+            response -> {
+              SearchResponseWriter writer =
+                  new SearchResponseWriter(
+                      search.request(), format, response, Responses.computeTookMillis(startNanos));
+              return RestResponse.ofJson(
+                      200,
+                      json -> {
+                        writer.writeFields(json.writeStartObject());
+                        json.writeEndObject();
+                      })
+                  .withLarge(writer.isLarge());
+            });
+  }
+
+  private CompletableFuture<RestResponse> count(RestRequest request) {
+    admitRequest(request);
+    ParsedSearch search = SearchBodies.parseCount(request.getBody());
+    return startSearch(request, IndexSelector.of(request), search)
+        .thenApply(
+            response ->
+                RestResponse.ofJson(
+                    200,
+                    json -> {
+                      long count = Objects.requireNonNull(response.totalHits()).value();
+                      json.writeStartObject().writeNumberProperty("count", count);
+                      Responses.writeShards(json, response.shardCount());
+                      json.writeEndObject();
+                    }));
+  }
+
+  private CompletableFuture<RestResponse> searchMany(RestRequest request) {
+    admitRequest(request);
+    return new MultiSearch(request, (selector, search) -> startSearch(request, selector, search))
+        .start();
+  }
+
+  private void admitRequest(RestRequest request) {
+    coordinator.checkAdmission();
+    if (request.hasParameters()) {
+      Parameters.checkPreference(request);
+      Parameters.checkChoice(request, "search_type", "query_then_fetch", "dfs_query_then_fetch");
+    }
+  }
+
+  private CompletableFuture<SearchResponse> startSearch(
+      RestRequest request, IndexSelector selector, ParsedSearch search) {
+    return selector
+        .fetchExpression(mapSource)
+        .thenCompose(
+            expression -> request.cancelOnDisconnect(coordinator.search(expression, search)));
+  }
+}
