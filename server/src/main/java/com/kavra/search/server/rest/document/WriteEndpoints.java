@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Index, create, update, delete and {@code _bulk}. A disconnect never cancels a write. */
 public final class WriteEndpoints {
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
   private static final List<String> CONDITION_PARAMETERS =
       List.of("if_seq_no", "if_primary_term", "version", "version_type");
 
@@ -28,7 +27,7 @@ public final class WriteEndpoints {
    * @param forcedRefresh whether the client asked for a refresh, which the response then confirms
    */
   private record Options(Duration timeout, boolean forcedRefresh) {
-    static final Options DEFAULT = new Options(DEFAULT_TIMEOUT, false);
+    static final Options DEFAULT = new Options(WriteCoordinator.DEFAULT_TIMEOUT, false);
 
     static Options read(RestRequest request) {
       if (!request.hasParameters()) {
@@ -38,7 +37,7 @@ public final class WriteEndpoints {
       Parameters.checkChoice(request, "wait_for_active_shards", "1");
       Parameters.checkChoice(request, "require_alias", "false");
       return new Options(
-          request.getDuration("timeout", DEFAULT_TIMEOUT),
+          request.getDuration("timeout", WriteCoordinator.DEFAULT_TIMEOUT),
           !"wait_for".equals(request.findParameter("refresh"))
               && request.getBoolean("refresh", false));
     }
@@ -112,11 +111,7 @@ public final class WriteEndpoints {
         writes.add(valid.request());
       }
     }
-    CompletableFuture<List<WriteOutcome>> written =
-        writes.isEmpty()
-            ? CompletableFuture.completedFuture(List.of())
-            : coordinator.write(writes, options.timeout());
-    return written.thenApply(
+    return coordinator.write(writes, options.timeout()).thenApply(
         outcomes ->
             WriteResponses.renderBulk(
                 items,
