@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
     versionProvider = KavraCommand.class,
     subcommands = {
       DemoCommand.class,
+      NodeCommand.class,
       ClusterCommand.class,
       ImportCommand.class,
       SecurityCommand.class

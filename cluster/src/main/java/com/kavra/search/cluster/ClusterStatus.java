@@ -1,5 +1,6 @@
 package com.kavra.search.cluster;
 
+import com.kavra.search.cluster.shard.ownership.MoveStatus;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -39,7 +40,7 @@ public record ClusterStatus(
       long sizeBytes) {}
 
   /** The last known progress of one of {@link ClusterMap#getMoves}. */
-  public record MoveProgress(long moveId, String phase, long copiedBytes, long totalBytes) {}
+  public record MoveProgress(long moveId, MoveStatus status) {}
 
   public List<ShardStatus> getShards(IndexId indexId) {
     return shards.stream().filter(shard -> shard.indexId().equals(indexId)).toList();

@@ -169,12 +169,20 @@ final class NodeGrouping {
     List<NodeId> ring = new ArrayList<>(ringNodes);
     seeds.forEach(ring::addAll);
     freeNodes.values().forEach(ring::addAll);
-    List<List<NodeId>> existingSets =
-        currentSets.stream()
-            .filter(set -> set.size() == copyCount && ring.containsAll(set))
-            .toList();
-    if (existingSets.size() == ring.size()) {
-      return existingSets;
+    List<NodeId> newcomers = ring.subList(ringNodes.size(), ring.size());
+    List<List<NodeId>> existingSets = currentSets.stream().filter(ringNodes::containsAll).toList();
+    if (existingSets.size() == ring.size() && newcomers.size() <= 1) {
+      // The same ring as today, in which a newcomer takes the position of a node that has left.
+      List<List<NodeId>> repairedSets =
+          existingSets.stream()
+              .map(set -> zones.selectVoters(Iterables.concat(set, newcomers), copyCount))
+              .toList();
+      if (ring.stream()
+          .allMatch(
+              nodeId ->
+                  repairedSets.stream().filter(set -> set.contains(nodeId)).count() == copyCount)) {
+        return repairedSets;
+      }
     }
     List<List<NodeId>> sets = new ArrayList<>();
     for (int start = 0; start < ring.size(); start++) {

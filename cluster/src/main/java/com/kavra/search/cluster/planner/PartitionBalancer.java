@@ -8,6 +8,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
+import com.kavra.search.model.cluster.GenerationState;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.ShardInfo;
@@ -99,10 +100,12 @@ public final class PartitionBalancer {
   }
 
   private List<Unit> createUnits(int slotCount, boolean keepsSlotsWhole, GenerationSizes sizes) {
+    List<Generation> movableGenerations =
+        routing.getGenerations().stream()
+            .filter(generation -> generation.state() != GenerationState.RETIRING)
+            .toList();
     List<List<Generation>> generationGroups =
-        keepsSlotsWhole
-            ? List.of(routing.getGenerations())
-            : Lists.partition(routing.getGenerations(), 1);
+        keepsSlotsWhole ? List.of(movableGenerations) : Lists.partition(movableGenerations, 1);
     List<Unit> units = new ArrayList<>();
     for (List<Generation> generations : generationGroups) {
       double weight =

@@ -2,50 +2,52 @@ package com.kavra.search.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.kavra.search.cluster.NodeSettings;
 import com.kavra.search.cluster.controller.ControllerSettings;
+import com.kavra.search.cluster.membership.NodeDescription;
+import com.kavra.search.cluster.shard.ShardSettings;
+import com.kavra.search.cluster.write.WriteSettings;
+import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.scheduler.SchedulerConfig;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
  * The validated configuration of one node process. See docs/cluster.md for the keys.
  *
- * @param seeds transport addresses of nodes to ask when joining
  * @param bootstrap whether to found a new cluster if the data directory is empty
  */
 public record NodeConfig(
-    String name,
-    String zone,
     Path dataDirectory,
     String bindHost,
-    String advertisedHost,
-    int httpPort,
-    int transportPort,
-    List<InetSocketAddress> seeds,
     boolean bootstrap,
     SecurityConfig security,
-    ControllerSettings controller) {
-
+    SchedulerConfig scheduler,
+    NodeSettings settings) {
   private static final int DEFAULT_HTTP_PORT = 9200;
   private static final int TRANSPORT_PORT_OFFSET = 1000;
+  private static final int MEBIBYTE = 1 << 20;
   private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
   public NodeConfig {
+    NodeDescription node = settings.node();
     checkArgument(
-        NAME_SYNTAX.matcher(name).matches(),
+        NAME_SYNTAX.matcher(node.name()).matches(),
         "node.name must match %s, got [%s]",
         NAME_SYNTAX,
-        name);
+        node.name());
     checkArgument(
-        NAME_SYNTAX.matcher(zone).matches(),
+        NAME_SYNTAX.matcher(node.zone()).matches(),
         "node.zone must match %s, got [%s]",
         NAME_SYNTAX,
-        zone);
-    checkArgument(httpPort != transportPort, "http.port and transport.port are both %s", httpPort);
+        node.zone());
+    checkArgument(
+        node.httpPort() != node.transportPort(),
+        "http.port and transport.port are both %s",
+        node.httpPort());
     checkArgument(
         resolveHost("network.host", bindHost).isLoopbackAddress()
             || security.directory() != null
@@ -53,10 +55,9 @@ public record NodeConfig(
         "network.host [%s] is not a loopback address: set security.directory to authenticate nodes and clients, or security.trusted_network=true to accept anyone who can connect",
         bindHost);
     checkArgument(
-        !resolveHost("network.advertised_host", advertisedHost).isAnyLocalAddress(),
+        !resolveHost("network.advertised_host", node.host()).isAnyLocalAddress(),
         "network.advertised_host must be an address that other nodes can connect to, got [%s]",
-        advertisedHost);
-    seeds = List.copyOf(seeds);
+        node.host());
   }
 
   /**
@@ -67,30 +68,61 @@ public record NodeConfig(
   public static NodeConfig parse(Map<String, String> properties, boolean bootstrap) {
     PropertyReader reader = new PropertyReader(properties);
     String bindHost = reader.getString("network.host", "127.0.0.1");
-    int httpPort = reader.getPort("http.port", DEFAULT_HTTP_PORT);
-    String securityDirectory = reader.getString("security.directory", "");
-    ControllerSettings defaults = ControllerSettings.DEFAULT;
-    NodeConfig config =
-        new NodeConfig(
-            reader.getRequiredString("node.name"),
-            reader.getString("node.zone", "default"),
-            Path.of(reader.getRequiredString("data.directory")),
-            bindHost,
-            reader.getString("network.advertised_host", bindHost),
-            httpPort,
-            reader.getPort("transport.port", httpPort + TRANSPORT_PORT_OFFSET),
+    Path dataDirectory = Path.of(reader.getRequiredString("data.directory"));
+    SecurityConfig security = SecurityConfig.read(reader);
+    SchedulerConfig scheduler = readSchedulerConfig(reader);
+    NodeSettings settings =
+        new NodeSettings(
+            readNodeDescription(reader, bindHost),
             reader.getAddresses("cluster.seeds"),
-            bootstrap,
-            new SecurityConfig(
-                securityDirectory.isEmpty() ? null : Path.of(securityDirectory),
-                reader.getBoolean("security.https"),
-                reader.getBoolean("security.trusted_network")),
-            new ControllerSettings(
-                reader.getDuration("cluster.repair_delay", defaults.repairDelay()),
-                reader.getDuration("cluster.rebalance_delay", defaults.rebalanceDelay()),
-                reader.getPositiveInt("cluster.max_moves_per_node", defaults.maxMovesPerNode())));
+            readControllerSettings(reader),
+            readReplicationSettings(reader),
+            ShardSettings.DEFAULT.withTombstoneRetention(
+                reader.getDuration(
+                    "shard.tombstone_retention", ShardSettings.DEFAULT.tombstoneRetention())),
+            WriteSettings.DEFAULT);
     reader.rejectUnreadKeys();
-    return config;
+    return new NodeConfig(dataDirectory, bindHost, bootstrap, security, scheduler, settings);
+  }
+
+  public NodeDescription getNode() {
+    return settings.node();
+  }
+
+  private static NodeDescription readNodeDescription(PropertyReader reader, String bindHost) {
+    int httpPort = reader.getPort("http.port", DEFAULT_HTTP_PORT);
+    return new NodeDescription(
+        reader.getRequiredString("node.name"),
+        reader.getString("node.zone", "default"),
+        reader.getString("network.advertised_host", bindHost),
+        httpPort,
+        reader.getPort("transport.port", httpPort + TRANSPORT_PORT_OFFSET));
+  }
+
+  private static ControllerSettings readControllerSettings(PropertyReader reader) {
+    ControllerSettings defaults = ControllerSettings.DEFAULT;
+    return new ControllerSettings(
+        reader.getDuration("cluster.repair_delay", defaults.repairDelay()),
+        reader.getDuration("cluster.rebalance_delay", defaults.rebalanceDelay()),
+        reader.getPositiveInt("cluster.max_moves_per_node", defaults.maxMovesPerNode()));
+  }
+
+  private static ReplicationSettings readReplicationSettings(PropertyReader reader) {
+    ReplicationSettings defaults = ReplicationSettings.DEFAULT;
+    long copyRate =
+        reader.getPositiveInt(
+            "replication.copy_mb_per_second", (int) (defaults.fileCopyBytesPerSecond() / MEBIBYTE));
+    return defaults
+        .withFileCopyBytesPerSecond(copyRate * MEBIBYTE)
+        .withReadBarrierMode(
+            reader.getEnum("replication.read_barrier", defaults.readBarrierMode()));
+  }
+
+  private static SchedulerConfig readSchedulerConfig(PropertyReader reader) {
+    SchedulerConfig defaults = SchedulerConfig.createDefault();
+    return new SchedulerConfig(
+        reader.getPositiveInt("scheduler.workers", defaults.workerCount()),
+        reader.getEnum("scheduler.expensive_work", defaults.expensiveWorkMode()));
   }
 
   private static InetAddress resolveHost(String key, String host) {

@@ -7,9 +7,12 @@ import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -79,14 +82,25 @@ final class PropertyReader {
     };
   }
 
+  /** Returns the constant whose name, in lower case, is the value of {@code key}. */
+  <E extends Enum<E>> E getEnum(String key, E defaultValue) {
+    Map<String, E> constants = new TreeMap<>();
+    EnumSet.allOf(defaultValue.getDeclaringClass())
+        .forEach(constant -> constants.put(constant.name().toLowerCase(Locale.ROOT), constant));
+    String text = getString(key, defaultValue.name().toLowerCase(Locale.ROOT));
+    E value = constants.get(text);
+    checkArgument(value != null, "%s must be one of %s, got [%s]", key, constants.keySet(), text);
+    return value;
+  }
+
+  /** Returns the elements of a comma-separated list, which is empty by default. */
+  List<String> getList(String key) {
+    return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(getString(key, ""));
+  }
+
   /** Returns a comma-separated list of {@code host:port} as unresolved addresses. */
   List<InetSocketAddress> getAddresses(String key) {
-    return Splitter.on(',')
-        .trimResults()
-        .omitEmptyStrings()
-        .splitToStream(getString(key, ""))
-        .map(text -> parseAddress(key, text))
-        .toList();
+    return getList(key).stream().map(text -> parseAddress(key, text)).toList();
   }
 
   /** Throws if the properties hold a key that no getter was asked for, such as a misspelt one. */

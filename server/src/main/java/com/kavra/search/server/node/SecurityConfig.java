@@ -2,7 +2,16 @@ package com.kavra.search.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.kavra.search.server.http.AccessPolicy;
+import com.kavra.search.server.http.ApiKeys;
+import com.kavra.search.server.http.HttpServerConfig;
+import com.kavra.search.transport.TlsFiles;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +21,53 @@ import org.jspecify.annotations.Nullable;
  *     api-keys.json}; null to run without authentication
  * @param https whether the REST API uses the node's certificate
  * @param trustedNetwork the operator's consent to listen beyond loopback without authentication
+ * @param allowedHosts DNS names that clients without API keys may use, besides the advertised host
  */
-public record SecurityConfig(@Nullable Path directory, boolean https, boolean trustedNetwork) {
+public record SecurityConfig(
+    @Nullable Path directory, boolean https, boolean trustedNetwork, List<String> allowedHosts) {
+  private static final String CERTIFICATE_FILE_NAME = "node.crt";
+  private static final String PRIVATE_KEY_FILE_NAME = "node.key";
+
   public SecurityConfig {
     checkArgument(
         !https || directory != null,
         "security.https needs security.directory, which holds the certificate");
+    allowedHosts = List.copyOf(allowedHosts);
+  }
+
+  static SecurityConfig read(PropertyReader reader) {
+    String directory = reader.getString("security.directory", "");
+    return new SecurityConfig(
+        directory.isEmpty() ? null : Path.of(directory),
+        reader.getBoolean("security.https"),
+        reader.getBoolean("security.trusted_network"),
+        reader.getList("http.allowed_hosts"));
+  }
+
+  /** Returns the files for mutual TLS between nodes, or null without authentication. */
+  @Nullable TlsFiles findTlsFiles() {
+    return directory == null
+        ? null
+        : new TlsFiles(
+            directory.resolve("ca.crt"),
+            directory.resolve(CERTIFICATE_FILE_NAME),
+            directory.resolve(PRIVATE_KEY_FILE_NAME));
+  }
+
+  /** Reads the API keys and, for HTTPS, the certificate. */
+  HttpServerConfig loadHttpConfig(InetSocketAddress bindAddress, String advertisedHost)
+      throws IOException {
+    Set<String> hosts = new HashSet<>(allowedHosts);
+    hosts.add(advertisedHost);
+    if (directory == null) {
+      return HttpServerConfig.of(bindAddress, new AccessPolicy(null, hosts));
+    }
+    HttpServerConfig config =
+        HttpServerConfig.of(
+            bindAddress, new AccessPolicy(ApiKeys.load(directory.resolve("api-keys.json")), hosts));
+    return https
+        ? config.withHttps(
+            directory.resolve(CERTIFICATE_FILE_NAME), directory.resolve(PRIVATE_KEY_FILE_NAME))
+        : config;
   }
 }

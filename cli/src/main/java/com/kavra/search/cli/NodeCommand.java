@@ -1,0 +1,51 @@
+package com.kavra.search.cli;
+
+import com.google.common.collect.Maps;
+import com.kavra.search.server.node.KavraNode;
+import com.kavra.search.server.node.NodeConfig;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** {@code kavra node}. */
+@Command(name = "node", description = "Runs one node in the foreground.")
+final class NodeCommand implements Callable<Integer> {
+  @Option(names = "--config", paramLabel = "FILE", description = "A properties file.")
+  private @Nullable Path configFile;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a key of the file.")
+  private Map<String, String> overrides = new HashMap<>();
+
+  @Option(
+      names = "--bootstrap",
+      description = "Founds a new cluster if the data directory is empty. Use it once.")
+  private boolean bootstrap;
+
+  @Override
+  public Integer call() throws Exception {
+    KavraNode node = KavraNode.start(NodeConfig.parse(readProperties(), bootstrap));
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    node.awaitTermination();
+    return ExitCode.OK;
+  }
+
+  private Map<String, String> readProperties() throws IOException {
+    Properties properties = new Properties();
+    if (configFile != null) {
+      try (Reader reader = Files.newBufferedReader(configFile)) {
+        properties.load(reader);
+      }
+    }
+    properties.putAll(overrides);
+    return Maps.fromProperties(properties);
+  }
+}

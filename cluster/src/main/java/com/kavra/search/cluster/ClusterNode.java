@@ -1,0 +1,156 @@
+package com.kavra.search.cluster;
+
+import com.kavra.search.cluster.controller.ControllerClient;
+import com.kavra.search.cluster.controller.ControllerService;
+import com.kavra.search.cluster.membership.DataDirectory;
+import com.kavra.search.cluster.membership.MembershipService;
+import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.move.MoveService;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.replication.ReplicationService;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The composition root of one node's protocol code, which the server and the simulation both run.
+ * Thread-safe.
+ *
+ * <p>It creates three executors besides one writer for each shard replica. {@code control} owns the
+ * map, membership and the controller. {@code timer} runs only short timers of reads, so that
+ * planning never delays a search. {@code write-coordinator} owns the client writes in flight.
+ */
+public final class ClusterNode {
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+
+  private final NodeEnvironment environment;
+  private final MapExchange mapSource;
+  private final ControllerClient admin;
+  private final ShardService shardService;
+  private final LocalReplicas replicas;
+  private final MembershipService membership;
+  private final ControllerService controllerService;
+  private final WriteCoordinator writeCoordinator;
+
+  private ClusterNode(NodeResources resources, NodeSettings settings, DataDirectory directory) {
+    Transport transport = resources.transport();
+    Supplier<RandomGenerator> createRandom =
+        () -> new SplittableRandom(resources.random().nextLong());
+    SerialExecutor timerExecutor = resources.executors().createExecutor("timer");
+    environment =
+        new NodeEnvironment(
+            transport,
+            resources.executors().createExecutor("control"),
+            resources.fileExecutor(),
+            createRandom.get());
+    ReplicationService replication =
+        new ReplicationService(
+            transport,
+            resources.logFactory(),
+            timerExecutor,
+            resources.fileExecutor(),
+            settings.replication());
+
+    LocalClusterMap localMap =
+        new LocalClusterMap(directory.getInitialMap(), environment.executor());
+    MetadataReplica metadataReplica = new MetadataReplica(environment, replication, localMap);
+    mapSource = new MapExchange(environment, localMap, metadataReplica);
+    admin = new ControllerClient(environment, mapSource);
+
+    ShardClient shardClient = new ShardClient(transport, timerExecutor);
+    shardService =
+        new ShardService(
+            transport,
+            replication,
+            resources.engineFactory(),
+            resources.fileExecutor(),
+            settings.shard());
+    MoveService.start(
+        shardService,
+        shardClient,
+        transport,
+        replication.getFileTransfer(),
+        resources.fileExecutor());
+    writeCoordinator =
+        new WriteCoordinator(
+            transport,
+            shardClient,
+            mapSource,
+            admin,
+            resources.executors().createExecutor("write-coordinator"),
+            createRandom.get(),
+            settings.write());
+
+    replicas = new LocalReplicas(environment, resources.executors(), metadataReplica, shardService);
+    controllerService =
+        new ControllerService(
+            environment, settings.controller(), localMap, metadataReplica, shardClient);
+    membership =
+        new MembershipService(
+            environment,
+            directory,
+            localMap,
+            mapSource,
+            replicas,
+            settings.node().toNodeInfo(directory.getNodeId()),
+            settings.seeds());
+  }
+
+  /**
+   * Starts a node on {@code directory}, whose node id must be that of the transport. Returns at
+   * once; requests fail with a 503 until the node has joined.
+   */
+  public static ClusterNode start(
+      NodeResources resources, NodeSettings settings, DataDirectory directory) {
+    ClusterNode node = new ClusterNode(resources, settings, directory);
+    node.environment
+        .executor()
+        .execute(
+            () -> {
+              node.controllerService.start();
+              node.membership.start(node.replicas::getReports);
+            });
+    return node;
+  }
+
+  public ClusterMapSource getMapSource() {
+    return mapSource;
+  }
+
+  public ClusterAdmin getAdmin() {
+    return admin;
+  }
+
+  public WriteCoordinator getWriteCoordinator() {
+    return writeCoordinator;
+  }
+
+  public ShardService getShardService() {
+    return shardService;
+  }
+
+  /**
+   * Completes, with the reason, when the node has stopped because its disk cannot be trusted (I11).
+   * The owner then closes the resources, opens the data directory again, and starts a new node.
+   */
+  public CompletableFuture<String> getIdentityLoss() {
+    return membership.getIdentityLoss();
+  }
+
+  /** Hands over the groups that this node leads, then closes its replicas. Never fails. */
+  public CompletableFuture<Void> stop() {
+    SerialExecutor executor = environment.executor();
+    CompletableFuture<Void> handover =
+        executor.submit(() -> replicas.handOverLeadership(mapSource.getMap()));
+    executor.schedule(HANDOVER_TIMEOUT, () -> handover.complete(null));
+    return handover.thenComposeAsync(_ -> membership.stop(), executor);
+  }
+}

@@ -1,0 +1,183 @@
+package com.kavra.search.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.cluster.membership.ReplicaHost;
+import com.kavra.search.cluster.membership.ReplicaReport;
+import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.ShardReport;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.replication.FollowerProgress;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Presents this node's metadata replica and shard replicas to the membership service as one kind of
+ * thing, and owns each shard's writer executor. Confined to the control executor.
+ */
+final class LocalReplicas implements ReplicaHost {
+  private static final String SHARD_GROUP_PREFIX = "shard-";
+
+  private final NodeEnvironment environment;
+  private final SerialExecutorFactory executors;
+  private final MetadataReplica metadataReplica;
+  private final ShardService shardService;
+  private final Map<ShardId, SerialExecutor> writerExecutors = new HashMap<>();
+
+  LocalReplicas(
+      NodeEnvironment environment,
+      SerialExecutorFactory executors,
+      MetadataReplica metadataReplica,
+      ShardService shardService) {
+    this.environment = environment;
+    this.executors = executors;
+    this.metadataReplica = metadataReplica;
+    this.shardService = shardService;
+  }
+
+  @Override
+  public Map<GroupId, GroupMembership> findHostedGroups(ClusterMap map, NodeId nodeId) {
+    Map<GroupId, GroupMembership> groups = new TreeMap<>();
+    if (map.getMetadataGroup().isHostedBy(nodeId)) {
+      groups.put(MetadataReplica.GROUP_ID, map.getMetadataGroup());
+    }
+    for (ShardInfo shard : map.getShards()) {
+      if (shard.membership().isHostedBy(nodeId)) {
+        groups.put(new GroupId(SHARD_GROUP_PREFIX + shard.id()), shard.membership());
+      }
+    }
+    return groups;
+  }
+
+  @Override
+  public CompletableFuture<Void> openReplica(GroupId groupId, ClusterMap map, Path directory) {
+    if (groupId.equals(MetadataReplica.GROUP_ID)) {
+      return metadataReplica.open(map.getMetadataGroup(), directory);
+    }
+    ShardId shardId = parseShardId(groupId);
+    List<NodeId> founders =
+        map.getShard(shardId).membership().getFoundingVotersFor(environment.getLocalNodeId());
+    SerialExecutor writerExecutor = executors.createExecutor(groupId.name());
+    writerExecutors.put(shardId, writerExecutor);
+    return shardService
+        .openReplica(shardId, directory, founders, writerExecutor)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                shutDownWriter(shardId);
+              }
+            },
+            environment.executor())
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> closeReplica(GroupId groupId) {
+    if (groupId.equals(MetadataReplica.GROUP_ID)) {
+      return metadataReplica.close();
+    }
+    ShardId shardId = parseShardId(groupId);
+    return shardService
+        .closeReplica(shardId)
+        .whenCompleteAsync((_, _) -> shutDownWriter(shardId), environment.executor());
+  }
+
+  @Override
+  public @Nullable Throwable findFailure(GroupId groupId) {
+    ReplicatedGroup<?> group = findGroup(groupId);
+    return group == null ? null : group.getStatus().failure();
+  }
+
+  List<ReplicaReport> getReports() {
+    return shardService.getReports().stream().map(LocalReplicas::summarizeReport).toList();
+  }
+
+  /**
+   * Asks the most advanced follower of each group that this node leads to take over. Never fails.
+   */
+  CompletableFuture<Void> handOverLeadership(ClusterMap map) {
+    List<CompletableFuture<Void>> transfers = new ArrayList<>();
+    for (GroupId groupId : findHostedGroups(map, environment.getLocalNodeId()).keySet()) {
+      ReplicatedGroup<?> group = findGroup(groupId);
+      if (group != null && group.getStatus().isLeader()) {
+        group.getFollowerProgress().stream()
+            .filter(
+                follower ->
+                    group.getStatus().voters().contains(follower.node())
+                        && map.isReachable(follower.node()))
+            .max(Comparator.comparingLong(FollowerProgress::appliedIndex))
+            .ifPresent(
+                follower ->
+                    transfers.add(
+                        group.transferLeadership(follower.node()).exceptionally(_ -> null)));
+      }
+    }
+    return CompletableFuture.allOf(transfers.toArray(CompletableFuture[]::new));
+  }
+
+  private @Nullable ReplicatedGroup<?> findGroup(GroupId groupId) {
+    if (groupId.equals(MetadataReplica.GROUP_ID)) {
+      return metadataReplica.findGroup();
+    }
+    ShardReplica replica = shardService.findReplica(parseShardId(groupId));
+    return replica == null ? null : replica.getGroup();
+  }
+
+  private void shutDownWriter(ShardId shardId) {
+    executors.shutDownExecutor(requireNonNull(writerExecutors.remove(shardId)));
+  }
+
+  private static ShardId parseShardId(GroupId groupId) {
+    return ShardId.parse(groupId.name().substring(SHARD_GROUP_PREFIX.length()));
+  }
+
+  private static ReplicaReport summarizeReport(ShardReport report) {
+    SortedMap<Integer, GenerationLoad> loads = new TreeMap<>();
+    report
+        .partitions()
+        .forEach(
+            (partition, size) -> {
+              boolean isRetirable =
+                  report.sealedPartitions().contains(partition)
+                      && size.documentCount() == 0
+                      && size.tombstoneCount() == 0;
+              GenerationLoad load =
+                  new GenerationLoad(
+                      partition.generation(),
+                      1,
+                      isRetirable ? 1 : 0,
+                      size.documentCount(),
+                      size.sourceBytes(),
+                      size.documentCount(),
+                      size.sourceBytes());
+              loads.merge(partition.generation(), load, GenerationLoad::add);
+            });
+    GroupStatus status = report.group();
+    return new ReplicaReport(
+        report.shardId(),
+        status.term(),
+        status.isLeader(),
+        status.isRecovered() && status.failure() == null,
+        report.appliedIndex(),
+        List.copyOf(loads.values()));
+  }
+}

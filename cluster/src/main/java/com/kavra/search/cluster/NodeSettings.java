@@ -1,0 +1,26 @@
+package com.kavra.search.cluster;
+
+import com.kavra.search.cluster.controller.ControllerSettings;
+import com.kavra.search.cluster.membership.NodeDescription;
+import com.kavra.search.cluster.shard.ShardSettings;
+import com.kavra.search.cluster.write.WriteSettings;
+import com.kavra.search.replication.ReplicationSettings;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/**
+ * The configuration of a {@link ClusterNode}.
+ *
+ * @param seeds transport addresses of nodes to ask when joining
+ */
+public record NodeSettings(
+    NodeDescription node,
+    List<InetSocketAddress> seeds,
+    ControllerSettings controller,
+    ReplicationSettings replication,
+    ShardSettings shard,
+    WriteSettings write) {
+  public NodeSettings {
+    seeds = List.copyOf(seeds);
+  }
+}

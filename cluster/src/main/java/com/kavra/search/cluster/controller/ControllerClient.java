@@ -1,0 +1,266 @@
+package com.kavra.search.cluster.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.ClusterStatus;
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.membership.MembershipMessages;
+import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.cluster.IndexNames;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.TransportException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Sends requests to the controller, wherever it runs. It also passes on the join requests that this
+ * node receives. Public methods are thread-safe; the state is confined to the control executor.
+ */
+public final class ControllerClient implements ClusterAdmin {
+  private static final Duration CHANGE_TIMEOUT = Controller.REQUEST_TIMEOUT.plusSeconds(5);
+
+  /**
+   * For a request that can be repeated, so that a paused controller does not use up the whole
+   * timeout.
+   */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long a request waits for a controller to be elected. */
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(8);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  private final NodeEnvironment environment;
+  private final SerialExecutor executor;
+  private final MapExchange mapSource;
+  private int nextVoterIndex;
+
+  public ControllerClient(NodeEnvironment environment, MapExchange mapSource) {
+    this.environment = environment;
+    this.executor = environment.executor();
+    this.mapSource = mapSource;
+    environment
+        .transport()
+        .register(
+            MembershipMessages.JOIN,
+            (_, join) -> {
+              if (mapSource.getMap().getVersion() == 0) {
+                throw ErrorType.UNAVAILABLE.createException(
+                    "that node has not joined a cluster yet");
+              }
+              return sendRequest(new ControllerRequest.RegisterNode(join))
+                  .thenApply(_ -> mapSource.getMap().toUpdate());
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> createIndex(
+      String name, JsonNode settings, JsonNode mappings, List<String> aliases) {
+    return sendChange(
+        () ->
+            new ControllerRequest.CreateIndex(
+                defineIndex(name, IndexSettings.parse(settings), MappingParser.parse(mappings)),
+                aliases));
+  }
+
+  @Override
+  public CompletableFuture<Void> autoCreateIndex(String name) {
+    return sendChange(
+        () ->
+            new ControllerRequest.AutoCreateIndex(
+                defineIndex(name, IndexSettings.DEFAULTS, Mapping.EMPTY)));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteIndices(String expression) {
+    return sendChange(() -> new ControllerRequest.DeleteIndices(expression));
+  }
+
+  @Override
+  public CompletableFuture<Void> putMapping(String expression, JsonNode mappings) {
+    return sendChange(
+        () -> new ControllerRequest.PutMapping(expression, MappingParser.parse(mappings)));
+  }
+
+  @Override
+  public CompletableFuture<Void> addDynamicFields(IndexId indexId, Mapping update) {
+    return sendChange(() -> new ControllerRequest.AddDynamicFields(indexId, update));
+  }
+
+  @Override
+  public CompletableFuture<Void> updateSettings(String expression, JsonNode settings) {
+    return sendChange(
+        () -> new ControllerRequest.UpdateSettings(expression, IndexSettings.parse(settings)));
+  }
+
+  @Override
+  public CompletableFuture<Void> updateAliases(List<AliasAction> actions) {
+    return sendChange(() -> new ControllerRequest.UpdateAliases(actions));
+  }
+
+  @Override
+  public CompletableFuture<Integer> rollOverIndex(String name) {
+    return mapSource
+        .confirmLatestMap()
+        .thenCompose(
+            map -> {
+              IndexId indexId = resolveIndex(map, name);
+              int generation = map.getRouting(indexId).getNewestGeneration().number();
+              return sendRequest(new ControllerRequest.RollOver(indexId, generation))
+                  .thenApply(_ -> generation + 1);
+            });
+  }
+
+  @Override
+  public CompletableFuture<Long> startMove(
+      String indexName, PartitionId partition, ShardId target) {
+    return mapSource
+        .confirmLatestMap()
+        .thenCompose(
+            map ->
+                sendRequest(
+                    new ControllerRequest.StartMove(
+                        resolveIndex(map, indexName), partition, target)))
+        .thenApply(reply -> ((ControllerReply.MoveStarted) reply).moveId());
+  }
+
+  @Override
+  public CompletableFuture<Void> abortMove(long moveId) {
+    return sendChange(() -> new ControllerRequest.AbortMove(moveId));
+  }
+
+  @Override
+  public CompletableFuture<Void> drainNodes(List<String> nodeNames) {
+    return sendChange(() -> new ControllerRequest.DrainNodes(nodeNames));
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> fetchStatus() {
+    return sendRequest(new ControllerRequest.GetStatus())
+        .thenApply(reply -> ((ControllerReply.Status) reply).status());
+  }
+
+  private IndexMetadata defineIndex(String name, IndexSettings settings, Mapping mapping) {
+    IndexNames.validateIndexName(name);
+    return IndexMetadata.create(
+        IndexId.generate(environment.random()), name, executor.getEpochMillis(), settings, mapping);
+  }
+
+  private static IndexId resolveIndex(ClusterMap map, String name) {
+    IndexMetadata index = map.getNameResolver().findSingleIndex(name);
+    if (index == null) {
+      throw IndexNameResolver.createNotFoundException(name);
+    }
+    return index.id();
+  }
+
+  private CompletableFuture<Void> sendChange(Supplier<ControllerRequest> createRequest) {
+    return executor.submit(() -> sendRequest(createRequest.get())).thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<ControllerReply.Accepted> sendRequest(ControllerRequest request) {
+    Call call = new Call(request);
+    executor.execute(() -> call.sendTo(mapSource.getMap().getMetadataGroup().leader()));
+    return call.result;
+  }
+
+  /** One request, from its first attempt until this node's map shows its effect. */
+  private final class Call {
+    final ControllerRequest request;
+    final CompletableFuture<ControllerReply.Accepted> result = new CompletableFuture<>();
+    final long startNanos = executor.getMonotonicNanos();
+    boolean mayHaveBeenDelivered;
+
+    Call(ControllerRequest request) {
+      this.request = request;
+    }
+
+    /** Sends to {@code hint}, or without one to the next metadata voter in turn. */
+    void sendTo(@Nullable NodeId hint) {
+      List<NodeId> voters = mapSource.getMap().getMetadataGroup().getHosts();
+      if (voters.isEmpty()) {
+        retryOrFail(null, "this node has not joined a cluster yet");
+        return;
+      }
+      NodeId node =
+          hint != null ? hint : voters.get(Math.floorMod(nextVoterIndex++, voters.size()));
+      Duration timeout =
+          request instanceof ControllerRequest.Idempotent ? ATTEMPT_TIMEOUT : CHANGE_TIMEOUT;
+      environment
+          .transport()
+          .send(node, ControllerService.REQUEST, request, timeout)
+          .whenCompleteAsync(
+              (reply, failure) -> {
+                if (failure != null) {
+                  handleFailure(KavraException.unwrap(failure));
+                  return;
+                }
+                switch (reply) {
+                  case ControllerReply.NotController redirect ->
+                      retryOrFail(redirect.controllerHint(), "the metadata group has no leader");
+                  case ControllerReply.Accepted accepted -> completeWithMap(node, accepted);
+                }
+              },
+              executor);
+    }
+
+    void completeWithMap(NodeId controller, ControllerReply.Accepted reply) {
+      boolean isCurrent = mapSource.getMap().getVersion() >= reply.mapVersion();
+      (isCurrent ? completedFuture(null) : mapSource.fetchFromPeer(controller))
+          .thenRun(() -> result.complete(reply));
+    }
+
+    void handleFailure(Throwable failure) {
+      boolean wasNotDelivered =
+          failure instanceof TransportException error && !error.mayHaveBeenDelivered();
+      boolean isTransient =
+          failure instanceof TransportException
+              || (failure instanceof KavraException error
+                  && error.getType() == ErrorType.UNAVAILABLE);
+      mayHaveBeenDelivered |= !wasNotDelivered;
+      if (wasNotDelivered || (isTransient && request instanceof ControllerRequest.Idempotent)) {
+        retryOrFail(null, String.valueOf(failure.getMessage()));
+      } else if (failure instanceof TransportException) {
+        fail(String.valueOf(failure.getMessage()));
+      } else {
+        result.completeExceptionally(failure);
+      }
+    }
+
+    void retryOrFail(@Nullable NodeId hint, String reason) {
+      boolean isChange =
+          !(request instanceof ControllerRequest.GetStatus
+              || request instanceof ControllerRequest.RegisterNode);
+      Duration timeout =
+          mayHaveBeenDelivered && isChange ? Controller.REQUEST_TIMEOUT : DISCOVERY_TIMEOUT;
+      if (executor.getMonotonicNanos() - startNanos < timeout.toNanos()) {
+        executor.schedule(RETRY_DELAY, () -> sendTo(hint));
+      } else {
+        fail(reason);
+      }
+    }
+
+    void fail(String reason) {
+      result.completeExceptionally(
+          ErrorType.UNAVAILABLE.createException("no controller completed the request: %s", reason));
+    }
+  }
+}

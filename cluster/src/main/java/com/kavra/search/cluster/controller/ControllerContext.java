@@ -1,0 +1,62 @@
+package com.kavra.search.cluster.controller;
+
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What the parts of one controller share. Confined to the control executor. */
+record ControllerContext(
+    NodeEnvironment environment,
+    ControllerSettings settings,
+    LocalClusterMap localMap,
+    ReplicatedGroup<Boolean> metadataGroup,
+    ShardClient shardClient,
+    MapCommitter committer,
+    TaskRunner tasks,
+    LoadReports reports) {
+
+  ClusterMap getMap() {
+    return localMap.getMap();
+  }
+
+  SerialExecutor getExecutor() {
+    return environment.executor();
+  }
+
+  long getNanos() {
+    return environment.executor().getMonotonicNanos();
+  }
+
+  /**
+   * Commits what {@code planChanges} decides, as the step {@code key}, if it has anything to
+   * change.
+   */
+  void commitIfNeeded(String key, Function<ClusterMap, List<? extends MapChange>> planChanges) {
+    if (!planChanges.apply(getMap()).isEmpty()) {
+      tasks.startTask(key, () -> committer.commitChanges(planChanges));
+    }
+  }
+
+  /** Commits what {@code planChanges} decides once all {@code preconditions} have succeeded. */
+  CompletableFuture<ClusterMap> commitAfter(
+      List<? extends CompletableFuture<?>> preconditions,
+      Function<ClusterMap, List<? extends MapChange>> planChanges) {
+    return CompletableFuture.allOf(preconditions.toArray(CompletableFuture[]::new))
+        .thenComposeAsync(_ -> committer.commitChanges(planChanges), getExecutor());
+  }
+
+  /** Returns a future that completes on the control executor after {@code delay}. */
+  CompletableFuture<Void> awaitDelay(Duration delay) {
+    CompletableFuture<Void> elapsed = new CompletableFuture<>();
+    getExecutor().schedule(delay, () -> elapsed.complete(null));
+    return elapsed;
+  }
+}

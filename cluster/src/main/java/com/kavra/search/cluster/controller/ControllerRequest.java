@@ -1,0 +1,48 @@
+package com.kavra.search.cluster.controller;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.membership.MembershipMessages.JoinRequest;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.List;
+
+/** What a node can ask of the controller. {@link ClusterAdmin} describes the operations. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface ControllerRequest {
+  /** A request that has the same effect and answer however often, and however late, it arrives. */
+  sealed interface Idempotent extends ControllerRequest {}
+
+  record RegisterNode(JoinRequest join) implements Idempotent {}
+
+  /** The sender chooses the index's id, by which the controller recognizes a repeat. */
+  record CreateIndex(IndexMetadata index, List<String> aliases) implements Idempotent {}
+
+  record AutoCreateIndex(IndexMetadata index) implements Idempotent {}
+
+  record AddDynamicFields(IndexId indexId, Mapping update) implements Idempotent {}
+
+  record RollOver(IndexId indexId, int generation) implements Idempotent {}
+
+  record DrainNodes(List<String> nodeNames) implements Idempotent {}
+
+  record GetStatus() implements Idempotent {}
+
+  record DeleteIndices(String expression) implements ControllerRequest {}
+
+  record PutMapping(String expression, Mapping update) implements ControllerRequest {}
+
+  record UpdateSettings(String expression, IndexSettings update) implements ControllerRequest {}
+
+  record UpdateAliases(List<AliasAction> actions) implements ControllerRequest {}
+
+  record StartMove(IndexId indexId, PartitionId partition, ShardId target)
+      implements ControllerRequest {}
+
+  record AbortMove(long moveId) implements ControllerRequest {}
+}

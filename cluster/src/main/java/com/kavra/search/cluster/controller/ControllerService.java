@@ -1,0 +1,118 @@
+package com.kavra.search.cluster.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.model.cluster.MapUpdate;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.transport.MessageType;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link Controller} for as long as this node leads the metadata group, and redirects
+ * requests otherwise. Confined to the control executor.
+ */
+public final class ControllerService {
+  static final MessageType<ControllerRequest, ControllerReply> REQUEST =
+      new MessageType<>(
+          "controller.request",
+          Codec.ofRecord(ControllerRequest.class),
+          Codec.ofRecord(ControllerReply.class));
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerService.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final long NOT_LEADING = -1;
+
+  private final NodeEnvironment environment;
+  private final ControllerSettings settings;
+  private final LocalClusterMap localMap;
+  private final MetadataReplica metadataReplica;
+  private final ShardClient shardClient;
+  private long leadingTerm = NOT_LEADING;
+  private @Nullable Controller controller;
+
+  public ControllerService(
+      NodeEnvironment environment,
+      ControllerSettings settings,
+      LocalClusterMap localMap,
+      MetadataReplica metadataReplica,
+      ShardClient shardClient) {
+    this.environment = environment;
+    this.settings = settings;
+    this.localMap = localMap;
+    this.metadataReplica = metadataReplica;
+    this.shardClient = shardClient;
+  }
+
+  public void start() {
+    metadataReplica.setStatusListener(this::followLeadership);
+    localMap.addListener(
+        _ -> {
+          if (controller != null) {
+            controller.handleMapChange();
+          }
+        });
+    environment
+        .transport()
+        .register(
+            REQUEST, (_, request) -> environment.executor().submit(() -> handleRequest(request)));
+  }
+
+  private CompletableFuture<ControllerReply> handleRequest(ControllerRequest request) {
+    if (controller != null) {
+      return controller.handleRequest(request);
+    }
+    GroupStatus status = metadataReplica.findStatus();
+    return completedFuture(
+        new ControllerReply.NotController(status == null ? null : status.leader()));
+  }
+
+  private void followLeadership() {
+    GroupStatus status = metadataReplica.findStatus();
+    long term = status != null && status.isLeader() ? status.term() : NOT_LEADING;
+    if (term == leadingTerm) {
+      return;
+    }
+    leadingTerm = term;
+    if (controller != null) {
+      LOGGER.info("This node is no longer the controller");
+      controller.stop();
+      controller = null;
+    }
+    startController(term);
+  }
+
+  /**
+   * Starts the controller of {@code term}. A founder first appends the map that it created locally.
+   */
+  private void startController(long term) {
+    ReplicatedGroup<Boolean> group = metadataReplica.findGroup();
+    if (group == null || term == NOT_LEADING || term != leadingTerm || controller != null) {
+      return;
+    }
+    if (metadataReplica.isInitialized()) {
+      LOGGER.info("This node is the controller in term {}", term);
+      controller = new Controller(environment, settings, localMap, group, shardClient);
+      controller.start();
+    } else {
+      group
+          .append(MapUpdate.CODEC.encode(localMap.getMap().toUpdate()))
+          .whenComplete(
+              (_, failure) ->
+                  environment
+                      .executor()
+                      .schedule(
+                          failure == null ? Duration.ZERO : RETRY_DELAY,
+                          () -> startController(term)));
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package com.kavra.search.cluster.controller;
+
+import com.kavra.search.cluster.membership.ReplicaReport;
+import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
+import com.kavra.search.cluster.planner.GenerationSizes;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest report of each node. Soft state: a new controller rebuilds it within one poll.
+ * Confined to the control executor.
+ */
+final class LoadReports {
+  private final Map<NodeId, Map<ShardId, ReplicaReport>> reportsByNode = new HashMap<>();
+
+  /** The highest applied index of each shard at the last two calls of {@link #advanceLagWindow}. */
+  private Map<ShardId, Long> recentAppliedIndexes = Map.of();
+
+  private Map<ShardId, Long> requiredAppliedIndexes = Map.of();
+
+  void putReports(NodeId nodeId, List<ReplicaReport> reports) {
+    reportsByNode.put(
+        nodeId,
+        reports.stream().collect(Collectors.toMap(ReplicaReport::shardId, report -> report)));
+  }
+
+  void removeReports(NodeId nodeId) {
+    reportsByNode.remove(nodeId);
+  }
+
+  /** From now on, a replica lags if it lacks what some replica had applied at the previous call. */
+  void advanceLagWindow() {
+    requiredAppliedIndexes = recentAppliedIndexes;
+    recentAppliedIndexes =
+        reportsByNode.values().stream()
+            .flatMap(reports -> reports.values().stream())
+            .collect(
+                Collectors.toMap(ReplicaReport::shardId, ReplicaReport::appliedIndex, Math::max));
+  }
+
+  /** Returns the host that reported leading {@code shard} in the highest term, if any. */
+  @Nullable NodeId findLeader(ShardInfo shard) {
+    NodeId leader = null;
+    long highestTerm = -1;
+    for (NodeId host : shard.membership().getHosts()) {
+      ReplicaReport report = findReport(host, shard.id());
+      if (report != null && report.leader() && report.term() > highestTerm) {
+        leader = host;
+        highestTerm = report.term();
+      }
+    }
+    return leader;
+  }
+
+  /** Returns the voters of {@code shard} that answer polls, are serving, and do not lag. */
+  List<NodeId> getActiveReplicas(ShardInfo shard) {
+    long requiredIndex = requiredAppliedIndexes.getOrDefault(shard.id(), 0L);
+    return shard.getVoters().stream()
+        .filter(
+            voter -> {
+              ReplicaReport report = findReport(voter, shard.id());
+              return report != null && report.serving() && report.appliedIndex() >= requiredIndex;
+            })
+        .toList();
+  }
+
+  /** Returns the loads reported by the most advanced replica of {@code shard}. */
+  List<GenerationLoad> getShardLoads(ShardInfo shard) {
+    return shard.getVoters().stream()
+        .map(voter -> findReport(voter, shard.id()))
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(ReplicaReport::appliedIndex))
+        .map(ReplicaReport::generations)
+        .orElse(List.of());
+  }
+
+  /**
+   * Returns the load of each generation of an index. A moving partition may count twice or not at
+   * all.
+   */
+  Map<Integer, GenerationLoad> getGenerationLoads(ClusterMap map, IndexId indexId) {
+    return map.getShards(indexId).stream()
+        .flatMap(shard -> getShardLoads(shard).stream())
+        .collect(Collectors.toMap(GenerationLoad::generation, load -> load, GenerationLoad::add));
+  }
+
+  GenerationSizes getGenerationSizes(ClusterMap map, IndexId indexId) {
+    Map<Integer, GenerationLoad> loads = getGenerationLoads(map, indexId);
+    return generation -> {
+      GenerationLoad load = loads.get(generation);
+      return load == null ? 0 : load.sizeBytes() / load.partitionCount();
+    };
+  }
+
+  private @Nullable ReplicaReport findReport(NodeId nodeId, ShardId shardId) {
+    return reportsByNode.getOrDefault(nodeId, Map.of()).get(shardId);
+  }
+}

@@ -1,0 +1,94 @@
+package com.kavra.search.cluster.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.metadata.CoalescedOperation;
+import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.MapUpdate;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Turns the controller's decisions into entries of the metadata log, one entry at a time.
+ *
+ * <p>A decision is a function of the map. It is evaluated just before its entry is appended,
+ * against the committed map plus the decisions ahead of it in the same entry, so it never acts on a
+ * map that has since changed. Confined to the control executor.
+ */
+final class MapCommitter {
+  private final LocalClusterMap localMap;
+  private final ReplicatedGroup<Boolean> group;
+  private final CoalescedOperation<Void> flush;
+  private final List<Decision> queuedDecisions = new ArrayList<>();
+
+  private record Decision(
+      Function<ClusterMap, List<? extends MapChange>> planChanges,
+      CompletableFuture<ClusterMap> result) {}
+
+  MapCommitter(LocalClusterMap localMap, ReplicatedGroup<Boolean> group, SerialExecutor executor) {
+    this.localMap = localMap;
+    this.group = group;
+    flush = new CoalescedOperation<>(executor, this::appendQueuedDecisions);
+  }
+
+  /**
+   * Commits the changes that {@code planChanges} returns, and completes with a map that has them.
+   * Fails with what {@code planChanges} throws, or with a 503 if the outcome is unknown.
+   */
+  CompletableFuture<ClusterMap> commitChanges(
+      Function<ClusterMap, List<? extends MapChange>> planChanges) {
+    Decision decision = new Decision(planChanges, new CompletableFuture<>());
+    queuedDecisions.add(decision);
+    flush.requestRun();
+    return decision.result();
+  }
+
+  private CompletableFuture<Void> appendQueuedDecisions() {
+    List<Decision> decisions = List.copyOf(queuedDecisions);
+    queuedDecisions.clear();
+    ClusterMap base = localMap.getMap();
+    ClusterMap working = base;
+    List<MapChange> changes = new ArrayList<>();
+    for (Decision decision : decisions) {
+      try {
+        List<? extends MapChange> planned = decision.planChanges().apply(working);
+        working = planned.isEmpty() ? working : working.applyChanges(planned);
+        changes.addAll(planned);
+      } catch (RuntimeException e) {
+        decision.result().completeExceptionally(e);
+      }
+    }
+    CompletableFuture<Boolean> applied =
+        changes.isEmpty()
+            ? completedFuture(true)
+            : group.append(
+                MapUpdate.CODEC.encode(
+                    new MapUpdate(base.getVersion(), base.getVersion() + 1, changes)));
+    return applied.handle(
+        (wasApplied, failure) -> {
+          for (Decision decision : decisions) {
+            if (failure == null && wasApplied) {
+              decision.result().complete(localMap.getMap());
+            } else {
+              decision
+                  .result()
+                  .completeExceptionally(
+                      ErrorType.UNAVAILABLE.createException(
+                          "the metadata group did not confirm the change: %s",
+                          failure == null
+                              ? "another came first"
+                              : KavraException.unwrap(failure).getMessage()));
+            }
+          }
+          return null;
+        });
+  }
+}

@@ -1,0 +1,175 @@
+package com.kavra.search.cluster.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.membership.MembershipMessages;
+import com.kavra.search.cluster.membership.MembershipMessages.NodeReport;
+import com.kavra.search.cluster.membership.MembershipMessages.Poll;
+import com.kavra.search.cluster.metadata.CoalescedOperation;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MapUpdate;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Polls every node. One message pushes map updates, collects the node's report, and shows that the
+ * node is alive. Each node has at most one poll in flight, so a slow node receives several updates
+ * at once and delays no other.
+ *
+ * <p>Silence is counted in the controller's own poll intervals and not read from a clock, so a
+ * controller that was itself paused declares nobody lost. Confined to the control executor.
+ */
+final class NodePoller {
+  static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The pause between rounds is this for each node, which caps the controller's message rate. */
+  private static final Duration ROUND_SPACING_PER_NODE = Duration.ofMillis(1);
+
+  private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
+
+  private final ControllerContext context;
+  private final Map<NodeId, PolledNode> nodes = new LinkedHashMap<>();
+  private final CoalescedOperation<List<CompletableFuture<Void>>> round;
+  private long nextRoundNanos;
+  private boolean stopped;
+
+  private final class PolledNode {
+    final NodeId id;
+    final CoalescedOperation<Void> poll =
+        new CoalescedOperation<>(context.getExecutor(), this::sendPoll);
+    long mapVersion = UNKNOWN_VERSION;
+    int silentIntervalCount;
+
+    /** Whether the last poll was answered; null before the first has ended. */
+    @Nullable Boolean responsive;
+
+    PolledNode(NodeId id) {
+      this.id = id;
+    }
+
+    private CompletableFuture<Void> sendPoll() {
+      List<MapUpdate> updates = context.localMap().getUpdatesSince(mapVersion);
+      long expectedVersion = context.getMap().getVersion();
+      return context
+          .environment()
+          .transport()
+          .send(id, MembershipMessages.POLL, new Poll(updates), POLL_TIMEOUT)
+          .handleAsync((report, _) -> recordOutcome(report), context.getExecutor())
+          .thenCompose(
+              answered ->
+                  answered && mapVersion < expectedVersion && !stopped
+                      ? sendPoll()
+                      : completedFuture(null));
+    }
+
+    private boolean recordOutcome(@Nullable NodeReport report) {
+      responsive = report != null;
+      if (report == null) {
+        mapVersion = UNKNOWN_VERSION;
+        context.reports().removeReports(id);
+        return false;
+      }
+      mapVersion = report.mapVersion();
+      silentIntervalCount = 0;
+      if (nodes.containsKey(id)) {
+        context.reports().putReports(id, report.replicas());
+      }
+      return true;
+    }
+  }
+
+  NodePoller(ControllerContext context) {
+    this.context = context;
+    round = new CoalescedOperation<>(context.getExecutor(), this::startRound);
+    nextRoundNanos = context.getNanos();
+  }
+
+  /** Counts one {@link #POLL_INTERVAL} of silence for every node, and polls them. */
+  void startInterval() {
+    nodes.values().forEach(node -> node.silentIntervalCount++);
+    requestRound();
+  }
+
+  /** Polls every node soon. */
+  void requestRound() {
+    round.requestRun();
+  }
+
+  /**
+   * Polls every node, and completes when each responsive one has answered or timed out. Each then
+   * has the map as of this call, and its report postdates this call.
+   */
+  CompletableFuture<Void> awaitRound() {
+    return round
+        .requestRun()
+        .thenCompose(polls -> CompletableFuture.allOf(polls.toArray(CompletableFuture[]::new)));
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /**
+   * Records a sign of life other than a poll, so that an older failed poll is not held against the
+   * node.
+   */
+  void recordContact(NodeId nodeId) {
+    PolledNode node = nodes.get(nodeId);
+    if (node != null) {
+      node.responsive = null;
+      node.silentIntervalCount = 0;
+    }
+  }
+
+  /**
+   * Returns whether the node answered its last poll, or its state in the map if it has had none.
+   */
+  boolean isResponsive(NodeInfo node) {
+    PolledNode polled = nodes.get(node.id());
+    return polled == null || polled.responsive == null ? node.reachable() : polled.responsive;
+  }
+
+  Duration getSilence(NodeId nodeId) {
+    PolledNode node = nodes.get(nodeId);
+    return POLL_INTERVAL.multipliedBy(node == null ? 0 : node.silentIntervalCount);
+  }
+
+  private CompletableFuture<List<CompletableFuture<Void>>> startRound() {
+    Duration delay = Duration.ofNanos(Math.max(0, nextRoundNanos - context.getNanos()));
+    return context.awaitDelay(delay).thenApply(_ -> stopped ? List.of() : pollNodes());
+  }
+
+  private List<CompletableFuture<Void>> pollNodes() {
+    ClusterMap map = context.getMap();
+    nextRoundNanos = context.getNanos() + ROUND_SPACING_PER_NODE.toNanos() * map.getNodes().size();
+    nodes.keySet().stream()
+        .filter(nodeId -> map.findNode(nodeId) == null)
+        .toList()
+        .forEach(
+            nodeId -> {
+              nodes.remove(nodeId);
+              context.reports().removeReports(nodeId);
+            });
+    List<CompletableFuture<Void>> awaitedPolls = new ArrayList<>();
+    for (NodeInfo node : map.getNodes()) {
+      if (node.state() != NodeState.SUPERSEDED) {
+        CompletableFuture<Void> poll =
+            nodes.computeIfAbsent(node.id(), PolledNode::new).poll.requestRun();
+        if (isResponsive(node)) {
+          awaitedPolls.add(poll);
+        }
+      }
+    }
+    return awaitedPolls;
+  }
+}

@@ -1,0 +1,160 @@
+package com.kavra.search.cluster.controller;
+
+import com.kavra.search.cluster.planner.GenerationSizes;
+import com.kavra.search.cluster.planner.LayoutPlanner;
+import com.kavra.search.cluster.planner.LeaderBalancer;
+import com.kavra.search.cluster.planner.MoveScheduler;
+import com.kavra.search.cluster.planner.PartitionBalancer;
+import com.kavra.search.cluster.planner.VoterPlanner;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Decides when to run the planner, and records its steps in the map. Confined to the control
+ * executor.
+ */
+final class Rebalancer {
+  /** A stream of joins postpones the new layout by at most this many rebalance delays. */
+  private static final int MAX_POSTPONEMENT_FACTOR = 60;
+
+  /**
+   * An emptied shard still answers retries of writes that it applied (I3), and redirects stale
+   * maps.
+   */
+  private static final Duration EMPTY_SHARD_RETENTION = Duration.ofSeconds(30);
+
+  private static final Duration LEADER_TRANSFER_INTERVAL = Duration.ofSeconds(5);
+
+  private final ControllerContext context;
+  private final Map<ShardId, Long> emptySinceNanos = new HashMap<>();
+  private Set<NodeId> activeNodes = Set.of();
+  private long firstNodeChangeNanos;
+  private long lastNodeChangeNanos;
+
+  Rebalancer(ControllerContext context) {
+    this.context = context;
+    firstNodeChangeNanos = context.getNanos();
+    lastNodeChangeNanos = firstNodeChangeNanos;
+  }
+
+  void reconcile(ClusterMap map) {
+    trackNodeChanges(map);
+    context.commitIfNeeded("start voter changes", VoterPlanner::startVoterChanges);
+    context.commitIfNeeded("remove empty shards", this::planShardRemovals);
+    if (isWaitingForNodes()) {
+      return;
+    }
+    for (IndexMetadata index : map.getIndices()) {
+      context.commitIfNeeded("rebalance " + index.id(), current -> planIndex(current, index.id()));
+    }
+    LeaderBalancer.planTransfers(map, context.reports()::getActiveReplicas)
+        .forEach(
+            (shardId, target) ->
+                context
+                    .tasks()
+                    .startTask(
+                        "transfer leadership of shard " + shardId,
+                        () ->
+                            context
+                                .shardClient()
+                                .transferLeadership(map.getShard(shardId), target)
+                                .handle((_, _) -> context.awaitDelay(LEADER_TRANSFER_INTERVAL))
+                                .thenCompose(delay -> delay)));
+  }
+
+  /** Returns whether any placement work is running or yet to start. */
+  boolean isRebalancing(ClusterMap map) {
+    GroupMembership metadataGroup = map.getMetadataGroup();
+    return !map.getMoves().isEmpty()
+        || metadataGroup.isChanging()
+        || !metadataGroup.voters().equals(VoterPlanner.planMetadataVoters(map))
+        || map.getShards().stream()
+            .anyMatch(shard -> shard.state() != ShardState.ACTIVE || !shard.hasPlannedVoters())
+        || map.getIndices().stream()
+            .filter(IndexMetadata::open)
+            .anyMatch(
+                index -> {
+                  GenerationSizes sizes = context.reports().getGenerationSizes(map, index.id());
+                  return !LayoutPlanner.planLayout(map, index, sizes).isEmpty()
+                      || !PartitionBalancer.planMoves(map, index, sizes).isEmpty();
+                });
+  }
+
+  private List<MapChange> planIndex(ClusterMap map, IndexId indexId) {
+    IndexMetadata index = map.findIndex(indexId);
+    if (index == null || !index.open()) {
+      return List.of();
+    }
+    GenerationSizes sizes = context.reports().getGenerationSizes(map, indexId);
+    List<MapChange> layoutChanges = LayoutPlanner.planLayout(map, index, sizes);
+    if (!layoutChanges.isEmpty()) {
+      return layoutChanges;
+    }
+    return MoveScheduler.startMoves(
+        map,
+        PartitionBalancer.planMoves(map, index, sizes),
+        context.settings().maxMovesPerNode(),
+        context.getExecutor().getEpochMillis());
+  }
+
+  private List<MapChange> planShardRemovals(ClusterMap map) {
+    List<ShardId> emptyShards =
+        map.getShards().stream()
+            .filter(shard -> shard.state() == ShardState.DRAINING && !isInUse(map, shard))
+            .map(ShardInfo::id)
+            .toList();
+    emptySinceNanos.keySet().retainAll(emptyShards);
+    long nowNanos = context.getNanos();
+    emptyShards.forEach(shardId -> emptySinceNanos.putIfAbsent(shardId, nowNanos));
+    return emptyShards.stream()
+        .filter(
+            shardId ->
+                nowNanos - emptySinceNanos.getOrDefault(shardId, nowNanos)
+                    > EMPTY_SHARD_RETENTION.toNanos())
+        .<MapChange>map(MapChange.RemoveShard::new)
+        .toList();
+  }
+
+  private static boolean isInUse(ClusterMap map, ShardInfo shard) {
+    return map.getMoves().stream().anyMatch(move -> move.involvesShard(shard.id()))
+        || map.getRouting(shard.indexId()).getAllGenerations().stream()
+            .anyMatch(generation -> generation.shardsBySlot().contains(shard.id()));
+  }
+
+  private void trackNodeChanges(ClusterMap map) {
+    Set<NodeId> nodes =
+        map.getNodes().stream()
+            .filter(node -> node.state() == NodeState.ACTIVE)
+            .map(NodeInfo::id)
+            .collect(Collectors.toSet());
+    if (!nodes.equals(activeNodes)) {
+      if (!isWaitingForNodes()) {
+        firstNodeChangeNanos = context.getNanos();
+      }
+      lastNodeChangeNanos = context.getNanos();
+      activeNodes = nodes;
+    }
+  }
+
+  private boolean isWaitingForNodes() {
+    long delayNanos = context.settings().rebalanceDelay().toNanos();
+    long nowNanos = context.getNanos();
+    return nowNanos - lastNodeChangeNanos < delayNanos
+        && nowNanos - firstNodeChangeNanos < MAX_POSTPONEMENT_FACTOR * delayNanos;
+  }
+}

@@ -1,0 +1,311 @@
+package com.kavra.search.cluster.controller;
+
+import com.google.common.base.Splitter;
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.planner.LayoutPlanner;
+import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.cluster.IndexNames;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.SchemaChange;
+import com.kavra.search.model.mapping.IndexSetting;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.search.NamePatterns;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Validates one request to change index definitions against a map, and builds the {@link
+ * SchemaChange} for it. Every method throws a 4xx for an invalid request. Used once.
+ */
+final class SchemaChangePlanner {
+  /** Bounds the map, and the threads and files of a node that hosts a shard of every index. */
+  private static final int MAX_INDEX_COUNT = 500;
+
+  private static final int MAX_ALIASES_PER_INDEX = 1000;
+
+  private final ClusterMap map;
+  private final Map<IndexId, IndexMetadata> updatedIndices = new LinkedHashMap<>();
+  private final Set<IndexId> deletedIndices = new LinkedHashSet<>();
+  private final List<MapChange> preparations = new ArrayList<>();
+
+  /** The index and alias names whose meaning the request reads or changes. */
+  private final Set<String> affectedNames = new HashSet<>();
+
+  SchemaChangePlanner(ClusterMap map) {
+    this.map = map;
+  }
+
+  void createIndex(IndexMetadata index, List<String> aliases) {
+    if (map.findIndex(index.id()) != null) {
+      affectedNames.add(index.name());
+      return;
+    }
+    if (map.getIndices().stream().anyMatch(other -> other.name().equals(index.name()))) {
+      affectedNames.add(index.name());
+      throw ErrorType.ALREADY_EXISTS.createException("index [%s] already exists", index.name());
+    }
+    if (!map.getNameResolver().findIndices(index.name()).isEmpty()) {
+      throw ErrorType.INVALID_INDEX_NAME.createException(
+          "Invalid index name [%s], already exists as alias", index.name());
+    }
+    if (map.getIndices().size() >= MAX_INDEX_COUNT) {
+      throw ErrorType.VALIDATION.createException(
+          "the cluster has reached its limit of %d indices", MAX_INDEX_COUNT);
+    }
+    validateMapping(index.schema().mapping(), index.settings(), Mapping.EMPTY);
+    preparations.add(new MapChange.PutIndex(index));
+    preparations.addAll(LayoutPlanner.planNewIndex(map, index));
+    putIndex(index.asOpen(aliases));
+    aliases.forEach(this::checkNewAlias);
+  }
+
+  /** Like {@link #createIndex}, but does nothing if the name is in use. */
+  void autoCreateIndex(IndexMetadata index) {
+    affectedNames.add(index.name());
+    if (map.getNameResolver().findIndices(index.name()).isEmpty()) {
+      createIndex(index, List.of());
+    }
+  }
+
+  /**
+   * Deletes indices. A pending change of just one of them is dropped, since it may never finish.
+   */
+  void deleteIndices(String expression) {
+    for (IndexMetadata index : resolveConcreteIndices(expression)) {
+      map.findSchemaChange(index.id())
+          .filter(change -> change.getIndexIds().size() == 1)
+          .ifPresent(change -> preparations.add(new MapChange.RemoveSchemaChange(change.id())));
+      updatedIndices.remove(index.id());
+      deletedIndices.add(index.id());
+      affectedNames.add(index.name());
+      affectedNames.addAll(index.aliases());
+    }
+  }
+
+  void putMapping(String expression, Mapping update) {
+    for (IndexMetadata index : resolveAtLeastOneIndex(expression)) {
+      changeIndex(
+          index,
+          index.settings(),
+          validateMapping(update, index.settings(), index.schema().mapping()),
+          index.aliases());
+    }
+  }
+
+  void addDynamicFields(IndexId indexId, Mapping update) {
+    IndexMetadata index = map.findIndex(indexId);
+    if (index == null) {
+      throw IndexNameResolver.createNotFoundException(indexId.toString());
+    }
+    int fieldLimit = index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT);
+    changeIndex(
+        index,
+        index.settings(),
+        index.schema().mapping().mergeDynamic(update, fieldLimit),
+        index.aliases());
+  }
+
+  void updateSettings(String expression, IndexSettings update) {
+    for (IndexMetadata index : resolveAtLeastOneIndex(expression)) {
+      changeIndex(index, index.settings().merge(update), index.schema().mapping(), index.aliases());
+    }
+  }
+
+  void updateAliases(List<AliasAction> actions) {
+    actions.stream()
+        .filter(action -> action.type() == AliasAction.Type.REMOVE_INDEX)
+        .forEach(action -> deleteIndices(action.indexExpression()));
+    for (AliasAction action : actions) {
+      switch (action.type()) {
+        case ADD -> addAlias(action);
+        case REMOVE -> removeAliases(action);
+        case REMOVE_INDEX -> {}
+      }
+    }
+  }
+
+  /** Returns a pending change that must finish before this request can be planned, if any. */
+  Optional<SchemaChange> findConflict() {
+    return map.getSchemaChanges().stream()
+        .filter(change -> !preparations.contains(new MapChange.RemoveSchemaChange(change.id())))
+        .filter(
+            change ->
+                Stream.concat(
+                        change.updatedIndices().stream(),
+                        change.getIndexIds().stream().map(map::getIndex))
+                    .anyMatch(
+                        index ->
+                            affectedNames.contains(index.name())
+                                || !Collections.disjoint(affectedNames, index.aliases())))
+        .findFirst();
+  }
+
+  /** Returns the change to record, or nothing if the request changes nothing. */
+  Optional<SchemaChange> buildChange() {
+    return updatedIndices.isEmpty() && deletedIndices.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new SchemaChange(
+                map.getNextOperationId(),
+                List.copyOf(updatedIndices.values()),
+                List.copyOf(deletedIndices)));
+  }
+
+  /** Returns the map changes that go into the same log entry as {@link #buildChange}. */
+  List<MapChange> getPreparations() {
+    return preparations;
+  }
+
+  private void addAlias(AliasAction action) {
+    for (IndexMetadata index : resolveAliasTargets(action)) {
+      List<String> aliases =
+          Stream.concat(getPlannedAliases(index).stream(), Stream.of(action.alias()))
+              .distinct()
+              .sorted()
+              .toList();
+      if (aliases.size() > MAX_ALIASES_PER_INDEX) {
+        throw ErrorType.VALIDATION.createException(
+            "index [%s] has reached its limit of %d aliases", index.name(), MAX_ALIASES_PER_INDEX);
+      }
+      changeIndex(index, index.settings(), index.schema().mapping(), aliases);
+    }
+    checkNewAlias(action.alias());
+  }
+
+  private void removeAliases(AliasAction action) {
+    boolean removedAny = false;
+    for (IndexMetadata index : resolveAliasTargets(action)) {
+      List<String> aliases = getPlannedAliases(index);
+      List<String> remaining =
+          aliases.stream()
+              .filter(
+                  alias ->
+                      !action.alias().equals("_all")
+                          && !NamePatterns.matches(action.alias(), alias))
+              .toList();
+      removedAny |= remaining.size() < aliases.size();
+      changeIndex(index, index.settings(), index.schema().mapping(), remaining);
+    }
+    if (!removedAny) {
+      throw ErrorType.NOT_FOUND.createException("aliases [%s] missing", action.alias());
+    }
+  }
+
+  /**
+   * Validates an added alias, and advances the epoch of the indices that have it already: a
+   * coordinator that resolves it to only those must be refused.
+   */
+  private void checkNewAlias(String alias) {
+    IndexNames.validateAliasName(alias);
+    affectedNames.add(alias);
+    if (Stream.concat(map.getIndices().stream(), updatedIndices.values().stream())
+        .anyMatch(index -> index.name().equals(alias) && !deletedIndices.contains(index.id()))) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "Invalid alias name [%s], an index exists with the same name as the alias", alias);
+    }
+    for (IndexMetadata index : map.getNameResolver().findIndices(alias)) {
+      if (!updatedIndices.isEmpty()
+          && !updatedIndices.containsKey(index.id())
+          && !deletedIndices.contains(index.id())) {
+        putIndex(
+            index.createSuccessor(index.settings(), index.schema().mapping(), index.aliases()));
+      }
+    }
+  }
+
+  private void changeIndex(
+      IndexMetadata index, IndexSettings settings, Mapping mapping, List<String> aliases) {
+    affectedNames.add(index.name());
+    if (!settings.equals(index.settings())
+        || !mapping.equals(index.schema().mapping())
+        || !aliases.equals(getPlannedAliases(index))) {
+      affectedNames.addAll(index.aliases());
+      putIndex(index.createSuccessor(settings, mapping, aliases));
+    }
+  }
+
+  private void putIndex(IndexMetadata index) {
+    updatedIndices.put(index.id(), index);
+    affectedNames.add(index.name());
+  }
+
+  private List<String> getPlannedAliases(IndexMetadata index) {
+    return updatedIndices.getOrDefault(index.id(), index).aliases();
+  }
+
+  private List<IndexMetadata> resolveAliasTargets(AliasAction action) {
+    List<IndexMetadata> indices =
+        resolveConcreteIndices(action.indexExpression()).stream()
+            .filter(index -> index.open() && !deletedIndices.contains(index.id()))
+            .toList();
+    if (indices.isEmpty()) {
+      throw IndexNameResolver.createNotFoundException(action.indexExpression());
+    }
+    return indices;
+  }
+
+  private List<IndexMetadata> resolveAtLeastOneIndex(String expression) {
+    List<IndexMetadata> indices = map.getNameResolver().resolveExpression(expression);
+    if (indices.isEmpty()) {
+      throw IndexNameResolver.createNotFoundException(expression);
+    }
+    return indices;
+  }
+
+  /**
+   * Resolves index names and patterns, never through an alias. An exact name also finds an unopened
+   * index.
+   */
+  private List<IndexMetadata> resolveConcreteIndices(String expression) {
+    Map<IndexId, IndexMetadata> resolved = new LinkedHashMap<>();
+    for (String term : Splitter.on(',').split(expression)) {
+      String pattern = term.equals("_all") ? "*" : term;
+      if (pattern.startsWith("-")) {
+        resolved
+            .values()
+            .removeIf(index -> NamePatterns.matches(pattern.substring(1), index.name()));
+        continue;
+      }
+      List<IndexMetadata> matches =
+          map.getIndices().stream()
+              .filter(
+                  index ->
+                      index.open()
+                          ? NamePatterns.matches(pattern, index.name())
+                          : pattern.equals(index.name()))
+              .toList();
+      if (matches.isEmpty() && !IndexNameResolver.isPattern(pattern)) {
+        throw map.getNameResolver().findIndices(pattern).isEmpty()
+            ? IndexNameResolver.createNotFoundException(pattern)
+            : ErrorType.ILLEGAL_ARGUMENT.createException(
+                "The provided expression [%s] matches an alias, specify the corresponding concrete indices instead.",
+                pattern);
+      }
+      matches.forEach(index -> resolved.put(index.id(), index));
+    }
+    return List.copyOf(resolved.values());
+  }
+
+  /**
+   * Returns {@code base} merged with {@code update}, after checking the field limit and analyzers.
+   */
+  private static Mapping validateMapping(Mapping update, IndexSettings settings, Mapping base) {
+    Mapping merged = base.merge(update, settings.getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+    IndexAnalyzers.validate(merged, settings.getAnalysis());
+    return merged;
+  }
+}

@@ -1,0 +1,213 @@
+package com.kavra.search.cluster.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.SchemaChange;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out changes of index definitions (I1): record the change in the map as pending, get it
+ * quorum-applied on every shard, then make it visible. A new controller resumes from the map.
+ *
+ * <p>A new shard becomes {@link ShardState#ACTIVE} only with the newest definition of its index,
+ * pending ones included, so a change need not wait for shards that hold nothing yet. Confined to
+ * the control executor.
+ */
+final class SchemaCoordinator {
+  private final ControllerContext context;
+
+  SchemaCoordinator(ControllerContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Plans {@code request} when no pending change conflicts with it, and completes when it is
+   * visible.
+   */
+  CompletableFuture<ClusterMap> changeSchema(
+      Consumer<SchemaChangePlanner> request, long deadlineNanos) {
+    Attempt attempt = new Attempt(request);
+    return context
+        .committer()
+        .commitChanges(attempt::planChanges)
+        .thenCompose(
+            map ->
+                attempt.awaitedChange == null
+                    ? completedFuture(map)
+                    : awaitCompletion(attempt.awaitedChange, deadlineNanos))
+        .thenCompose(
+            map ->
+                attempt.conflicted ? changeSchema(request, deadlineNanos) : completedFuture(map));
+  }
+
+  /** Starts whatever steps the pending changes and new shards of {@code map} need. */
+  void reconcile(ClusterMap map) {
+    for (ShardInfo shard : map.getShards()) {
+      if (shard.state() == ShardState.CREATING) {
+        context
+            .tasks()
+            .startTask(
+                "activate shard " + shard.id(),
+                () -> activateShard(shard, getNewestDefinition(map, shard.indexId())));
+      }
+    }
+    for (SchemaChange change : map.getSchemaChanges()) {
+      if (change.updatedIndices().stream()
+          .noneMatch(index -> map.getRouting(index.id()).getGenerations().isEmpty())) {
+        context
+            .tasks()
+            .startTask(
+                "change schema " + change.id(),
+                () ->
+                    context.commitAfter(
+                        applyOnShards(map, change), current -> planPublication(current, change)));
+      }
+    }
+  }
+
+  private CompletableFuture<ClusterMap> awaitCompletion(SchemaChange change, long deadlineNanos) {
+    Duration timeout = Duration.ofNanos(Math.max(0, deadlineNanos - context.getNanos()));
+    return context
+        .localMap()
+        .awaitMap(map -> !isPending(map, change), timeout)
+        .thenApply(
+            map -> {
+              if (isPending(map, change)) {
+                throw ErrorType.UNAVAILABLE.createException(
+                    "a change of %s is waiting for unavailable shards, and takes effect when they return",
+                    change.getIndexIds().stream()
+                        .map(indexId -> map.getIndex(indexId).name())
+                        .toList());
+              }
+              return map;
+            });
+  }
+
+  private CompletableFuture<ClusterMap> activateShard(ShardInfo shard, IndexMetadata definition) {
+    return context.commitAfter(
+        List.of(context.shardClient().changeSchema(shard, definition.schema())),
+        map -> {
+          ShardInfo current = map.findShard(shard.id());
+          if (current == null
+              || current.state() != ShardState.CREATING
+              || isBeingDeleted(map, shard.indexId())
+              || getNewestDefinition(map, shard.indexId()).schema().epoch()
+                  != definition.schema().epoch()) {
+            return List.of();
+          }
+          return List.of(new MapChange.PutShard(current.withState(ShardState.ACTIVE)));
+        });
+  }
+
+  private List<CompletableFuture<Void>> applyOnShards(ClusterMap map, SchemaChange change) {
+    List<CompletableFuture<Void>> confirmations = new ArrayList<>();
+    for (IndexMetadata index : change.updatedIndices()) {
+      if (map.getIndex(index.id()).open()) {
+        getInitializedShards(map, index.id())
+            .forEach(
+                shard ->
+                    confirmations.add(context.shardClient().changeSchema(shard, index.schema())));
+      }
+    }
+    for (IndexId indexId : change.deletedIndices()) {
+      if (map.getIndex(indexId).open()) {
+        getInitializedShards(map, indexId)
+            .filter(shard -> !hasLostMajority(map, shard))
+            .forEach(shard -> confirmations.add(context.shardClient().markIndexDeleted(shard)));
+      }
+    }
+    return confirmations;
+  }
+
+  private static Stream<ShardInfo> getInitializedShards(ClusterMap map, IndexId indexId) {
+    return map.getShards(indexId).stream().filter(shard -> shard.state() != ShardState.CREATING);
+  }
+
+  /** Such a shard cannot serve, and waiting for it would make its index impossible to delete. */
+  private static boolean hasLostMajority(ClusterMap map, ShardInfo shard) {
+    long remainingCount =
+        shard.getVoters().stream()
+            .map(voter -> map.getNode(voter).state())
+            .filter(state -> state != NodeState.LOST && state != NodeState.SUPERSEDED)
+            .count();
+    return remainingCount <= shard.getVoters().size() / 2;
+  }
+
+  private static List<MapChange> planPublication(ClusterMap map, SchemaChange change) {
+    if (!isPending(map, change)) {
+      return List.of();
+    }
+    List<MapChange> changes = new ArrayList<>();
+    change.deletedIndices().forEach(indexId -> changes.add(new MapChange.RemoveIndex(indexId)));
+    change.updatedIndices().forEach(index -> changes.add(new MapChange.PutIndex(index)));
+    changes.add(new MapChange.RemoveSchemaChange(change.id()));
+    return changes;
+  }
+
+  private static boolean isPending(ClusterMap map, SchemaChange change) {
+    return map.getSchemaChanges().stream().anyMatch(pending -> pending.id() == change.id());
+  }
+
+  private static boolean isBeingDeleted(ClusterMap map, IndexId indexId) {
+    return map.getSchemaChanges().stream()
+        .anyMatch(change -> change.deletedIndices().contains(indexId));
+  }
+
+  private static IndexMetadata getNewestDefinition(ClusterMap map, IndexId indexId) {
+    return map.getSchemaChanges().stream()
+        .flatMap(change -> change.updatedIndices().stream())
+        .filter(index -> index.id().equals(indexId))
+        .findFirst()
+        .orElseGet(() -> map.getIndex(indexId));
+  }
+
+  /** One try at recording a request. Afterwards it names the change to wait for, if any. */
+  private static final class Attempt {
+    private final Consumer<SchemaChangePlanner> request;
+    @Nullable SchemaChange awaitedChange;
+    boolean conflicted;
+
+    Attempt(Consumer<SchemaChangePlanner> request) {
+      this.request = request;
+    }
+
+    List<MapChange> planChanges(ClusterMap map) {
+      SchemaChangePlanner planner = new SchemaChangePlanner(map);
+      KavraException rejection = null;
+      try {
+        request.accept(planner);
+      } catch (KavraException e) {
+        rejection = e;
+      }
+      awaitedChange = planner.findConflict().orElse(null);
+      conflicted = awaitedChange != null;
+      if (conflicted) {
+        return List.of();
+      }
+      if (rejection != null) {
+        throw rejection;
+      }
+      awaitedChange = planner.buildChange().orElse(null);
+      List<MapChange> changes = new ArrayList<>(planner.getPreparations());
+      if (awaitedChange != null) {
+        changes.add(new MapChange.PutSchemaChange(awaitedChange));
+      }
+      return changes;
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package com.kavra.search.cluster.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.cluster.metadata.CorruptStateException;
+import com.kavra.search.cluster.metadata.StateFile;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.files.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one node. Every method that touches them blocks.
+ *
+ * <pre>
+ * member/membership        the node id and the last stored map
+ * member/disk-epoch-{0,1}  written in turn, in place
+ * member/groups/NAME/      one replica
+ * member/invalid           present once the directory must not be used again
+ * quarantine/ID/           a former member/, kept until the cluster has replaced its replicas
+ * </pre>
+ *
+ * <p>A node whose {@code member/} is absent, damaged or marked invalid gets a new id (I11).
+ */
+public final class DataDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final String MEMBER = "member";
+  private static final String GROUPS = "groups";
+  private static final String INVALID_MARKER = "invalid";
+  private static final String QUARANTINE = "quarantine";
+  private static final String TRASH = "trash";
+  private static final int EPOCH_FILE_COUNT = 2;
+
+  private final Path root;
+  private final StoredMembership initialMembership;
+  private final StoredEpochs initialEpochs;
+  private int nextEpochFile;
+
+  private DataDirectory(Path root) {
+    this.root = root;
+    Path member = root.resolve(MEMBER);
+    if (Files.exists(member.resolve(INVALID_MARKER))) {
+      throw new CorruptStateException(member + " was marked invalid");
+    }
+    initialMembership = getMembershipFile(member).read();
+    initialEpochs = readNewestEpochs(member);
+    for (GroupId groupId : initialMembership.createdGroups()) {
+      if (listEntries(getGroupDirectory(groupId)).isEmpty()) {
+        throw new CorruptStateException(getGroupDirectory(groupId) + " is missing or empty");
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code root} has never held a member, the only case in which it may found a
+   * cluster.
+   */
+  public static boolean isEmpty(Path root) {
+    return !Files.exists(root.resolve(MEMBER)) && listEntries(root.resolve(QUARANTINE)).isEmpty();
+  }
+
+  /**
+   * Opens {@code root}, giving it a new member if it has no valid one.
+   *
+   * @param bootstrap whether an empty directory founds a cluster whose only node is {@code node}
+   */
+  public static DataDirectory open(
+      Path root, NodeDescription node, boolean bootstrap, RandomGenerator random)
+      throws IOException {
+    boolean foundsCluster = bootstrap && isEmpty(root);
+    NodeId newNodeId = NodeId.generate(random);
+    DurableFiles.createDirectories(root);
+    DurableFiles.deleteRecursively(root.resolve(TRASH));
+    if (Files.exists(root.resolve(MEMBER))) {
+      try {
+        return new DataDirectory(root);
+      } catch (CorruptStateException e) {
+        Path quarantined = root.resolve(QUARANTINE).resolve("before-" + newNodeId);
+        LOGGER.warn(
+            "{}. Moving the data to {} and rejoining as a new member", e.getMessage(), quarantined);
+        moveDirectory(root.resolve(MEMBER), quarantined);
+      }
+    }
+    createMember(
+        root,
+        newNodeId,
+        foundsCluster ? createFirstMap(node.toNodeInfo(newNodeId), random) : ClusterMap.EMPTY);
+    return new DataDirectory(root);
+  }
+
+  public NodeId getNodeId() {
+    return initialMembership.nodeId();
+  }
+
+  /** Returns the map that was stored when the directory was opened. */
+  public ClusterMap getInitialMap() {
+    return ClusterMap.EMPTY.apply(initialMembership.map());
+  }
+
+  /** Returns the addresses of the nodes that quarantined members knew, which serve as seeds. */
+  public List<InetSocketAddress> readFormerPeerAddresses() {
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    for (Path quarantined : listEntries(root.resolve(QUARANTINE))) {
+      try {
+        ClusterMap.EMPTY
+            .apply(getMembershipFile(quarantined).read().map())
+            .getNodes()
+            .forEach(node -> addresses.add(node.getTransportAddress()));
+      } catch (CorruptStateException e) {
+        LOGGER.debug("No seeds from {}", quarantined, e);
+      }
+    }
+    return addresses;
+  }
+
+  StoredEpochs getInitialEpochs() {
+    return initialEpochs;
+  }
+
+  List<GroupId> getInitiallyCreatedGroups() {
+    return initialMembership.createdGroups();
+  }
+
+  Path getGroupDirectory(GroupId groupId) {
+    return root.resolve(MEMBER).resolve(GROUPS).resolve(groupId.name());
+  }
+
+  /** Returns the groups that have a directory, including any whose creation was interrupted. */
+  List<GroupId> listGroups() {
+    return listEntries(root.resolve(MEMBER).resolve(GROUPS)).stream()
+        .map(path -> new GroupId(path.getFileName().toString()))
+        .toList();
+  }
+
+  /** Deletes a replica. A crash leaves all of it or none. */
+  void deleteGroup(GroupId groupId) throws IOException {
+    if (Files.exists(getGroupDirectory(groupId))) {
+      Path discarded = root.resolve(TRASH).resolve(groupId.name());
+      DurableFiles.deleteRecursively(discarded);
+      moveDirectory(getGroupDirectory(groupId), discarded);
+      DurableFiles.deleteRecursively(discarded);
+    }
+  }
+
+  void writeMembership(ClusterMap map, List<GroupId> createdGroups) {
+    getMembershipFile(root.resolve(MEMBER))
+        .replace(new StoredMembership(getNodeId(), map.toUpdate(), createdGroups));
+  }
+
+  /** Overwrites the older epoch file, so that a crash leaves the newer. One call at a time. */
+  void writeEpochs(StoredEpochs epochs) {
+    getEpochFile(root.resolve(MEMBER), nextEpochFile).overwrite(epochs);
+    nextEpochFile = (nextEpochFile + 1) % EPOCH_FILE_COUNT;
+  }
+
+  /** Makes the next {@link #open} quarantine the current member. */
+  void markInvalid(String reason) throws IOException {
+    Files.writeString(root.resolve(MEMBER).resolve(INVALID_MARKER), reason);
+    DurableFiles.syncDirectory(root.resolve(MEMBER));
+  }
+
+  void deleteQuarantine() throws IOException {
+    DurableFiles.deleteRecursively(root.resolve(QUARANTINE));
+  }
+
+  private StoredEpochs readNewestEpochs(Path member) {
+    StoredEpochs newest = null;
+    for (int fileNumber = 0; fileNumber < EPOCH_FILE_COUNT; fileNumber++) {
+      try {
+        StoredEpochs epochs = getEpochFile(member, fileNumber).read();
+        if (newest == null
+            || DiskEpoch.OLDEST_FIRST.compare(
+                    epochs.history().getCurrentEpoch(), newest.history().getCurrentEpoch())
+                > 0) {
+          newest = epochs;
+          nextEpochFile = (fileNumber + 1) % EPOCH_FILE_COUNT;
+        }
+      } catch (CorruptStateException e) {
+        LOGGER.info(
+            "Ignoring an epoch file, which a crash can leave half written: {}", e.getMessage());
+      }
+    }
+    if (newest == null) {
+      throw new CorruptStateException(member + " has no readable disk epoch");
+    }
+    return newest;
+  }
+
+  private static void createMember(Path root, NodeId nodeId, ClusterMap map) throws IOException {
+    Path staging = root.resolve(TRASH).resolve(MEMBER);
+    DurableFiles.createDirectories(staging.resolve(GROUPS));
+    for (int fileNumber = 0; fileNumber < EPOCH_FILE_COUNT; fileNumber++) {
+      getEpochFile(staging, fileNumber).overwrite(new StoredEpochs(DiskHistory.INITIAL, List.of()));
+    }
+    getMembershipFile(staging).replace(new StoredMembership(nodeId, map.toUpdate(), List.of()));
+    moveDirectory(staging, root.resolve(MEMBER));
+  }
+
+  private static ClusterMap createFirstMap(NodeInfo founder, RandomGenerator random) {
+    return ClusterMap.EMPTY.applyChanges(
+        List.of(
+            new MapChange.Initialize(random.nextLong(1, Long.MAX_VALUE), 0, 1),
+            new MapChange.PutNode(founder),
+            new MapChange.PutMetadataGroup(GroupMembership.create(List.of(founder.id())))));
+  }
+
+  private static void moveDirectory(Path source, Path target) throws IOException {
+    Path targetParent = requireNonNull(target.getParent());
+    DurableFiles.createDirectories(targetParent);
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncDirectory(targetParent);
+    DurableFiles.syncDirectory(requireNonNull(source.getParent()));
+  }
+
+  private static List<Path> listEntries(Path directory) {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try {
+      return DurableFiles.listDirectory(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static StateFile<StoredMembership> getMembershipFile(Path member) {
+    return new StateFile<>(member.resolve("membership"), StoredMembership.CODEC);
+  }
+
+  private static StateFile<StoredEpochs> getEpochFile(Path member, int fileNumber) {
+    return new StateFile<>(member.resolve("disk-epoch-" + fileNumber), StoredEpochs.CODEC);
+  }
+}

@@ -1,0 +1,33 @@
+package com.kavra.search.cluster.membership;
+
+import com.kavra.search.model.cluster.MapUpdate;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.transport.MessageType;
+import java.util.List;
+
+/** The messages between a member and the controller. */
+public final class MembershipMessages {
+  /** From the controller to each node, every second and after each map change. */
+  public static final MessageType<Poll, NodeReport> POLL =
+      new MessageType<>(
+          "membership.poll", Codec.ofRecord(Poll.class), Codec.ofRecord(NodeReport.class));
+
+  /**
+   * From a starting node to any member, which passes it on to the controller. Returns the whole
+   * map.
+   */
+  public static final MessageType<JoinRequest, MapUpdate> JOIN =
+      new MessageType<>("membership.join", Codec.ofRecord(JoinRequest.class), MapUpdate.CODEC);
+
+  private MembershipMessages() {}
+
+  /** Carries the updates that the node is believed to lack. */
+  public record Poll(List<MapUpdate> updates) {}
+
+  /** {@code mapVersion} is the node's version after the poll's updates. */
+  public record NodeReport(long mapVersion, List<ReplicaReport> replicas) {}
+
+  /** {@code clusterId} is that of the node's stored map, or 0 if it has none. */
+  public record JoinRequest(NodeInfo node, long clusterId) {}
+}

@@ -1,0 +1,213 @@
+package com.kavra.search.cluster.membership;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.membership.MembershipMessages.NodeReport;
+import com.kavra.search.cluster.membership.MembershipMessages.Poll;
+import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.NodeInfo;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node a member: joins, answers the controller's polls, hosts the replicas that the map
+ * assigns, and gives up the node's identity when its disk cannot be trusted (I11).
+ *
+ * <p>Confined to the control executor, apart from the constructor and {@link #getIdentityLoss}.
+ */
+public final class MembershipService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipService.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /** After this many checks without a poll, the node suspects that it was removed or superseded. */
+  private static final int MAX_CHECKS_WITHOUT_POLL = 10;
+
+  private final NodeEnvironment environment;
+  private final DataDirectory directory;
+  private final LocalClusterMap localMap;
+  private final NodeInfo localNode;
+  private final ClusterJoiner joiner;
+  private final DiskEpochMonitor epochMonitor;
+  private final ReplicaReconciler reconciler;
+
+  private final CompletableFuture<String> identityLoss = new CompletableFuture<>();
+  private ClusterMap previousMap = ClusterMap.EMPTY;
+  private int checksWithoutPoll;
+  private boolean quarantineDeleted;
+  private @Nullable CompletableFuture<Void> stopping;
+
+  public MembershipService(
+      NodeEnvironment environment,
+      DataDirectory directory,
+      LocalClusterMap localMap,
+      MapExchange mapExchange,
+      ReplicaHost host,
+      NodeInfo localNode,
+      List<InetSocketAddress> seeds) {
+    this.environment = environment;
+    this.directory = directory;
+    this.localMap = localMap;
+    this.localNode = localNode;
+    checkIdentityUnchanged(directory.getInitialMap().findNode(localNode.id()), localNode);
+    joiner =
+        new ClusterJoiner(
+            environment,
+            localMap,
+            localNode,
+            Stream.concat(seeds.stream(), directory.readFormerPeerAddresses().stream()).toList());
+    epochMonitor = new DiskEpochMonitor(environment, directory, mapExchange, new EpochListener());
+    reconciler =
+        new ReplicaReconciler(
+            environment, directory, localMap, host, epochMonitor, this::discardIdentity);
+  }
+
+  /** Starts taking part in the cluster. {@code getReports} describes the open shard replicas. */
+  public void start(Supplier<List<ReplicaReport>> getReports) {
+    handleMap(localMap.getMap());
+    localMap.addListener(this::handleMap);
+    environment
+        .transport()
+        .register(
+            MembershipMessages.POLL,
+            (_, poll) ->
+                CompletableFuture.supplyAsync(
+                    () -> handlePoll(poll, getReports), environment.executor()));
+    epochMonitor.start();
+    reconciler.start();
+    joiner.requestJoin();
+    checkPeriodically();
+  }
+
+  /** Closes the replicas and announces the final disk epoch. Never fails. */
+  public CompletableFuture<Void> stop() {
+    if (stopping == null) {
+      joiner.stop();
+      stopping =
+          reconciler
+              .stop()
+              .handleAsync(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      LOGGER.warn("A replica did not close cleanly", failure);
+                    }
+                    return epochMonitor.stop();
+                  },
+                  environment.executor())
+              .thenCompose(announced -> announced);
+    }
+    return stopping;
+  }
+
+  /** Completes, with the reason, when the node has stopped because it needs a new identity. */
+  public CompletableFuture<String> getIdentityLoss() {
+    return identityLoss;
+  }
+
+  private NodeReport handlePoll(Poll poll, Supplier<List<ReplicaReport>> getReports) {
+    checksWithoutPoll = 0;
+    localMap.applyUpdates(poll.updates());
+    return new NodeReport(localMap.getMap().getVersion(), getReports.get());
+  }
+
+  private void checkPeriodically() {
+    if (stopping != null) {
+      return;
+    }
+    environment.executor().schedule(CHECK_INTERVAL, this::checkPeriodically);
+    reconciler.checkReplicas();
+    if (++checksWithoutPoll >= MAX_CHECKS_WITHOUT_POLL) {
+      checksWithoutPoll = 0;
+      joiner.requestJoin();
+    }
+  }
+
+  private void handleMap(ClusterMap map) {
+    ClusterMap oldMap = previousMap;
+    previousMap = map;
+    updateAddresses(oldMap, map);
+    if (map.findNode(localNode.id()) != null) {
+
+      deleteQuarantineIfReplaced(map);
+    }
+  }
+
+  private void updateAddresses(ClusterMap oldMap, ClusterMap newMap) {
+    if (oldMap.getNodes() == newMap.getNodes()) {
+      return;
+    }
+    newMap.getNodes().stream()
+        .filter(node -> oldMap.findNode(node.id()) == null)
+        .forEach(node -> environment.transport().setAddress(node.id(), node.getTransportAddress()));
+    oldMap.getNodes().stream()
+        .filter(node -> newMap.findNode(node.id()) == null)
+        .forEach(node -> environment.transport().removeAddress(node.id()));
+  }
+
+  /** The controller removes a superseded member only when every one of its replicas is replaced. */
+  private void deleteQuarantineIfReplaced(ClusterMap map) {
+    if (!quarantineDeleted
+        && map.getNodes().stream().filter(node -> node.name().equals(localNode.name())).count()
+            == 1) {
+      quarantineDeleted = true;
+      FileTask.submitTask(environment, directory::deleteQuarantine)
+          .exceptionally(
+              failure -> {
+                LOGGER.warn("Cannot delete the quarantined data", failure);
+                return null;
+              });
+    }
+  }
+
+  private void discardIdentity(String reason) {
+    if (stopping != null) {
+      return;
+    }
+    LOGGER.warn("Giving up the identity {} because {}", localNode.id(), reason);
+    CompletableFuture.allOf(
+            stop(), FileTask.submitTask(environment, () -> directory.markInvalid(reason)))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                identityLoss.complete(reason);
+              } else {
+                identityLoss.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private static void checkIdentityUnchanged(@Nullable NodeInfo stored, NodeInfo configured) {
+    if (stored != null) {
+      checkArgument(
+          stored.name().equals(configured.name()) && stored.hasSameAddress(configured),
+          "the data directory belongs to node [%s] at %s:%s, but the configuration says [%s] at %s:%s",
+          stored.name(),
+          stored.host(),
+          stored.transportPort(),
+          configured.name(),
+          configured.host(),
+          configured.transportPort());
+    }
+  }
+
+  private final class EpochListener implements DiskEpochMonitor.Listener {
+    @Override
+    public void onConfirmationChanged() {
+      reconciler.reconcileReplicas();
+    }
+
+    @Override
+    public void onRollbackDetected(String reason) {
+      discardIdentity("its disk was rolled back: " + reason);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package com.kavra.search.cluster.membership;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.replication.GroupId;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs this node's replicas of shards and of the metadata group. Called on the control executor.
+ */
+public interface ReplicaHost {
+  /** Returns the groups that {@code map} assigns to {@code nodeId}, in a repeatable order. */
+  Map<GroupId, GroupMembership> findHostedGroups(ClusterMap map, NodeId nodeId);
+
+  /** Opens or creates the replica of a group of {@code map} in {@code directory}, which exists. */
+  CompletableFuture<Void> openReplica(GroupId groupId, ClusterMap map, Path directory);
+
+  /** Closes an open replica, and completes when its files are closed. */
+  CompletableFuture<Void> closeReplica(GroupId groupId);
+
+  /** Returns why an open replica has stopped, or null if it is running. */
+  @Nullable Throwable findFailure(GroupId groupId);
+}

@@ -1,0 +1,282 @@
+package com.kavra.search.cluster.membership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Throwables;
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.metadata.CoalescedOperation;
+import com.kavra.search.cluster.metadata.CorruptStateException;
+import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.cluster.shard.state.CorruptCheckpointException;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.files.DurableFiles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens, reopens and deletes this node's replicas until they match the cluster map.
+ *
+ * <p>It acts only on a map that it has made durable. Otherwise a restart could bring back an older
+ * map, and with it a reason to delete a replica that votes or to re-create one that has voted. A
+ * replica opens only when its group has vouched for the disk (I11).
+ *
+ * <p>Confined to the control executor.
+ */
+final class ReplicaReconciler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** How old the stored map may get through changes that do not concern this node's groups. */
+  private static final Duration MAX_STORED_MAP_AGE = Duration.ofSeconds(30);
+
+  private final NodeEnvironment environment;
+  private final DataDirectory directory;
+  private final LocalClusterMap localMap;
+  private final ReplicaHost host;
+  private final DiskEpochMonitor epochMonitor;
+  private final Consumer<String> corruptionListener;
+  private final CoalescedOperation<Void> store;
+  private final SortedMap<GroupId, Replica> replicas = new TreeMap<>();
+  private final SortedSet<GroupId> createdGroups;
+  private ClusterMap storedMap = ClusterMap.EMPTY;
+  private Map<GroupId, GroupMembership> expectedGroups = Map.of();
+  private long lastStoreNanos;
+  private boolean stopped;
+
+  /** A replica that has a directory or should have one. */
+  private static final class Replica {
+    boolean open;
+    CompletableFuture<Void> transition = completedFuture(null);
+    long notBeforeNanos;
+
+    Replica(long nowNanos) {
+      notBeforeNanos = nowNanos;
+    }
+  }
+
+  ReplicaReconciler(
+      NodeEnvironment environment,
+      DataDirectory directory,
+      LocalClusterMap localMap,
+      ReplicaHost host,
+      DiskEpochMonitor epochMonitor,
+      Consumer<String> corruptionListener) {
+    this.environment = environment;
+    this.directory = directory;
+    this.localMap = localMap;
+    this.host = host;
+    this.epochMonitor = epochMonitor;
+    this.corruptionListener = corruptionListener;
+    store = new CoalescedOperation<>(environment.executor(), this::storeMap);
+    createdGroups = new TreeSet<>(directory.getInitiallyCreatedGroups());
+    directory.listGroups().forEach(groupId -> replicas.put(groupId, new Replica(getNanos())));
+  }
+
+  void start() {
+    adoptStoredMap(directory.getInitialMap());
+    localMap.addListener(_ -> storeMapIfNeeded());
+  }
+
+  /** Notices failed replicas and retries what has failed. Call about once a second. */
+  void checkReplicas() {
+    storeMapIfNeeded();
+    reconcileReplicas();
+  }
+
+  /** Closes every replica and opens no more. */
+  CompletableFuture<Void> stop() {
+    stopped = true;
+    List<CompletableFuture<?>> closings = new ArrayList<>();
+    replicas.forEach(
+        (groupId, replica) ->
+            closings.add(replica.transition.thenCompose(_ -> closeReplica(groupId, replica))));
+    closings.add(store.requestRun());
+    return CompletableFuture.allOf(closings.toArray(CompletableFuture[]::new));
+  }
+
+  void reconcileReplicas() {
+    if (stopped) {
+      return;
+    }
+    expectedGroups
+        .keySet()
+        .forEach(groupId -> replicas.computeIfAbsent(groupId, _ -> new Replica(getNanos())));
+    new TreeMap<>(replicas)
+        .forEach(
+            (groupId, replica) -> {
+              if (replica.transition.isDone() && getNanos() - replica.notBeforeNanos >= 0) {
+                reconcileReplica(groupId, replica);
+              }
+            });
+  }
+
+  private void reconcileReplica(GroupId groupId, Replica replica) {
+    GroupMembership membership = expectedGroups.get(groupId);
+    Throwable failure = replica.open ? host.findFailure(groupId) : null;
+    if (membership == null) {
+      startTransition(groupId, replica, () -> deleteReplica(groupId, replica));
+    } else if (failure != null) {
+      startTransition(
+          groupId,
+          replica,
+          () -> closeReplica(groupId, replica).thenCompose(_ -> failedFuture(failure)));
+    } else if (!replica.open && epochMonitor.isConfirmedBy(membership)) {
+      startTransition(groupId, replica, () -> openReplica(groupId, replica));
+    }
+  }
+
+  private void startTransition(
+      GroupId groupId, Replica replica, Supplier<CompletableFuture<Void>> transition) {
+    replica.transition =
+        environment
+            .executor()
+            .submit(transition)
+            .handleAsync(
+                (_, failure) -> {
+                  if (failure != null) {
+                    replica.notBeforeNanos = getNanos() + RETRY_DELAY.toNanos();
+                    handleFailure(groupId, KavraException.unwrap(failure));
+                  }
+                  environment.executor().execute(this::reconcileReplicas);
+                  return null;
+                },
+                environment.executor());
+  }
+
+  private CompletableFuture<Void> openReplica(GroupId groupId, Replica replica) {
+    if (!expectedGroups.containsKey(groupId)) {
+      return completedFuture(null);
+    }
+    ClusterMap map = storedMap;
+    Path groupDirectory = directory.getGroupDirectory(groupId);
+    return FileTask.submitTask(environment, () -> DurableFiles.createDirectories(groupDirectory))
+        .thenCompose(_ -> host.openReplica(groupId, map, groupDirectory))
+        .thenRunAsync(
+            () -> {
+              LOGGER.info("Opened the replica of {}", groupId);
+              replica.open = true;
+              if (createdGroups.add(groupId)) {
+                requestStore();
+              }
+            },
+            environment.executor());
+  }
+
+  private CompletableFuture<Void> closeReplica(GroupId groupId, Replica replica) {
+    if (!replica.open) {
+      return completedFuture(null);
+    }
+    replica.open = false;
+    return host.closeReplica(groupId).whenCompleteAsync((_, _) -> {}, environment.executor());
+  }
+
+  private CompletableFuture<Void> deleteReplica(GroupId groupId, Replica replica) {
+    createdGroups.remove(groupId);
+    return closeReplica(groupId, replica)
+        .thenCompose(_ -> store.requestRun())
+        .thenCompose(_ -> FileTask.submitTask(environment, () -> directory.deleteGroup(groupId)))
+        .thenRun(
+            () -> {
+              LOGGER.info("Deleted the replica of {}", groupId);
+              replicas.remove(groupId);
+            });
+  }
+
+  /** Gives up the disk for corruption, unless some group has no other copy to recover from. */
+  private void handleFailure(GroupId groupId, Throwable failure) {
+    boolean isCorruption =
+        Throwables.getCausalChain(failure).stream()
+            .anyMatch(
+                cause ->
+                    cause instanceof CorruptLogException
+                        || cause instanceof CorruptStateException
+                        || cause instanceof CorruptCheckpointException);
+    boolean isReplaceable = expectedGroups.values().stream().allMatch(this::hasMajorityElsewhere);
+    if (isCorruption && isReplaceable) {
+      corruptionListener.accept("the replica of %s is corrupt: %s".formatted(groupId, failure));
+    } else {
+      LOGGER.error(
+          "The replica of {} failed; retrying in {} s", groupId, RETRY_DELAY.toSeconds(), failure);
+    }
+  }
+
+  private boolean hasMajorityElsewhere(GroupMembership group) {
+    return group.voters().stream()
+            .filter(voter -> !voter.equals(environment.getLocalNodeId()))
+            .count()
+        > group.voters().size() / 2;
+  }
+
+  private void storeMapIfNeeded() {
+    ClusterMap map = localMap.getMap();
+    if (stopped || map.getVersion() == storedMap.getVersion()) {
+      return;
+    }
+    Map<GroupId, GroupMembership> groups = host.findHostedGroups(map, environment.getLocalNodeId());
+    boolean concernsThisNode =
+        storedMap.getVersion() == 0
+            || !groups.keySet().equals(expectedGroups.keySet())
+            || groups.entrySet().stream()
+                .anyMatch(
+                    entry -> !hasSameVoters(entry.getValue(), expectedGroups.get(entry.getKey())));
+    if (concernsThisNode || getNanos() - lastStoreNanos > MAX_STORED_MAP_AGE.toNanos()) {
+      requestStore();
+    }
+  }
+
+  private static boolean hasSameVoters(GroupMembership first, @Nullable GroupMembership second) {
+    return second != null && first.withLeader(null).equals(second.withLeader(null));
+  }
+
+  private void requestStore() {
+    store
+        .requestRun()
+        .exceptionally(
+            failure -> {
+              LOGGER.warn(
+                  "Cannot store the cluster map: {}", KavraException.unwrap(failure).toString());
+              return null;
+            });
+  }
+
+  private CompletableFuture<Void> storeMap() {
+    ClusterMap map = localMap.getMap();
+    List<GroupId> groups = List.copyOf(createdGroups);
+    lastStoreNanos = getNanos();
+    return FileTask.submitTask(environment, () -> directory.writeMembership(map, groups))
+        .thenRun(() -> adoptStoredMap(map));
+  }
+
+  private void adoptStoredMap(ClusterMap map) {
+    storedMap = map;
+    expectedGroups = host.findHostedGroups(map, environment.getLocalNodeId());
+    SortedSet<NodeId> peers = new TreeSet<>();
+    expectedGroups.values().forEach(group -> peers.addAll(group.getHosts()));
+    peers.remove(environment.getLocalNodeId());
+    epochMonitor.setPeers(peers);
+    reconcileReplicas();
+  }
+
+  private long getNanos() {
+    return environment.executor().getMonotonicNanos();
+  }
+}

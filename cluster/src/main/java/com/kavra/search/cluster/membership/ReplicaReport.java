@@ -1,0 +1,46 @@
+package com.kavra.search.cluster.membership;
+
+import com.kavra.search.model.ShardId;
+import java.util.List;
+
+/**
+ * What the controller needs to know about one shard replica.
+ *
+ * @param serving whether the replica runs and has caught up since it was opened
+ * @param generations the sizes of its partitions, summed by generation to keep reports small
+ */
+public record ReplicaReport(
+    ShardId shardId,
+    long term,
+    boolean leader,
+    boolean serving,
+    long appliedIndex,
+    List<GenerationLoad> generations) {
+
+  /**
+   * The partitions of one generation on one shard.
+   *
+   * @param retirableCount those that are sealed and hold no document or tombstone, which is
+   *     permanent
+   */
+  public record GenerationLoad(
+      int generation,
+      int partitionCount,
+      int retirableCount,
+      long documentCount,
+      long sizeBytes,
+      long maxPartitionDocuments,
+      long maxPartitionBytes) {
+    /** Returns the load of these partitions and those of {@code other} together. */
+    public GenerationLoad add(GenerationLoad other) {
+      return new GenerationLoad(
+          generation,
+          partitionCount + other.partitionCount,
+          retirableCount + other.retirableCount,
+          documentCount + other.documentCount,
+          sizeBytes + other.sizeBytes,
+          Math.max(maxPartitionDocuments, other.maxPartitionDocuments),
+          Math.max(maxPartitionBytes, other.maxPartitionBytes));
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package com.kavra.search.cluster.membership;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.MapUpdate;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.GroupId;
+import java.util.List;
+
+/**
+ * Who this node is and what it last knew.
+ *
+ * @param map a whole map, which lets the node restart while no controller runs
+ * @param createdGroups the groups whose replica exists here, so that a missing one is noticed
+ */
+record StoredMembership(NodeId nodeId, MapUpdate map, List<GroupId> createdGroups) {
+  static final Codec<StoredMembership> CODEC = Codec.ofRecord(StoredMembership.class);
+}

@@ -1,0 +1,129 @@
+package com.kavra.search.cluster.metadata;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MapUpdate;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The newest cluster map that this node has, and the recent updates that led to it. Every update
+ * that reaches it is committed, so its source does not matter and the version only grows.
+ *
+ * <p>{@link #getMap} and {@link #addListener} are thread-safe. The rest is confined to the control
+ * executor.
+ */
+public final class LocalClusterMap {
+  private static final int MAX_RETAINED_UPDATES = 256;
+
+  private final SerialExecutor executor;
+  private final Deque<MapUpdate> recentUpdates = new ArrayDeque<>();
+  private final List<Consumer<ClusterMap>> listeners = new CopyOnWriteArrayList<>();
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private volatile ClusterMap map;
+
+  private record Waiter(Predicate<ClusterMap> condition, CompletableFuture<ClusterMap> result) {}
+
+  public LocalClusterMap(ClusterMap initialMap, SerialExecutor executor) {
+    this.map = initialMap;
+    this.executor = executor;
+  }
+
+  public ClusterMap getMap() {
+    return map;
+  }
+
+  public void addListener(Consumer<ClusterMap> listener) {
+    listeners.add(listener);
+  }
+
+  /** Applies those of {@code updates} that advance the map, and ignores the others. */
+  public void applyUpdates(List<MapUpdate> updates) {
+    ClusterMap newMap = map;
+    for (MapUpdate update : updates) {
+      boolean isWholeMap = update.baseVersion() == 0;
+      if (update.version() > newMap.getVersion()
+          && (isWholeMap || update.baseVersion() == newMap.getVersion())) {
+        newMap = newMap.apply(update);
+        retainUpdate(update);
+      }
+    }
+    if (newMap != map) {
+      checkState(
+          map.getVersion() == 0 || newMap.getClusterId() == map.getClusterId(),
+          "received a map of cluster %s, but this node belongs to cluster %s",
+          newMap.getClusterId(),
+          map.getClusterId());
+      map = newMap;
+      notifyListeners(newMap);
+    }
+  }
+
+  /**
+   * Returns what a node at {@code version} lacks: recent updates if they suffice, else the whole
+   * map.
+   */
+  public List<MapUpdate> getUpdatesSince(long version) {
+    if (version >= map.getVersion()) {
+      return List.of();
+    }
+    List<MapUpdate> missingUpdates = new ArrayList<>();
+    for (MapUpdate update : recentUpdates.reversed()) {
+      missingUpdates.add(update);
+      if (update.baseVersion() == version) {
+        return missingUpdates.reversed();
+      }
+    }
+    return List.of(map.toUpdate());
+  }
+
+  /**
+   * Completes with the first map that satisfies {@code condition}, or with the current one after
+   * {@code timeout}.
+   */
+  public CompletableFuture<ClusterMap> awaitMap(Predicate<ClusterMap> condition, Duration timeout) {
+    if (condition.test(map)) {
+      return completedFuture(map);
+    }
+    CompletableFuture<ClusterMap> result = new CompletableFuture<>();
+    Waiter waiter = new Waiter(condition, result);
+    waiters.add(waiter);
+    SerialExecutor.ScheduledTask timer = executor.schedule(timeout, () -> result.complete(map));
+    return result.whenComplete(
+        (_, _) -> {
+          timer.cancel();
+          waiters.remove(waiter);
+        });
+  }
+
+  private void retainUpdate(MapUpdate update) {
+    if (update.baseVersion() == 0) {
+      recentUpdates.clear();
+      return;
+    }
+    if (recentUpdates.size() == MAX_RETAINED_UPDATES) {
+      recentUpdates.removeFirst();
+    }
+    recentUpdates.add(update);
+  }
+
+  private void notifyListeners(ClusterMap newMap) {
+    listeners.forEach(listener -> listener.accept(newMap));
+    waiters.stream()
+        .filter(waiter -> waiter.condition().test(newMap))
+        .toList()
+        .forEach(waiter -> waiter.result().complete(newMap));
+  }
+}

@@ -1,0 +1,184 @@
+package com.kavra.search.cluster.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.MapUpdate;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.MessageType;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Serves this node's map to others and fetches theirs, so that maps spread without the controller
+ * (I1). Public methods are thread-safe; the state is confined to the control executor.
+ */
+public final class MapExchange implements ClusterMapSource {
+  private static final MessageType<FetchRequest, FetchResponse> FETCH_MAP =
+      new MessageType<>(
+          "map.fetch", Codec.ofRecord(FetchRequest.class), Codec.ofRecord(FetchResponse.class));
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
+  private static final int RANDOM_PEER_COUNT = 3;
+
+  private final NodeEnvironment environment;
+  private final SerialExecutor executor;
+  private final LocalClusterMap localMap;
+  private final MetadataReplica metadataReplica;
+  private final CoalescedOperation<Boolean> refresh;
+
+  /** {@code confirm} asks a metadata replica to pass a read barrier before it answers. */
+  record FetchRequest(long knownVersion, boolean confirm) {}
+
+  record FetchResponse(List<MapUpdate> updates, boolean confirmed) {}
+
+  public MapExchange(
+      NodeEnvironment environment, LocalClusterMap localMap, MetadataReplica metadataReplica) {
+    this.environment = environment;
+    this.executor = environment.executor();
+    this.localMap = localMap;
+    this.metadataReplica = metadataReplica;
+    refresh = new CoalescedOperation<>(executor, () -> new Refresh().start());
+    environment
+        .transport()
+        .register(FETCH_MAP, (_, request) -> executor.submit(() -> handleFetch(request)));
+  }
+
+  @Override
+  public ClusterMap getMap() {
+    return localMap.getMap();
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> refreshMap() {
+    return executor.submit(refresh::requestRun).thenApply(_ -> getMap());
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> confirmLatestMap() {
+    return executor
+        .submit(refresh::requestRun)
+        .thenApply(
+            confirmed -> {
+              if (!confirmed) {
+                throw ErrorType.UNAVAILABLE.createException(
+                    getMap().getVersion() == 0
+                        ? "this node has not joined a cluster yet"
+                        : "this node cannot reach a majority of the metadata group");
+              }
+              return getMap();
+            });
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> awaitNewerMap(long version, Duration timeout) {
+    return executor.submit(() -> localMap.awaitMap(map -> map.getVersion() > version, timeout));
+  }
+
+  @Override
+  public void addListener(Consumer<ClusterMap> listener) {
+    localMap.addListener(listener);
+  }
+
+  /** Applies whatever {@code peer} has beyond this node's map. Never fails. */
+  public CompletableFuture<Void> fetchFromPeer(NodeId peer) {
+    return fetchUpdates(peer, false).thenAccept(_ -> {});
+  }
+
+  /** Returns whether the response was confirmed, after applying it. Never fails. */
+  private CompletableFuture<Boolean> fetchUpdates(NodeId node, boolean confirm) {
+    return environment
+        .transport()
+        .send(node, FETCH_MAP, new FetchRequest(getMap().getVersion(), confirm), FETCH_TIMEOUT)
+        .handleAsync(
+            (response, failure) -> {
+              if (failure != null) {
+                return false;
+              }
+              localMap.applyUpdates(response.updates());
+              return response.confirmed();
+            },
+            executor);
+  }
+
+  private CompletableFuture<FetchResponse> handleFetch(FetchRequest request) {
+    ReplicatedGroup<Boolean> group = metadataReplica.findGroup();
+    CompletableFuture<Boolean> confirmation =
+        request.confirm() && group != null
+            ? group.awaitReadBarrier().handle((_, failure) -> failure == null)
+            : completedFuture(false);
+    return confirmation.thenApplyAsync(
+        confirmed -> new FetchResponse(localMap.getUpdatesSince(request.knownVersion()), confirmed),
+        executor);
+  }
+
+  /** One refresh. It asks one metadata voter, then the others and a few peers if that is slow. */
+  private final class Refresh {
+    private final CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+    private final Set<NodeId> askedNodes = new HashSet<>();
+    private int pendingCount;
+
+    CompletableFuture<Boolean> start() {
+      GroupMembership metadataGroup = getMap().getMetadataGroup();
+      NodeId localNodeId = environment.getLocalNodeId();
+      NodeId firstChoice =
+          metadataGroup.voters().contains(localNodeId) ? localNodeId : metadataGroup.leader();
+      if (firstChoice != null) {
+        askNode(firstChoice);
+      }
+      executor.schedule(HEDGE_DELAY, this::askOtherNodes);
+      return confirmation;
+    }
+
+    private void askOtherNodes() {
+      if (confirmation.isDone()) {
+        return;
+      }
+      pendingCount++;
+      askMetadataHosts();
+      List<NodeInfo> nodes = List.copyOf(getMap().getNodes());
+      for (int i = 0; i < Math.min(RANDOM_PEER_COUNT, nodes.size()); i++) {
+        askNode(nodes.get(environment.random().nextInt(nodes.size())).id());
+      }
+      finishRequest();
+    }
+
+    private void askMetadataHosts() {
+      getMap().getMetadataGroup().getHosts().forEach(host -> askNode(host));
+    }
+
+    private void askNode(NodeId node) {
+      if (askedNodes.add(node)) {
+        pendingCount++;
+        fetchUpdates(node, true)
+            .thenAccept(
+                confirmed -> {
+                  if (confirmed) {
+                    confirmation.complete(true);
+                  } else if (!confirmation.isDone()) {
+                    askMetadataHosts();
+                  }
+                  finishRequest();
+                });
+      }
+    }
+
+    private void finishRequest() {
+      if (--pendingCount == 0) {
+        confirmation.complete(false);
+      }
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package com.kavra.search.cluster.metadata;
+
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MapUpdate;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.files.DurableFiles;
+import com.kavra.search.replication.files.FileSet;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * The metadata group's state: the cluster map. A command is a {@link MapUpdate}, which applies only
+ * to the version that it was planned against, so a repeated or overtaken update changes nothing.
+ *
+ * <p>Confined to the control executor.
+ */
+final class MetadataStateMachine implements StateMachine<Boolean> {
+  private static final String CHECKPOINT_FILE_NAME = "checkpoint";
+  private static final Codec<Checkpoint> CHECKPOINT_CODEC = Codec.ofRecord(Checkpoint.class);
+
+  private final Path directory;
+  private final LocalClusterMap localMap;
+  private final SerialExecutor executor;
+  private final Executor fileExecutor;
+  private final Consumer<GroupStatus> statusListener;
+  private final List<MapUpdate> unpublishedUpdates = new ArrayList<>();
+  private ClusterMap map = ClusterMap.EMPTY;
+  private long pinCount;
+
+  record Checkpoint(MapUpdate map, byte[] groupState) {}
+
+  MetadataStateMachine(
+      Path directory,
+      LocalClusterMap localMap,
+      SerialExecutor executor,
+      Executor fileExecutor,
+      Consumer<GroupStatus> statusListener) {
+    this.directory = directory;
+    this.localMap = localMap;
+    this.executor = executor;
+    this.fileExecutor = fileExecutor;
+    this.statusListener = statusListener;
+  }
+
+  /** Loads the stored checkpoint, and returns the group's state in it if there is one. */
+  CompletableFuture<Optional<byte[]>> recoverState() {
+    return CompletableFuture.supplyAsync(this::readStoredCheckpoint, fileExecutor)
+        .thenApplyAsync(checkpoint -> checkpoint.map(this::restoreCheckpoint), executor);
+  }
+
+  long getMapVersion() {
+    return map.getVersion();
+  }
+
+  @Override
+  public Boolean apply(long index, byte[] command) {
+    MapUpdate update = MapUpdate.CODEC.decode(command);
+    if (update.baseVersion() != map.getVersion()) {
+      return false;
+    }
+    map = map.apply(update);
+    unpublishedUpdates.add(update);
+    return true;
+  }
+
+  @Override
+  public void publish(long appliedIndex) {
+    List<MapUpdate> updates = List.copyOf(unpublishedUpdates);
+    unpublishedUpdates.clear();
+    localMap.applyUpdates(updates);
+  }
+
+  @Override
+  public void onStatusChanged(GroupStatus status) {
+    statusListener.accept(status);
+  }
+
+  @Override
+  public CompletableFuture<Void> writeCheckpoint(byte[] groupState) {
+    Checkpoint checkpoint = new Checkpoint(map.toUpdate(), groupState);
+    return CompletableFuture.runAsync(
+        () -> getCheckpointFile(directory).replace(checkpoint), fileExecutor);
+  }
+
+  /** Pins by hard link, since the next checkpoint replaces the file and never writes into it. */
+  @Override
+  public FileSet pinCheckpoint() {
+    Path pinDirectory = getPinsDirectory().resolve(Long.toString(pinCount++));
+    try {
+      Files.createDirectories(pinDirectory);
+      Files.createLink(getCheckpointFile(pinDirectory).path(), getCheckpointFile(directory).path());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new FileSet(
+        pinDirectory,
+        List.of(CHECKPOINT_FILE_NAME),
+        () -> fileExecutor.execute(() -> deleteDirectory(pinDirectory)));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> installCheckpoint(Path sourceDirectory) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              Checkpoint checkpoint = getCheckpointFile(sourceDirectory).read();
+              getCheckpointFile(directory).replace(checkpoint);
+              return checkpoint;
+            },
+            fileExecutor)
+        .thenApplyAsync(this::restoreCheckpoint, executor);
+  }
+
+  private Optional<Checkpoint> readStoredCheckpoint() {
+    deleteDirectory(getPinsDirectory());
+    StateFile<Checkpoint> file = getCheckpointFile(directory);
+    return Files.exists(file.path()) ? Optional.of(file.read()) : Optional.empty();
+  }
+
+  private byte[] restoreCheckpoint(Checkpoint checkpoint) {
+    map = ClusterMap.EMPTY.apply(checkpoint.map());
+    unpublishedUpdates.add(checkpoint.map());
+    return checkpoint.groupState();
+  }
+
+  private Path getPinsDirectory() {
+    return directory.resolve("pins");
+  }
+
+  private static StateFile<Checkpoint> getCheckpointFile(Path parent) {
+    return new StateFile<>(parent.resolve(CHECKPOINT_FILE_NAME), CHECKPOINT_CODEC);
+  }
+
+  private static void deleteDirectory(Path path) {
+    try {
+      DurableFiles.deleteRecursively(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

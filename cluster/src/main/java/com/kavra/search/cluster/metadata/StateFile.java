@@ -1,0 +1,101 @@
+package com.kavra.search.cluster.metadata;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.files.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * A small file that holds one value: format version, length, CRC-32C, payload. Every method blocks
+ * and reports an I/O error as {@link UncheckedIOException}.
+ */
+public record StateFile<T>(Path path, Codec<T> codec) {
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
+  private static final int BLOCK_BYTES = 4096;
+
+  /** Returns the value, or throws {@link CorruptStateException}. */
+  public T read() {
+    ByteBuffer content;
+    try {
+      content = ByteBuffer.wrap(Files.readAllBytes(path));
+    } catch (NoSuchFileException _) {
+      throw new CorruptStateException(path + " is missing");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (content.remaining() < HEADER_BYTES) {
+      throw new CorruptStateException(path + " is truncated");
+    }
+    int formatVersion = content.getInt();
+    int payloadLength = content.getInt();
+    int checksum = content.getInt();
+    if (payloadLength < 0 || payloadLength > content.remaining()) {
+      throw new CorruptStateException(path + " is truncated");
+    }
+    byte[] payload = new byte[payloadLength];
+    content.get(payload);
+    if (checksum != computeChecksum(formatVersion, payload)) {
+      throw new CorruptStateException(path + " fails its checksum");
+    }
+    checkState(
+        formatVersion == FORMAT_VERSION,
+        "%s has format version %s, but this release reads version %s",
+        path,
+        formatVersion,
+        FORMAT_VERSION);
+    return codec.decode(payload);
+  }
+
+  /** Durably replaces the value. A crash leaves the old or the new one. */
+  public void replace(T value) {
+    try {
+      DurableFiles.writeAtomically(path, encodeContent(value));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Durably writes the value in place, padded to whole blocks. That needs no commit of the file
+   * system's journal and no free space, but a crash can leave the file corrupt.
+   */
+  public void overwrite(T value) {
+    byte[] content = encodeContent(value);
+    byte[] blocks = Arrays.copyOf(content, Math.ceilDiv(content.length, BLOCK_BYTES) * BLOCK_BYTES);
+    try (FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      DurableFiles.writeFully(channel, ByteBuffer.wrap(blocks), 0);
+      channel.force(/* metaData= */ false);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private byte[] encodeContent(T value) {
+    byte[] payload = codec.encode(value);
+    return ByteBuffer.allocate(HEADER_BYTES + payload.length)
+        .putInt(FORMAT_VERSION)
+        .putInt(payload.length)
+        .putInt(computeChecksum(FORMAT_VERSION, payload))
+        .put(payload)
+        .array();
+  }
+
+  private static int computeChecksum(int formatVersion, byte[] payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(formatVersion).flip());
+    checksum.update(payload);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,211 @@
+package com.kavra.search.cluster.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.Generation;
+import com.kavra.search.model.cluster.GenerationState;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.MoveInfo;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs the planner against a map in which every step succeeds at once, and counts the data that the
+ * steps would copy. The unit is one replica of one partition.
+ */
+final class PlacementModel {
+  static final GenerationSizes EQUAL_SIZES = _ -> 1 << 20;
+
+  private static final IndexId INDEX_ID = new IndexId(1);
+  private static final int MAX_STEP_COUNT = 10_000;
+
+  private final RandomGenerator random;
+  private ClusterMap map = ClusterMap.EMPTY;
+  private int nextNodeNumber;
+  private long copiedPartitionCount;
+
+  PlacementModel(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  ClusterMap getMap() {
+    return map;
+  }
+
+  IndexMetadata getIndex() {
+    return map.getIndex(INDEX_ID);
+  }
+
+  void apply(List<? extends MapChange> changes) {
+    map = map.applyChanges(changes);
+  }
+
+  /** Adds nodes to {@code zoneCount} zones in turn. */
+  void addNodes(int count, int zoneCount) {
+    List<MapChange> changes = new ArrayList<>();
+    for (int i = 0; i < count; i++, nextNodeNumber++) {
+      NodeInfo node =
+          new NodeInfo(
+              NodeId.generate(random),
+              "node-" + nextNodeNumber,
+              "zone-" + nextNodeNumber % zoneCount,
+              "localhost",
+              nextNodeNumber,
+              nextNodeNumber,
+              NodeState.ACTIVE,
+              true);
+      changes.add(new MapChange.PutNode(node));
+      if (nextNodeNumber == 0) {
+        changes.add(new MapChange.PutMetadataGroup(GroupMembership.create(List.of(node.id()))));
+      }
+    }
+    apply(changes);
+  }
+
+  List<NodeInfo> getActiveNodes() {
+    return map.getNodes().stream().filter(node -> node.state() == NodeState.ACTIVE).toList();
+  }
+
+  void setState(List<NodeInfo> nodes, NodeState state) {
+    boolean reachable = state == NodeState.ACTIVE || state == NodeState.DRAINING;
+    apply(
+        nodes.stream()
+            .map(node -> new MapChange.PutNode(node.withState(state, reachable)))
+            .toList());
+  }
+
+  /** Drains every active node except the first {@code remainingCount}. */
+  void shrinkTo(int remainingCount) {
+    setState(getActiveNodes().subList(remainingCount, getActiveNodes().size()), NodeState.DRAINING);
+  }
+
+  void createIndex(String settingsJson, int generationCount) {
+    IndexMetadata index =
+        IndexMetadata.create(
+            INDEX_ID,
+            "listings",
+            0,
+            IndexSettings.parse(Json.MAPPER.readTree(settingsJson)),
+            Mapping.EMPTY);
+    apply(LayoutPlanner.planNewIndex(map, index));
+    List<ShardId> owners = map.getRouting(INDEX_ID).getAllGenerations().getFirst().shardsBySlot();
+    List<MapChange> changes =
+        new ArrayList<>(List.of(new MapChange.PutIndex(index.asOpen(List.of()))));
+    for (int number = 0; number < generationCount; number++) {
+      GenerationState state =
+          number == generationCount - 1 ? GenerationState.OPEN : GenerationState.SEALED;
+      changes.add(new MapChange.PutGeneration(INDEX_ID, new Generation(number, state, owners)));
+    }
+    apply(changes);
+    converge();
+  }
+
+  /**
+   * Runs the planner until it has nothing to do, and returns the partition replicas copied
+   * meanwhile.
+   */
+  long converge() {
+    copiedPartitionCount = 0;
+    for (int step = 0; runStep(); step++) {
+      assertThat(step).as("planner steps").isLessThan(MAX_STEP_COUNT);
+    }
+    return copiedPartitionCount;
+  }
+
+  /** Runs one round of planning and completes its steps. Returns whether there were any. */
+  boolean runStep() {
+    List<MapChange> layout = LayoutPlanner.planLayout(map, getIndex(), EQUAL_SIZES);
+    apply(layout);
+    apply(VoterPlanner.startVoterChanges(map));
+    apply(
+        MoveScheduler.startMoves(
+            map, PartitionBalancer.planMoves(map, getIndex(), EQUAL_SIZES), 2, 0));
+    List<MapChange> completions = new ArrayList<>();
+    completeVoterChanges(completions);
+    completeMoves(completions);
+    apply(completions);
+    return !layout.isEmpty() || !completions.isEmpty();
+  }
+
+  /** Returns the partition replicas on each node of the map. */
+  Map<NodeId, Integer> getNodeLoads() {
+    Map<NodeId, Integer> loads = new LinkedHashMap<>();
+    map.getNodes().forEach(node -> loads.put(node.id(), 0));
+    map.getShards()
+        .forEach(
+            shard ->
+                shard
+                    .getVoters()
+                    .forEach(voter -> loads.merge(voter, countPartitions(shard), Integer::sum)));
+    return loads;
+  }
+
+  IntSummaryStatistics summarizeActiveNodeLoads() {
+    Map<NodeId, Integer> loads = getNodeLoads();
+    return getActiveNodes().stream().mapToInt(node -> loads.get(node.id())).summaryStatistics();
+  }
+
+  /** Returns the least that any plan must copy to get from {@code oldLoads} to an even spread. */
+  double computeMinimumCopies(Map<NodeId, Integer> oldLoads) {
+    double mean = summarizeActiveNodeLoads().getAverage();
+    return getActiveNodes().stream()
+        .mapToDouble(node -> Math.max(0, mean - oldLoads.getOrDefault(node.id(), 0)))
+        .sum();
+  }
+
+  private void completeVoterChanges(List<MapChange> completions) {
+    GroupMembership metadataGroup = map.getMetadataGroup();
+    if (metadataGroup.isChanging()) {
+      completions.add(
+          new MapChange.PutMetadataGroup(metadataGroup.withVoters(metadataGroup.nextVoters())));
+    }
+    for (ShardInfo shard : map.getShards()) {
+      GroupMembership membership = shard.membership();
+      if (shard.state() == ShardState.CREATING) {
+        completions.add(new MapChange.PutShard(shard.withState(ShardState.ACTIVE)));
+      } else if (membership.isChanging()) {
+        copiedPartitionCount +=
+            (long) countPartitions(shard)
+                * (membership.getHosts().size() - membership.voters().size());
+        completions.add(
+            new MapChange.PutShard(
+                shard.withMembership(membership.withVoters(membership.nextVoters()))));
+      } else if (shard.state() == ShardState.DRAINING && countPartitions(shard) == 0) {
+        completions.add(new MapChange.RemoveShard(shard.id()));
+      }
+    }
+  }
+
+  private void completeMoves(List<MapChange> completions) {
+    for (MoveInfo move : map.getMoves()) {
+      copiedPartitionCount += map.getShard(move.target()).getVoters().size();
+      completions.add(new MapChange.AssignPartition(INDEX_ID, move.partition(), move.target()));
+      completions.add(new MapChange.RemoveMove(move.id()));
+    }
+  }
+
+  private int countPartitions(ShardInfo shard) {
+    return map.getRouting(INDEX_ID)
+        .getPartitionsByShard()
+        .getOrDefault(shard.id(), List.of())
+        .size();
+  }
+}

@@ -1,0 +1,112 @@
+package com.kavra.search.server.admin;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Route;
+import com.kavra.search.server.http.Router;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Handles the requests that show the cluster, move partitions, roll over indices and drain nodes.
+ */
+public final class ClusterEndpoints {
+  private static final String MOVE_CONTEXT = "move";
+  private static final Map<String, Boolean> ACKNOWLEDGED = Map.of("acknowledged", true);
+
+  private final ClusterMapSource mapSource;
+  private final ClusterAdmin admin;
+
+  private record MoveRequest(PartitionId partition, ShardId target) {}
+
+  private ClusterEndpoints(ClusterMapSource mapSource, ClusterAdmin admin) {
+    this.mapSource = mapSource;
+    this.admin = admin;
+  }
+
+  public static void register(Router router, ClusterMapSource mapSource, ClusterAdmin admin) {
+    ClusterEndpoints endpoints = new ClusterEndpoints(mapSource, admin);
+    router.register(
+        Route.of(Role.SEARCH, "GET", "/_kavra/cluster"),
+        _ -> endpoints.renderStatus(ClusterRenderer::renderCluster));
+    router.register(
+        Route.of(Role.SEARCH, "GET", "/_kavra/moves"),
+        _ -> endpoints.renderStatus(ClusterRenderer::renderMoves));
+    router.register(
+        Route.of(Role.ADMIN, "POST", "/_kavra/{index}/move").withBody(), endpoints::startMove);
+    router.register(Route.of(Role.ADMIN, "DELETE", "/_kavra/moves/{id}"), endpoints::abortMove);
+    router.register(
+        Route.of(Role.ADMIN, "POST", "/_kavra/{index}/rollover"), endpoints::rollOverIndex);
+    router.register(
+        Route.of(Role.ADMIN, "POST", "/_kavra/nodes/{names}/drain"), endpoints::drainNodes);
+  }
+
+  private CompletableFuture<RestResponse> renderStatus(
+      Function<ClusterRenderer, ObjectNode> render) {
+    return admin
+        .fetchStatus()
+        .thenApply(
+            status ->
+                RestResponse.ofValue(
+                    render.apply(new ClusterRenderer(mapSource.getMap(), status, Instant.now()))));
+  }
+
+  private CompletableFuture<RestResponse> startMove(RestRequest request) {
+    MoveRequest move = JsonCursor.parse(request.getRequiredBody(), ClusterEndpoints::parseMove);
+    return admin
+        .startMove(request.getPathVariable("index"), move.partition(), move.target())
+        .thenApply(moveId -> RestResponse.ofValue(Map.of("id", moveId)));
+  }
+
+  private CompletableFuture<RestResponse> abortMove(RestRequest request) {
+    Long moveId = Longs.tryParse(request.getPathVariable("id"));
+    if (moveId == null) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "a move id is an integer, got [%s]", request.getPathVariable("id"));
+    }
+    return admin.abortMove(moveId).thenApply(_ -> RestResponse.ofValue(ACKNOWLEDGED));
+  }
+
+  private CompletableFuture<RestResponse> rollOverIndex(RestRequest request) {
+    return admin
+        .rollOverIndex(request.getPathVariable("index"))
+        .thenApply(generation -> RestResponse.ofValue(Map.of("generation", generation)));
+  }
+
+  private CompletableFuture<RestResponse> drainNodes(RestRequest request) {
+    return admin
+        .drainNodes(Splitter.on(',').splitToList(request.getPathVariable("names")))
+        .thenApply(_ -> RestResponse.ofValue(ACKNOWLEDGED));
+  }
+
+  private static MoveRequest parseMove(JsonCursor json) {
+    Integer generation = null;
+    Integer slot = null;
+    Integer targetShard = null;
+    for (String field = json.firstField(); field != null; field = json.nextField()) {
+      switch (field) {
+        case "generation" -> generation = json.readInt(0, PartitionId.MAX_GENERATION_COUNT - 1);
+        case "slot" -> slot = json.readInt(0, PartitionId.MAX_SLOT_COUNT - 1);
+        case "target_shard" -> targetShard = json.readInt(0, Integer.MAX_VALUE);
+        default -> throw JsonCursor.rejectField(MOVE_CONTEXT, field);
+      }
+    }
+    return new MoveRequest(
+        new PartitionId(
+            JsonCursor.require(generation, MOVE_CONTEXT, "generation"),
+            JsonCursor.require(slot, MOVE_CONTEXT, "slot")),
+        new ShardId(JsonCursor.require(targetShard, MOVE_CONTEXT, "target_shard")));
+  }
+}

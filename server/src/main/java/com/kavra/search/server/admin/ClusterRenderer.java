@@ -1,0 +1,191 @@
+package com.kavra.search.server.admin;
+
+import com.google.common.net.HostAndPort;
+import com.kavra.search.cluster.ClusterStatus;
+import com.kavra.search.cluster.ClusterStatus.ShardStatus;
+import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.shard.ownership.MovePhase;
+import com.kavra.search.cluster.shard.ownership.MoveStatus;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.Generation;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MoveInfo;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.ShardInfo;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Renders a cluster map and the controller's status as JSON. The map may be a little newer than the
+ * status, so the status lacks the newest shards and moves.
+ */
+final class ClusterRenderer {
+  private final ClusterMap map;
+  private final ClusterStatus status;
+  private final Instant now;
+  private final Map<ShardId, ShardStatus> shardStatuses = new HashMap<>();
+
+  ClusterRenderer(ClusterMap map, ClusterStatus status, Instant now) {
+    this.map = map;
+    this.status = status;
+    this.now = now;
+    status.shards().forEach(shard -> shardStatuses.put(shard.id(), shard));
+  }
+
+  ObjectNode renderCluster() {
+    ObjectNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("cluster_id", HexFormat.of().toHexDigits(map.getClusterId()))
+            .put("map_version", map.getVersion())
+            .put("controller", getNodeName(status.controller()))
+            .put("health", formatEnum(status.health()))
+            .put("rebalancing", status.rebalancing());
+    putNodeNames(json, "metadata_voters", map.getMetadataGroup().voters());
+    ArrayNode nodes = json.putArray("nodes");
+    map.getNodes().forEach(node -> renderNode(nodes.addObject(), node));
+    ArrayNode indices = json.putArray("indices");
+    map.getIndices().stream()
+        .filter(IndexMetadata::open)
+        .forEach(index -> renderIndex(indices.addObject(), index));
+    return json.setAll(renderMoves());
+  }
+
+  ObjectNode renderMoves() {
+    Map<Long, MoveStatus> moveStatuses = new HashMap<>();
+    status.moves().forEach(progress -> moveStatuses.put(progress.moveId(), progress.status()));
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    ArrayNode moves = json.putArray("moves");
+    for (MoveInfo move : map.getMoves()) {
+      MoveStatus progress =
+          moveStatuses.getOrDefault(move.id(), MoveStatus.of(MovePhase.EXPORTING));
+      moves
+          .addObject()
+          .put("id", move.id())
+          .put("index", map.getIndex(move.indexId()).name())
+          .put("generation", move.partition().generation())
+          .put("slot", move.partition().slot())
+          .put("source_shard", move.source().value())
+          .put("target_shard", move.target().value())
+          .put("phase", formatEnum(progress.phase()))
+          .put("copied_bytes", progress.copiedBytes())
+          .put("total_bytes", progress.totalBytes())
+          .put("pending_changes", progress.pendingChangeCount())
+          .put("elapsed_millis", Math.max(0, now.toEpochMilli() - move.startEpochMillis()))
+          .put(
+              "estimated_remaining_millis",
+              progress.estimatedRemainingMillis() < 0 ? null : progress.estimatedRemainingMillis());
+    }
+    return json;
+  }
+
+  private void renderNode(ObjectNode json, NodeInfo node) {
+    List<ShardInfo> shards =
+        map.getShards().stream().filter(shard -> shard.getVoters().contains(node.id())).toList();
+    json.put("name", node.name())
+        .put("id", node.id().toString())
+        .put("zone", node.zone())
+        .put("http_address", HostAndPort.fromParts(node.host(), node.httpPort()).toString())
+        .put("state", formatEnum(node.state()))
+        .put("reachable", node.reachable())
+        .put("drained", node.state() == NodeState.DRAINING && !map.hostsAnyReplica(node.id()))
+        .put("replica_count", shards.size())
+        .put(
+            "leader_count",
+            shards.stream().filter(shard -> node.id().equals(getStatus(shard).leader())).count());
+    putSizes(json, shards);
+  }
+
+  private void renderIndex(ObjectNode json, IndexMetadata index) {
+    List<ShardInfo> shards = map.getShards(index.id());
+    json.put("name", index.name())
+        .put("uuid", index.id().toString())
+        .put("health", formatEnum(status.getIndexHealth(index.id())))
+        .put("schema_epoch", index.schema().epoch());
+    index.aliases().forEach(json.putArray("aliases")::add);
+    putSizes(json, shards);
+    ArrayNode generations = json.putArray("generations");
+    for (Generation generation : map.getRouting(index.id()).getAllGenerations()) {
+      ArrayNode owners =
+          generations
+              .addObject()
+              .put("number", generation.number())
+              .put("state", formatEnum(generation.state()))
+              .putArray("shards_by_slot");
+      generation.shardsBySlot().forEach(shardId -> owners.add(shardId.value()));
+    }
+    ArrayNode shardArray = json.putArray("shards");
+    shards.forEach(shard -> renderShard(shardArray.addObject(), shard));
+  }
+
+  private void renderShard(ObjectNode json, ShardInfo shard) {
+    ShardStatus shardStatus = getStatus(shard);
+    NodeId leader = shardStatus.leader();
+    json.put("id", shard.id().value())
+        .put("state", formatEnum(shard.state()))
+        .put("health", formatEnum(shardStatus.health()))
+        .put("leader", leader == null ? null : getNodeName(leader));
+    putNodeNames(json, "replicas", shard.getVoters());
+    putNodeNames(json, "active_replicas", shardStatus.activeReplicas());
+    putNodeNames(
+        json,
+        "joining_replicas",
+        shard.membership().nextVoters().stream()
+            .filter(host -> !shard.getVoters().contains(host))
+            .toList());
+    putSizes(json, List.of(shard));
+  }
+
+  private void putSizes(ObjectNode json, List<ShardInfo> shards) {
+    json.put("partition_count", shards.stream().mapToInt(this::countPartitions).sum())
+        .put(
+            "document_count",
+            shards.stream().mapToLong(shard -> getStatus(shard).documentCount()).sum())
+        .put("size_bytes", shards.stream().mapToLong(shard -> getStatus(shard).sizeBytes()).sum());
+  }
+
+  private int countPartitions(ShardInfo shard) {
+    return map.getRouting(shard.indexId())
+        .getPartitionsByShard()
+        .getOrDefault(shard.id(), List.of())
+        .size();
+  }
+
+  private ShardStatus getStatus(ShardInfo shard) {
+    return shardStatuses.computeIfAbsent(
+        shard.id(),
+        _ ->
+            new ShardStatus(
+                shard.id(),
+                shard.indexId(),
+                Health.GREEN,
+                null,
+                List.of(),
+                shard.plannedVoters().size(),
+                0,
+                0));
+  }
+
+  private void putNodeNames(ObjectNode json, String field, List<NodeId> nodeIds) {
+    nodeIds.stream().map(this::getNodeName).sorted().forEach(json.putArray(field)::add);
+  }
+
+  private String getNodeName(NodeId nodeId) {
+    NodeInfo node = map.findNode(nodeId);
+    return node == null ? nodeId.toString() : node.name();
+  }
+
+  private static String formatEnum(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

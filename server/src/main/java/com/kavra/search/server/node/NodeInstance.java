@@ -1,0 +1,151 @@
+package com.kavra.search.server.node;
+
+import com.google.common.io.Closer;
+import com.kavra.search.cluster.ClusterNode;
+import com.kavra.search.cluster.NodeResources;
+import com.kavra.search.cluster.membership.DataDirectory;
+import com.kavra.search.cluster.membership.NodeDescription;
+import com.kavra.search.engine.storage.EngineSettings;
+import com.kavra.search.engine.storage.LuceneEngineFactory;
+import com.kavra.search.replication.raft.RaftLogFactory;
+import com.kavra.search.replication.raft.RaftSettings;
+import com.kavra.search.scheduler.CoreScheduler;
+import com.kavra.search.server.admin.ClusterEndpoints;
+import com.kavra.search.server.console.ConsoleRoutes;
+import com.kavra.search.server.http.HttpServer;
+import com.kavra.search.server.http.HttpServerConfig;
+import com.kavra.search.server.http.Router;
+import com.kavra.search.transport.NettyTransport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The sockets, threads and services of one node identity, from start to stop. */
+final class NodeInstance implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeInstance.class);
+  private static final Duration HTTP_DRAIN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Closer closer;
+  private final ClusterNode clusterNode;
+  private final HttpServer httpServer;
+
+  private NodeInstance(NodeConfig config, Closer closer) throws IOException {
+    this.closer = closer;
+    NodeDescription node = config.getNode();
+    HttpServerConfig httpConfig =
+        config
+            .security()
+            .loadHttpConfig(new InetSocketAddress(config.bindHost(), node.httpPort()), node.host());
+    SecureRandom random = new SecureRandom();
+    DataDirectory directory =
+        DataDirectory.open(config.dataDirectory(), node, config.bootstrap(), random);
+    if (directory.getInitialMap().getVersion() == 0
+        && config.settings().seeds().isEmpty()
+        && directory.readFormerPeerAddresses().isEmpty()) {
+      throw new IOException(
+          "data.directory [%s] holds no usable member, and cluster.seeds names no node to join"
+              .formatted(config.dataDirectory()));
+    }
+
+    ExecutorService fileExecutor =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("kavra-file-", 0).daemon().factory());
+    closer.register(fileExecutor::shutdown);
+    ThreadExecutorFactory executors = new ThreadExecutorFactory();
+    closer.register(executors::close);
+    CoreScheduler scheduler = CoreScheduler.start(config.scheduler());
+    closer.register(scheduler::close);
+    NettyTransport transport =
+        NettyTransport.start(
+            directory.getNodeId(),
+            new InetSocketAddress(config.bindHost(), node.transportPort()),
+            InetSocketAddress.createUnresolved(node.host(), node.transportPort()),
+            config.security().findTlsFiles());
+    closer.register(transport::close);
+
+    NodeResources resources =
+        new NodeResources(
+            transport,
+            executors,
+            fileExecutor,
+            scheduler,
+            new RaftLogFactory(
+                transport,
+                executors.createExecutor("raft-timer"),
+                fileExecutor,
+                random.nextLong(),
+                RaftSettings.DEFAULT),
+            new LuceneEngineFactory(
+                scheduler.getIndexingExecutor(),
+                scheduler.getBackgroundExecutor(),
+                EngineSettings.createDefault()),
+            random);
+    clusterNode = ClusterNode.start(resources, config.settings(), directory);
+    closer.register(this::stopClusterNode);
+
+    httpServer = HttpServer.start(httpConfig, createRouter(clusterNode));
+    closer.register(httpServer::close);
+    LOGGER.info(
+        "Node [{}] {} serves HTTP on port {} and its transport on port {}",
+        node.name(),
+        directory.getNodeId(),
+        node.httpPort(),
+        node.transportPort());
+  }
+
+  /** Starts everything, or leaves nothing running. */
+  static NodeInstance start(NodeConfig config) throws IOException {
+    Closer closer = Closer.create();
+    try {
+      return new NodeInstance(config, closer);
+    } catch (IOException | RuntimeException e) {
+      closer.close();
+      throw e;
+    }
+  }
+
+  CompletableFuture<String> getIdentityLoss() {
+    return clusterNode.getIdentityLoss();
+  }
+
+  /**
+   * Finishes the requests in flight, hands over leadership, and stops in reverse order of starting.
+   */
+  @Override
+  public void close() throws IOException {
+    httpServer.drain(HTTP_DRAIN_TIMEOUT);
+    closer.close();
+  }
+
+  private void stopClusterNode() {
+    clusterNode
+        .stop()
+        .orTimeout(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(
+            failure -> {
+              LOGGER.warn(
+                  "Stopping without having closed every replica; the next start recovers from the logs",
+                  failure);
+              return null;
+            })
+        .join();
+  }
+
+  private static Router createRouter(ClusterNode node) {
+    Router router = new Router();
+
+    ClusterEndpoints.register(router, node.getMapSource(), node.getAdmin());
+
+    ConsoleRoutes.register(router);
+    return router;
+  }
+}
