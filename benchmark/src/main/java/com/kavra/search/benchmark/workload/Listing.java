@@ -67,6 +67,11 @@ public record Listing(
         createdEpochSecond);
   }
 
+  public Listing withTitle(Text newTitle) {
+    return new Listing(number, newTitle, description, brand, category, seller, condition,
+        priceCents, stock, popularity, createdEpochSecond);
+  }
+
   /** Returns the document source: 0.7 to 1.3 KB of ASCII. */
   public String toJson() {
     return appendJson(new StringBuilder(1_300)).toString();

@@ -90,7 +90,7 @@ public final class ListingGenerator {
       termIds[0] = getBrandTermId(identity.brand());
     }
     termIds[random.nextInt(1, termIds.length)] =
-        Vocabulary.getNounTermId(identity.category() % Vocabulary.NOUNS.size());
+        getNounTermId(identity.category());
     return new Text(termIds);
   }
 
@@ -106,6 +106,15 @@ public final class ListingGenerator {
    */
   int getRowAtSellerPosition(long position) {
     return (int) (position % listingCount * inverseRowMultiplier % listingCount);
+  }
+
+  static int getNounTermId(int category) {
+    return Vocabulary.getNounTermId(category % Vocabulary.NOUNS.size());
+  }
+
+  /** Returns the word that has frequency rank {@code rank} among the category's own words. */
+  static int getTopicTermId(int category, int rank) {
+    return FIRST_TOPIC_TERM_ID + (category * 1_201 + rank * 37) % (Vocabulary.SIZE - FIRST_TOPIC_TERM_ID);
   }
 
   static int getBrandTermId(int brand) {
@@ -154,7 +163,6 @@ public final class ListingGenerator {
     if (random.nextInt(100) >= topicPercent) {
       return GENERAL_TERMS.drawRank(random);
     }
-    int topicTerm = category * 1_201 + TOPIC_TERMS.drawRank(random) * 37;
-    return FIRST_TOPIC_TERM_ID + topicTerm % (Vocabulary.SIZE - FIRST_TOPIC_TERM_ID);
+    return getTopicTermId(category, TOPIC_TERMS.drawRank(random));
   }
 }

@@ -13,14 +13,17 @@ import java.util.stream.IntStream;
 /**
  * Generates a stream of searches. Confined to one thread.
  *
- * <p>The words of a search come from the title of a random listing, so they follow the corpus's
- * term frequencies and usually match something. Filters, sort, page size and hit count are drawn
- * for each request, so a repeated text is rarely a repeated request.
+ * <p>A search describes a random listing as a shopper would: mostly by its product noun and by words
+ * that are common in its category, so that postings are long and most pages are full. Filters,
+ * sort, page size and hit count are drawn for each request, so a repeated text is rarely a repeated
+ * request.
  */
 public final class SearchGenerator {
   private static final int NEW_TEXT_PERCENT = 30;
   private static final int MAX_NEW_TEXT_ATTEMPTS = 64;
   private static final Zipf POPULAR_TEXTS = new Zipf(1_000_000, 10);
+  private static final Zipf TOPIC_WORDS = new Zipf(60, 1);
+  private static final Zipf GENERAL_WORDS = new Zipf(200, 2);
   private static final Zipf LATER_PAGES = new Zipf(9, 1);
   private static final int[] PAGE_SIZES = {10, 10, 20, 20, 24, 30, 40, 50};
   private static final int RESULT_PAGE_SIZE = 24;
@@ -133,25 +136,54 @@ public final class SearchGenerator {
 
   private Intent drawIntent(RandomGenerator source) {
     int number = source.nextInt(listings.getListingCount());
+    Identity identity = listings.generateIdentity(number);
     Text title = listings.generateTitle(number, 0);
     int lengthDraw = source.nextInt(100);
     int wordCount = lengthDraw < 25 ? 1 : lengthDraw < 65 ? 2 : lengthDraw < 90 ? 3 : 4;
-    int modeDraw = source.nextInt(100);
-    Mode mode =
-        modeDraw < 55
-            ? Mode.ALL_WORDS
-            : modeDraw < 75
-                ? Mode.SEVERAL_FIELDS
-                : modeDraw < 90 ? Mode.ANY_WORD : Mode.TITLE_PHRASE;
-    IntStream positions;
-    if (mode == Mode.TITLE_PHRASE) {
+    Mode mode = drawMode(source, wordCount);
+    IntStream termIds;
+    if (mode == Mode.TITLE_PHRASE && wordCount > 2) {
       int start = source.nextInt(title.getLength() - wordCount + 1);
-      positions = IntStream.range(start, start + wordCount);
+      termIds = IntStream.range(start, start + wordCount).map(title::getTermId);
     } else {
-      positions = source.ints(0, title.getLength()).distinct().limit(wordCount);
+      termIds =
+          IntStream.concat(
+              drawSubject(source, identity),
+              IntStream.generate(() -> drawAttribute(source, identity, title)));
     }
-    Text words = new Text(positions.map(title::getTermId).distinct().toArray());
-    return new Intent(new TextQuery.Words(mode, words), listings.generateIdentity(number));
+    Text words = new Text(termIds.limit(wordCount).distinct().toArray());
+    return new Intent(new TextQuery.Words(mode, words), identity);
+  }
+
+  /** Long texts more often match on any word, as storefronts arrange to avoid empty pages. */
+  private static Mode drawMode(RandomGenerator source, int wordCount) {
+    if (source.nextInt(100) < (wordCount > 2 ? 35 : 10)) {
+      return Mode.ANY_WORD;
+    }
+    int draw = source.nextInt(100);
+    return draw < 58 ? Mode.ALL_WORDS : draw < 90 ? Mode.SEVERAL_FIELDS : Mode.TITLE_PHRASE;
+  }
+
+  /** Returns the product noun, the brand, or neither. */
+  private static IntStream drawSubject(RandomGenerator source, Identity identity) {
+    int draw = source.nextInt(100);
+    if (draw < 50) {
+      return IntStream.of(ListingGenerator.getNounTermId(identity.category()));
+    }
+    return draw < 60
+        ? IntStream.of(ListingGenerator.getBrandTermId(identity.brand()))
+        : IntStream.empty();
+  }
+
+  /** Returns a word that is common in the category, common everywhere, or any word of the title. */
+  private static int drawAttribute(RandomGenerator source, Identity identity, Text title) {
+    int draw = source.nextInt(100);
+    if (draw < 60) {
+      return ListingGenerator.getTopicTermId(identity.category(), TOPIC_WORDS.drawRank(source));
+    }
+    return draw < 95
+        ? GENERAL_WORDS.drawRank(source)
+        : title.getTermId(source.nextInt(title.getLength()));
   }
 
   /** Filters 60% of searches, with values that suit the listing that the words came from. */
@@ -171,7 +203,7 @@ public final class SearchGenerator {
       if (random.nextInt(100) < 30) {
         filters.add(new Filter.Category(identity.category()));
       }
-      if (random.nextInt(100) < 12) {
+      if (random.nextInt(100) < 8) {
         filters.add(new Filter.Brand(identity.brand()));
       }
     }

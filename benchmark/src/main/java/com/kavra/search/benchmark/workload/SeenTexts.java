@@ -11,11 +11,11 @@ public final class SeenTexts {
 
   private final AtomicLongArray bits = new AtomicLongArray((1 << BIT_COUNT_LOG2) / Long.SIZE);
 
-  /** Records {@code text} and returns whether it is certainly new. */
+  /** Records {@code text} and returns whether it is certainly new. Word order is ignored. */
   boolean addText(Text text) {
     long hash = 0;
     for (int position = 0; position < text.getLength(); position++) {
-      hash = Seeds.deriveSeed(hash, text.getTermId(position));
+      hash += Seeds.deriveSeed(0, text.getTermId(position));
     }
     int bit = (int) (hash >>> (Long.SIZE - BIT_COUNT_LOG2));
     long mask = 1L << (bit % Long.SIZE);

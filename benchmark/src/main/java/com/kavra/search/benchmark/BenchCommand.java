@@ -1,0 +1,197 @@
+package com.kavra.search.benchmark;
+
+import com.kavra.search.benchmark.check.CheckResults;
+import com.kavra.search.benchmark.check.ExpectedState;
+import com.kavra.search.benchmark.check.ModelComparison;
+import com.kavra.search.benchmark.load.LoadGenerator;
+import com.kavra.search.benchmark.load.LoadSettings;
+import com.kavra.search.benchmark.load.Variant;
+import com.kavra.search.benchmark.report.BenchmarkReport;
+import com.kavra.search.benchmark.report.BenchmarkReport.BulkLoad;
+import com.kavra.search.benchmark.report.ReportWriter;
+import com.kavra.search.benchmark.report.TextReport;
+import com.kavra.search.benchmark.scaling.ScalingPlan;
+import com.kavra.search.benchmark.scaling.ScalingResult;
+import com.kavra.search.benchmark.scaling.ScalingScenario;
+import com.kavra.search.benchmark.target.CoreList;
+import com.kavra.search.benchmark.target.SearchSystem;
+import com.kavra.search.benchmark.workload.ListingGenerator;
+import com.kavra.search.benchmark.workload.Seeds;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
+
+/** {@code kavra bench}: launches or finds a cluster, loads it, times it and checks its answers. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = "Measures Kavra Search or OpenSearch under marketplace traffic, and checks the answers.",
+    footer = "%nExits with 1 on a wrong answer or a failure, and 3 if a scenario misses a limit.")
+public final class BenchCommand implements Callable<Integer> {
+  private static final int EXIT_MISSED_LIMIT = 3;
+
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "CONFIGURATION",
+      converter = ConfigurationConverter.class,
+      description = "small (the default), partition, stand-in-local or stand-in.")
+  private Configuration configuration = Configuration.SMALL;
+
+  @Mixin private TargetOptions targetOptions = new TargetOptions();
+
+  @Mixin private TrafficOptions trafficOptions = new TrafficOptions();
+
+  @Option(names = "--output", paramLabel = "DIRECTORY", description = "Receives the report and plots. Default: bench-results/<time>.")
+  private Path outputDirectory = Path.of("bench-results", Long.toString(Instant.now().getEpochSecond()));
+
+  @Override
+  public Integer call() throws IOException {
+    validateOptions();
+    if (targetOptions.loadCores != null) {
+      CoreList.parseCores(targetOptions.loadCores).pinCurrentProcess();
+    }
+    Target target = new Target(targetOptions, configuration);
+    BenchmarkReport report;
+    try (target) {
+      if (configuration.isScaling() && target.getSystem() != SearchSystem.KAVRA) {
+        throw new ParameterException(spec.commandLine(), "the stand-in configurations need Kavra Search");
+      }
+      printLine("Using %s with directory %s".formatted(target.getSystem().getDisplayName(), target.getDirectory()));
+      target.startCluster();
+      report = runBenchmark(target);
+      ReportWriter.writeReport(report, outputDirectory);
+      printLine("\n" + TextReport.formatMarkdown(report) + "\nResults and plots: " + outputDirectory);
+    } catch (IllegalStateException | CompletionException e) {
+      spec.commandLine().getErr().println("kavra bench: " + e.getMessage());
+      return ExitCode.SOFTWARE;
+    }
+    if (report.hasWrongAnswers()) {
+      return ExitCode.SOFTWARE;
+    }
+    target.deleteTemporaryDirectory();
+    return report.scaling() == null || report.scaling().missedLimits().isEmpty() ? ExitCode.OK : EXIT_MISSED_LIMIT;
+  }
+
+  private void validateOptions() {
+    try {
+      targetOptions.validateOptions();
+      trafficOptions.validateOptions();
+      if (configuration.isScaling()) {
+        createScalingPlan();
+      }
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+  }
+
+  private BenchmarkReport runBenchmark(Target target) throws IOException {
+    BenchmarkIndex index = new BenchmarkIndex(target, targetOptions);
+    Optional<ExpectedState> savedState = index.takeSavedState();
+    ExpectedState state = savedState.orElseGet(this::createInitialState);
+    ListingGenerator listings = state.getListings();
+    BulkLoad bulkLoad = savedState.isPresent() ? null : loadIndex(index, listings);
+
+    long seed = trafficOptions.seed;
+    CheckResults checks = new CheckResults();
+    LoadSettings settings = trafficOptions.createLoadSettings(configuration, target.getSystem(), targetOptions.index);
+    TrafficRunner runner;
+    ScalingResult scaling;
+    try (LoadGenerator generator = new LoadGenerator(settings, target.getClient(), state, checks, target::startMonitor, seed)) {
+      runner = new TrafficRunner(generator, trafficOptions, configuration, target.getSystem(), this::printLine);
+      scaling = runTraffic(runner, target);
+    }
+    index.saveState(state);
+    if (!trafficOptions.skipsModel) {
+      printLine("Comparing the index with the naive model");
+      index.refreshIndex();
+      new ModelComparison(state, index::searchIndex, checks).compareIndex(Seeds.deriveSeed(seed, 0));
+    }
+    String command = "kavra " + String.join(" ", spec.root().commandLine().getParseResult().originalArgs());
+    return new BenchmarkReport(
+        new BenchmarkReport.Setup(command, target.getSystem(), settings.freshness(), listings.getListingCount(), listings.getSeed(), seed),
+        bulkLoad,
+        runner.getRuns(),
+        runner.getHighestRates(),
+        scaling,
+        checks.getSummaries());
+  }
+
+  private ExpectedState createInitialState() {
+    int listingCount = Objects.requireNonNullElse(targetOptions.listingCount, configuration.listingCount);
+    return new ExpectedState(new ListingGenerator(trafficOptions.seed, listingCount));
+  }
+
+  private BulkLoad loadIndex(BenchmarkIndex index, ListingGenerator listings) {
+    printLine("Loading %,d listings with seed %d".formatted(listings.getListingCount(), listings.getSeed()));
+    BulkLoad bulkLoad = index.loadIndex(listings, configuration);
+    printLine(TextReport.formatBulkLoad(bulkLoad));
+    return bulkLoad;
+  }
+
+  private @Nullable ScalingResult runTraffic(TrafficRunner runner, Target target) {
+    printLine("Latency is p50 / p99 / p99.9.");
+    runner.warmUp();
+    if (!configuration.isScaling()) {
+      runner.measureVariants();
+      return null;
+    }
+    return runner.measureScenario(
+        new ScalingScenario(createScalingPlan(), target.getClient(), targetOptions.index, target.createResizer(), this::printLine));
+  }
+
+  private ScalingPlan createScalingPlan() {
+    int nodeCount = Objects.requireNonNullElse(targetOptions.nodeCount, configuration.nodeCount);
+    return new ScalingPlan(
+        nodeCount,
+        targetOptions.peakNodeCount,
+        Objects.requireNonNullElse(targetOptions.finalNodeCount, nodeCount),
+        targetOptions.rolloverCount,
+        trafficOptions.getRunDuration(configuration));
+  }
+
+  private void printLine(String line) {
+    spec.commandLine().getOut().println(line);
+  }
+
+  private static <E extends Enum<E>> E parseHyphenatedName(E[] values, String name) {
+    List<String> names = Arrays.stream(values).map(value -> value.name().toLowerCase(Locale.ROOT).replace('_', '-')).toList();
+    if (!names.contains(name)) {
+      throw new TypeConversionException("expected one of %s, got '%s'".formatted(names, name));
+    }
+    return values[names.indexOf(name)];
+  }
+
+  static final class ConfigurationConverter implements ITypeConverter<Configuration> {
+    @Override
+    public Configuration convert(String name) {
+      return parseHyphenatedName(Configuration.values(), name);
+    }
+  }
+
+  static final class VariantConverter implements ITypeConverter<Variant> {
+    @Override
+    public Variant convert(String name) {
+      return parseHyphenatedName(Variant.values(), name);
+    }
+  }
+}

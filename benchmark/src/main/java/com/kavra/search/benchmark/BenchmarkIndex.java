@@ -1,0 +1,95 @@
+package com.kavra.search.benchmark;
+
+import com.kavra.search.benchmark.check.ExpectedState;
+import com.kavra.search.benchmark.check.ExpectedStateFile;
+import com.kavra.search.benchmark.http.Json;
+import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.load.BulkLoader;
+import com.kavra.search.benchmark.report.BenchmarkReport.BulkLoad;
+import com.kavra.search.benchmark.target.SearchSystem;
+import com.kavra.search.benchmark.target.ServerMonitor;
+import com.kavra.search.benchmark.workload.Listing;
+import com.kavra.search.benchmark.workload.ListingGenerator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Creates, loads and reuses the index under test. */
+final class BenchmarkIndex {
+  /** The best of the settings in journal/benchmark-design.md. */
+  private static final Map<String, String> OPENSEARCH_SETTINGS = Map.of("index.number_of_shards", "1");
+
+  private static final int MAX_COPY_COUNT = 3;
+
+  private final Target target;
+  private final TargetOptions options;
+  private final RestClient client;
+  private final String path;
+
+  BenchmarkIndex(Target target, TargetOptions options) {
+    this.target = target;
+    this.options = options;
+    this.client = target.getClient();
+    this.path = "/" + options.index;
+  }
+
+  /**
+   * Returns the state that the last command saved, if the index is to be reused. It deletes the
+   * file either way, so that a command that dies in mid-run leaves no outdated state.
+   */
+  Optional<ExpectedState> takeSavedState() throws IOException {
+    Optional<ExpectedState> state = Optional.empty();
+    if (options.reusesIndex && Files.exists(target.getStateFile()) && exists()) {
+      waitUntilHealthy();
+      state =
+          Optional.of(ExpectedStateFile.readState(target.getStateFile()))
+              .filter(saved -> options.listingCount == null || options.listingCount == saved.getListings().getListingCount());
+    }
+    Files.deleteIfExists(target.getStateFile());
+    return state;
+  }
+
+  void saveState(ExpectedState state) throws IOException {
+    ExpectedStateFile.writeState(state, target.getStateFile());
+  }
+
+  /** Replaces the index with a new one that holds the initial corpus. */
+  BulkLoad loadIndex(ListingGenerator listings, Configuration configuration) {
+    if (exists()) {
+      client.fetchBody("DELETE", path, "");
+    }
+    int nodeCount = client.fetchJson("GET", "/_cluster/health", "").required("number_of_nodes").asInt();
+    Map<String, String> settings =
+        new LinkedHashMap<>(target.getSystem() == SearchSystem.KAVRA ? configuration.getKavraIndexSettings() : OPENSEARCH_SETTINGS);
+    settings.put("index.number_of_replicas", Integer.toString(Math.min(nodeCount, MAX_COPY_COUNT) - 1));
+    settings.putAll(options.indexSettings);
+    client.fetchBody(
+        "PUT", path, "{\"settings\":%s,\"mappings\":%s}".formatted(Json.MAPPER.writeValueAsString(settings), Listing.MAPPINGS_JSON));
+    waitUntilHealthy();
+
+    ServerMonitor monitor = target.startMonitor();
+    long startNanos = System.nanoTime();
+    new BulkLoader(client, options.index).loadListings(listings);
+    refreshIndex();
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    return new BulkLoad(seconds, listings.getListingCount() / seconds, monitor.finishMonitoring());
+  }
+
+  void refreshIndex() {
+    client.fetchBody("POST", path + "/_refresh", "");
+  }
+
+  byte[] searchIndex(String body) {
+    return client.fetchBody("POST", path + "/_search", body);
+  }
+
+  private boolean exists() {
+    return client.sendRequest("HEAD", path, "").statusCode() == 200;
+  }
+
+  private void waitUntilHealthy() {
+    client.fetchBody("GET", "/_cluster/health?wait_for_status=green&wait_for_no_relocating_shards=true&timeout=240s", "");
+  }
+}

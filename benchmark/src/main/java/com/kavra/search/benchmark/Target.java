@@ -1,0 +1,117 @@
+package com.kavra.search.benchmark;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.scaling.NodeResizer;
+import com.kavra.search.benchmark.target.ClusterDirectory;
+import com.kavra.search.benchmark.target.KavraCluster;
+import com.kavra.search.benchmark.target.LaunchSettings;
+import com.kavra.search.benchmark.target.LaunchedCluster;
+import com.kavra.search.benchmark.target.OpenSearchCluster;
+import com.kavra.search.benchmark.target.SearchSystem;
+import com.kavra.search.benchmark.target.ServerMonitor;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster under test. Closing it, or ending the JVM, stops the nodes that it launched. */
+final class Target implements AutoCloseable {
+  private static final Path TEMPORARY_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
+
+  private final TargetOptions options;
+  private final ClusterDirectory directory;
+  private final RestClient client;
+  private final SearchSystem system;
+  private final @Nullable LaunchedCluster cluster;
+  private final Thread shutdownHook = new Thread(this::stopCluster, "stop-cluster");
+
+  Target(TargetOptions options, Configuration configuration) {
+    this.options = options;
+    this.directory = new ClusterDirectory(chooseDirectory(options).toAbsolutePath());
+    if (options.urls.isEmpty()) {
+      int nodeCount = Objects.requireNonNullElse(options.nodeCount, configuration.nodeCount);
+      LaunchSettings settings = new LaunchSettings(directory, nodeCount, options.basePort, options.getCores(), options.heap);
+      Path home = options.openSearchHome;
+      this.cluster = home == null ? new KavraCluster(settings) : new OpenSearchCluster(settings, home);
+      this.system = home == null ? SearchSystem.KAVRA : SearchSystem.OPENSEARCH;
+      // Clients use only the nodes that exist from the start of a scenario to its end.
+      this.client = new RestClient(settings.getUrls(Math.min(nodeCount, Objects.requireNonNullElse(options.finalNodeCount, nodeCount))));
+    } else {
+      this.cluster = null;
+      this.client = new RestClient(List.copyOf(options.urls));
+      this.system = SearchSystem.detectSystem(client);
+    }
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Launches the nodes, unless the cluster was given by URL. */
+  void startCluster() throws IOException {
+    Files.createDirectories(directory.path());
+    if (cluster != null) {
+      cluster.startNodes();
+    }
+  }
+
+  RestClient getClient() {
+    return client;
+  }
+
+  SearchSystem getSystem() {
+    return system;
+  }
+
+  Path getStateFile() {
+    return directory.path().resolve(options.index + ".expected-state");
+  }
+
+  ServerMonitor startMonitor() {
+    return new ServerMonitor(directory, client, system);
+  }
+
+  NodeResizer createResizer() {
+    return cluster instanceof KavraCluster kavra ? NodeResizer.createLocal(kavra) : NodeResizer.createManual();
+  }
+
+  /** Stops the nodes. After a failure this keeps a temporary directory, for the nodes' logs. */
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    client.close();
+    stopCluster();
+  }
+
+  /** Deletes the directory of a launched cluster unless the user named it. Call after closing. */
+  void deleteTemporaryDirectory() throws IOException {
+    if (cluster != null && options.directory == null) {
+      MoreFiles.deleteRecursively(directory.path(), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  Path getDirectory() {
+    return directory.path();
+  }
+
+  private void stopCluster() {
+    if (cluster != null && !options.keepsRunning) {
+      cluster.stopNodes();
+    }
+  }
+
+  private static Path chooseDirectory(TargetOptions options) {
+    if (options.directory != null) {
+      return options.directory;
+    }
+    if (options.urls.isEmpty()) {
+      return TEMPORARY_DIRECTORY.resolve("kavra-bench-" + UUID.randomUUID());
+    }
+    // Named after the cluster, so that --reuse finds the expected state again.
+    URI url = options.urls.getFirst();
+    return TEMPORARY_DIRECTORY.resolve("kavra-bench-" + url.getHost() + "-" + url.getPort());
+  }
+}

@@ -1,0 +1,136 @@
+package com.kavra.search.benchmark;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.kavra.search.benchmark.load.Freshness;
+import com.kavra.search.benchmark.load.LoadSettings;
+import com.kavra.search.benchmark.load.Variant;
+import com.kavra.search.benchmark.target.SearchSystem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that shape the traffic. */
+final class TrafficOptions {
+  @Option(
+      names = "--variant",
+      split = ",",
+      paramLabel = "NAME",
+      converter = BenchCommand.VariantConverter.class,
+      description = {
+        "Traffic mixes to run in turn: main, distinct, expensive, disguised, disconnecting, title-storm, "
+            + "result-pages, single-document, searches-alone, expensive-alone, updates-alone, price-stock-alone, single-document-alone."
+      })
+  List<Variant> variants = new ArrayList<>();
+
+  @Option(names = "--rate", split = ",", paramLabel = "RATE", description = "Fixed rates: searches a second, or updates if the variant has no searches.")
+  List<Double> rates = new ArrayList<>();
+
+  @Option(names = "--start-rate", paramLabel = "RATE", description = "Search for the highest rate, from this one. `small` searches unless --rate is given.")
+  @Nullable Double startRate;
+
+  @Option(names = "--update-rate", paramLabel = "RATE", description = "Updates a second, in place of two a search.")
+  @Nullable Integer updateRate;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "The length of a measured run; 0 skips it. Default: 120, or 30 for each steady phase of a scenario.")
+  @Nullable Integer seconds;
+
+  @Option(names = "--step-seconds", paramLabel = "N", description = "The length of a step of the rate search. Default: 10.")
+  int stepSeconds = 10;
+
+  @Option(names = "--warm-up-seconds", paramLabel = "N", description = "Default: 180 for OpenSearch, 30 for Kavra Search.")
+  @Nullable Integer warmUpSeconds;
+
+  @Option(names = "--window-seconds", paramLabel = "N", description = "The interval of per-window latency. Default: 5, or 30 in a scenario.")
+  @Nullable Integer windowSeconds;
+
+  @Option(names = "--bulk-size", paramLabel = "N", description = "Updates in a bulk request. Default: 100 for `small`, else 10.")
+  @Nullable Integer bulkSize;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: three quarters of the generator's cores, at most 8.")
+  @Nullable Integer threadCount;
+
+  @Option(names = "--connections", paramLabel = "N", description = "The most connections for each class of request. Default: 1024.")
+  int connectionCount = 1_024;
+
+  @Option(names = "--wait-for-refresh", description = "Send writes to OpenSearch with refresh=wait_for, and require fresh reads.")
+  boolean waitsForRefresh;
+
+  @Option(names = "--skip-model", description = "Skip the comparison with the naive model, which scans every listing.")
+  boolean skipsModel;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: random.")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000_000);
+
+  void validateOptions() {
+    checkArgument(rates.isEmpty() || startRate == null, "--rate and --start-rate exclude each other");
+    rates.forEach(rate -> checkMinimum("--rate", rate, 0.1));
+    checkMinimum("--start-rate", startRate, 0.1);
+    checkMinimum("--update-rate", updateRate, 0);
+    checkMinimum("--seconds", seconds, 0);
+    checkMinimum("--step-seconds", stepSeconds, 1);
+    checkMinimum("--warm-up-seconds", warmUpSeconds, 0);
+    checkMinimum("--window-seconds", windowSeconds, 1);
+    checkMinimum("--bulk-size", bulkSize, 1);
+    checkMinimum("--threads", threadCount, 1);
+    checkMinimum("--connections", connectionCount, 1);
+  }
+
+  List<Variant> getVariants(Configuration configuration) {
+    return variants.isEmpty() ? List.of(configuration.getVariant()) : variants;
+  }
+
+  /** Returns the fixed rates, or none for a rate search. */
+  List<Double> getRates(Configuration configuration) {
+    return rates.isEmpty() && startRate == null ? configuration.rates : rates;
+  }
+
+  /** Returns a rate that the system is likely to sustain on the {@code small} configuration. */
+  double getStartRate(Variant variant, SearchSystem system) {
+    if (startRate != null) {
+      return startRate;
+    }
+    double openSearchRate =
+        switch (variant) {
+          case EXPENSIVE_ALONE -> 4;
+          case UPDATES_ALONE, PRICE_STOCK_ALONE -> 8_000;
+          case SINGLE_DOCUMENT_ALONE -> 2_000;
+          default -> 800;
+        };
+    return system == SearchSystem.KAVRA ? 4 * openSearchRate : openSearchRate;
+  }
+
+  Duration getRunDuration(Configuration configuration) {
+    return Duration.ofSeconds(Objects.requireNonNullElse(seconds, configuration.isScaling() ? 30 : 120));
+  }
+
+  Duration getWarmUpDuration(SearchSystem system) {
+    return Duration.ofSeconds(Objects.requireNonNullElse(warmUpSeconds, system == SearchSystem.KAVRA ? 30 : 180));
+  }
+
+  LoadSettings createLoadSettings(Configuration configuration, SearchSystem system, String index) {
+    Freshness openSearchFreshness = waitsForRefresh ? Freshness.WAIT_FOR_REFRESH : Freshness.PERIODIC_REFRESH;
+    return new LoadSettings(
+        index,
+        system == SearchSystem.KAVRA ? Freshness.IMMEDIATE : openSearchFreshness,
+        Objects.requireNonNullElse(threadCount, Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8)),
+        connectionCount,
+        Objects.requireNonNullElse(bulkSize, configuration.getBulkSize()),
+        updateRate == null ? configuration.getUpdateRate() : OptionalInt.of(updateRate),
+        Duration.ofSeconds(Objects.requireNonNullElse(windowSeconds, configuration.isScaling() ? 30 : 5)));
+  }
+
+  private static void checkMinimum(String option, @Nullable Number value, Number minimum) {
+    checkArgument(
+        value == null || value.doubleValue() >= minimum.doubleValue(),
+        "%s must be at least %s, got %s", option, minimum, value);
+  }
+}

@@ -1,0 +1,95 @@
+package com.kavra.search.benchmark;
+
+import com.kavra.search.benchmark.load.LoadGenerator;
+import com.kavra.search.benchmark.load.RateSearch;
+import com.kavra.search.benchmark.load.RunResult;
+import com.kavra.search.benchmark.load.TrafficPlan;
+import com.kavra.search.benchmark.load.TrafficPlan.Purpose;
+import com.kavra.search.benchmark.load.Variant;
+import com.kavra.search.benchmark.report.TextReport;
+import com.kavra.search.benchmark.scaling.ScalingResult;
+import com.kavra.search.benchmark.scaling.ScalingScenario;
+import com.kavra.search.benchmark.target.SearchSystem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Makes the runs that the options ask for, and keeps their results. */
+final class TrafficRunner {
+  /** Shares of the first rate. A cold JVM at the full rate would only build a queue. */
+  private static final List<Double> WARM_UP_SHARES = List.of(0.125, 0.25, 0.5, 0.75, 1.0);
+
+  /** A scenario ends when its steps do; their own timeouts add up to less than this. */
+  private static final Duration MAX_SCENARIO_DURATION = Duration.ofDays(1);
+
+  private final LoadGenerator generator;
+  private final TrafficOptions options;
+  private final Configuration configuration;
+  private final SearchSystem system;
+  private final Consumer<String> progress;
+  private final List<RunResult> runs = new ArrayList<>();
+  private final Map<Variant, Double> highestRates = new LinkedHashMap<>();
+
+  TrafficRunner(
+      LoadGenerator generator, TrafficOptions options, Configuration configuration, SearchSystem system, Consumer<String> progress) {
+    this.generator = generator;
+    this.options = options;
+    this.configuration = configuration;
+    this.system = system;
+    this.progress = progress;
+  }
+
+  void warmUp() {
+    Variant variant = options.getVariants(configuration).getFirst();
+    Duration stage = options.getWarmUpDuration(system).dividedBy(WARM_UP_SHARES.size());
+    if (!stage.isZero()) {
+      for (double share : WARM_UP_SHARES) {
+        runPlan(new TrafficPlan(variant, Purpose.WARM_UP, share * getFirstRate(variant), stage), () -> false);
+      }
+    }
+  }
+
+  void measureVariants() {
+    List<Double> rates = options.getRates(configuration);
+    Duration duration = options.getRunDuration(configuration);
+    for (Variant variant : options.getVariants(configuration)) {
+      if (rates.isEmpty()) {
+        RateSearch search =
+            new RateSearch(variant, Duration.ofSeconds(options.stepSeconds), duration, plan -> runPlan(plan, () -> false).isSustained());
+        highestRates.put(variant, search.findRate(getFirstRate(variant)).orElse(0));
+      } else if (!duration.isZero()) {
+        rates.forEach(rate -> runPlan(new TrafficPlan(variant, Purpose.FIXED_RATE, rate, duration), () -> false));
+      }
+    }
+  }
+
+  ScalingResult measureScenario(ScalingScenario scenario) {
+    Variant variant = options.getVariants(configuration).getFirst();
+    TrafficPlan plan = new TrafficPlan(variant, Purpose.FIXED_RATE, getFirstRate(variant), MAX_SCENARIO_DURATION);
+    return scenario.runScenario(shouldStop -> runPlan(plan, shouldStop));
+  }
+
+  List<RunResult> getRuns() {
+    return List.copyOf(runs);
+  }
+
+  Map<Variant, Double> getHighestRates() {
+    return highestRates;
+  }
+
+  private double getFirstRate(Variant variant) {
+    List<Double> rates = options.getRates(configuration);
+    return rates.isEmpty() ? options.getStartRate(variant, system) : rates.getFirst();
+  }
+
+  private RunResult runPlan(TrafficPlan plan, BooleanSupplier shouldStop) {
+    RunResult run = generator.runPlan(plan, shouldStop);
+    runs.add(run);
+    progress.accept(TextReport.formatProgressLine(run));
+    return run;
+  }
+}

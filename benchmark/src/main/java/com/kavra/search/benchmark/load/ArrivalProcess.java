@@ -1,0 +1,40 @@
+package com.kavra.search.benchmark.load;
+
+import java.util.SplittableRandom;
+
+/** Poisson arrival times that never depend on responses. Confined to one thread. */
+final class ArrivalProcess {
+  private static final double BURST_PERIOD_NANOS = 5e9;
+  private static final double BURST_NANOS = 0.25e9;
+  private static final double BURST_FACTOR = 1.5;
+
+  /** Keeps the mean rate over a period equal to the nominal rate. */
+  private static final double QUIET_FACTOR =
+      (BURST_PERIOD_NANOS - BURST_FACTOR * BURST_NANOS) / (BURST_PERIOD_NANOS - BURST_NANOS);
+
+  private final double ratePerNano;
+  private final boolean hasBursts;
+  private final SplittableRandom random;
+  private double nextOffsetNanos;
+
+  ArrivalProcess(double ratePerSecond, boolean hasBursts, long seed) {
+    this.ratePerNano = ratePerSecond / 1e9;
+    this.hasBursts = hasBursts;
+    this.random = new SplittableRandom(seed);
+    advanceArrival();
+  }
+
+  /** Returns the next arrival's offset from the run's start; {@code Long.MAX_VALUE} at rate 0. */
+  long getNextOffsetNanos() {
+    return ratePerNano == 0 ? Long.MAX_VALUE : (long) nextOffsetNanos;
+  }
+
+  void advanceArrival() {
+    double factor = 1;
+    if (hasBursts) {
+      boolean isInBurst = nextOffsetNanos % BURST_PERIOD_NANOS >= BURST_PERIOD_NANOS - BURST_NANOS;
+      factor = isInBurst ? BURST_FACTOR : QUIET_FACTOR;
+    }
+    nextOffsetNanos += random.nextExponential() / (ratePerNano * factor);
+  }
+}

@@ -1,0 +1,104 @@
+package com.kavra.search.benchmark.load;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.workload.ListingGenerator;
+import com.kavra.search.benchmark.workload.Update;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Sends idempotent writes as fast as the cluster takes them, and retries until all are stored. */
+public final class BulkLoader {
+  private static final int BATCH_SIZE = 1_000;
+  private static final int CONCURRENCY = 16;
+  private static final int MAX_ATTEMPTS = 600;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private final RestClient client;
+  private final String path;
+
+  public BulkLoader(RestClient client, String index) {
+    this.client = client;
+    this.path = "/" + index + "/_bulk";
+  }
+
+  /** Stores the initial corpus. */
+  public void loadListings(ListingGenerator listings) {
+    long listingCount = listings.getListingCount();
+    sendBatches(
+        (int) Math.ceilDiv(listingCount, BATCH_SIZE),
+        batch ->
+            LongStream.range((long) batch * BATCH_SIZE, Math.min(listingCount, (batch + 1L) * BATCH_SIZE))
+                .<Update>mapToObj(number -> new Update.Create(listings.generateListing(number)))
+                .toList());
+  }
+
+  void applyRepairs(List<Update> repairs) {
+    List<List<Update>> batches = Lists.partition(repairs, BATCH_SIZE);
+    sendBatches(batches.size(), batches::get);
+  }
+
+  private void sendBatches(int batchCount, IntFunction<List<Update>> batches) {
+    AtomicInteger nextBatch = new AtomicInteger();
+    Runnable sender =
+        () -> {
+          try {
+            for (int batch = nextBatch.getAndIncrement(); batch < batchCount; batch = nextBatch.getAndIncrement()) {
+              sendBatch(batches.apply(batch));
+            }
+          } finally {
+            nextBatch.set(batchCount); // A failure stops the other senders too.
+          }
+        };
+    try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENCY)) {
+      Stream.generate(() -> CompletableFuture.runAsync(sender, executor))
+          .limit(CONCURRENCY)
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  private void sendBatch(List<Update> batch) {
+    List<Update> remaining = sendOnce(batch);
+    for (int attempt = 1; !remaining.isEmpty(); attempt++) {
+      if (attempt == MAX_ATTEMPTS) {
+        throw new IllegalStateException(
+            "%s was not stored in %d attempts".formatted(remaining.getFirst().getId(), attempt));
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      remaining = sendOnce(remaining);
+    }
+  }
+
+  /** Returns the updates that must be sent again. */
+  private List<Update> sendOnce(List<Update> updates) {
+    StringBuilder body = new StringBuilder(updates.size() * 1_100);
+    updates.forEach(update -> update.appendBulkLines(body));
+    byte[] response = client.fetchBody("POST", path, body.toString());
+    List<WriteOutcome> outcomes = WriteOutcome.parseBulkResponse(response, updates.size());
+    List<Update> retries = new ArrayList<>();
+    for (int item = 0; item < updates.size(); item++) {
+      Update update = updates.get(item);
+      int status = outcomes.get(item).status();
+      if (status == 429 || status >= 500) {
+        retries.add(update);
+      } else if (status >= 300 && !(status == 404 && update instanceof Update.Delete)) {
+        String text = Ascii.truncate(new String(response, StandardCharsets.UTF_8), 1_000, "...");
+        throw new IllegalStateException(
+            "bulk item %s returned %d: %s".formatted(update.getId(), status, text));
+      }
+    }
+    return retries;
+  }
+}

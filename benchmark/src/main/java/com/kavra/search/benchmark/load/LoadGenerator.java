@@ -1,0 +1,106 @@
+package com.kavra.search.benchmark.load;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.kavra.search.benchmark.check.CheckResults;
+import com.kavra.search.benchmark.check.ExpectedState;
+import com.kavra.search.benchmark.http.ConnectionPool;
+import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.target.ServerMonitor;
+import com.kavra.search.benchmark.workload.SeenTexts;
+import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Makes open-loop runs against one index, one at a time. Confined to the calling thread. */
+public final class LoadGenerator implements AutoCloseable {
+  private static final Duration CONNECT_DELAY = Duration.ofMillis(300);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final LoadSettings settings;
+  private final RestClient client;
+  private final ExpectedState state;
+  private final CheckResults checks;
+  private final Supplier<ServerMonitor> monitorFactory;
+  private final SplittableRandom seeds;
+  private final SeenTexts seenTexts = new SeenTexts();
+  private final EventLoopGroup eventLoops;
+
+  public LoadGenerator(
+      LoadSettings settings,
+      RestClient client,
+      ExpectedState state,
+      CheckResults checks,
+      Supplier<ServerMonitor> monitorFactory,
+      long seed) {
+    this.settings = settings;
+    this.client = client;
+    this.state = state;
+    this.checks = checks;
+    this.monitorFactory = monitorFactory;
+    this.seeds = new SplittableRandom(seed);
+    this.eventLoops = ConnectionPool.createEventLoops(settings.threadCount());
+  }
+
+  /**
+   * Runs {@code plan}, or less of it if {@code shouldStop} becomes true. Afterwards it rewrites the
+   * listings whose writes failed, so that the expected state is exact again.
+   */
+  public RunResult runPlan(TrafficPlan plan, BooleanSupplier shouldStop) {
+    ServerMonitor monitor = monitorFactory.get();
+    Recorder recorder = new Recorder(settings.window());
+    long startNanos = System.nanoTime() + CONNECT_DELAY.toNanos();
+    RunContext context = new RunContext(settings, plan, state, checks, recorder, startNanos);
+    List<LoadWorker> workers =
+        Stream.generate(
+                () -> new LoadWorker(context, eventLoops.next(), client.getUrls(), seenTexts, seeds.nextLong()))
+            .limit(settings.threadCount())
+            .toList();
+    Duration cpuAtStart = getOwnCpuTime();
+    CompletableFuture<?>[] completions =
+        workers.stream().map(LoadWorker::startRun).toArray(CompletableFuture[]::new);
+    boolean stopsOnMiss = plan.purpose() != TrafficPlan.Purpose.FIXED_RATE && plan.purpose() != TrafficPlan.Purpose.WARM_UP;
+    boolean isCutShort = false;
+    while (!isCutShort && context.getOffsetNanos() < plan.duration().toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      monitor.sampleIfDue();
+      isCutShort =
+          shouldStop.getAsBoolean()
+              || (stopsOnMiss && RateLimits.isCertainToMiss(context))
+              || Stream.of(completions).anyMatch(CompletableFuture::isCompletedExceptionally);
+    }
+    double seconds = Math.clamp(context.getOffsetNanos(), 1, plan.duration().toNanos()) / 1e9;
+    if (isCutShort) {
+      workers.forEach(LoadWorker::stopSending);
+    }
+    CompletableFuture.allOf(completions).join();
+    double cpuCores = getOwnCpuTime().minus(cpuAtStart).toNanos() / (double) context.getOffsetNanos();
+    RunResult result =
+        new RunResult(
+            plan.variant(),
+            plan.purpose(),
+            plan.rate(),
+            seconds,
+            recorder.summarizeTraffic(),
+            recorder.summarizeWindows(),
+            new RunResult.GeneratorUsage(cpuCores, settings.threadCount(), recorder.summarizeSendLag()),
+            monitor.finishMonitoring(),
+            List.of());
+    new BulkLoader(client, settings.index()).applyRepairs(state.takeRepairs());
+    return result.withMissedLimits(RateLimits.findMissedLimits(result, settings.freshness()));
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static Duration getOwnCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+}

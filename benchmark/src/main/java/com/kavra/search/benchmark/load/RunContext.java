@@ -1,0 +1,51 @@
+package com.kavra.search.benchmark.load;
+
+import com.kavra.search.benchmark.check.CheckResults;
+import com.kavra.search.benchmark.check.ExpectedState;
+import com.kavra.search.benchmark.check.ResponseChecker;
+import com.kavra.search.benchmark.http.Exchange;
+import com.google.common.base.Ascii;
+import java.nio.charset.StandardCharsets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.time.Duration;
+import java.util.Locale;
+
+/** What the threads of one run share. Every component is immutable or thread-safe. */
+record RunContext(
+    LoadSettings settings,
+    TrafficPlan plan,
+    ExpectedState state,
+    CheckResults checks,
+    Recorder recorder,
+    long startNanos) {
+
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunContext.class);
+
+  /** Returns the time since the run's start. It is negative while connections open. */
+  long getOffsetNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  ResponseChecker createResponseChecker() {
+    return new ResponseChecker(state.getListings(), checks);
+  }
+
+  Exchange.Request createSearchRequest(String body, boolean needsBody, Duration timeout) {
+    return new Exchange.Request("POST", "/" + settings.index() + "/_search", body, needsBody, timeout);
+  }
+
+  void recordFailure(RequestClass requestClass, Exchange.Failure failure, int operationCount) {
+    recorder.recordError(requestClass, failure.name().toLowerCase(Locale.ROOT), operationCount);
+  }
+
+  /** Counts an error response, and logs the first one of each status. */
+  void recordErrorResponse(RequestClass requestClass, int status, int operationCount, byte[] body) {
+    if (recorder.recordError(requestClass, Integer.toString(status), operationCount)) {
+      String text = Ascii.truncate(new String(body, StandardCharsets.UTF_8), 600, "...");
+      LOGGER.warn("First {} for {} in this run: {}", status, requestClass, text);
+    }
+  }
+}

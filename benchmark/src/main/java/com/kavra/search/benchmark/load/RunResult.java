@@ -1,0 +1,86 @@
+package com.kavra.search.benchmark.load;
+
+import com.kavra.search.benchmark.target.ServerUsage;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.HdrHistogram.Histogram;
+
+/**
+ * The measurements of one run.
+ *
+ * @param missedLimits why the rate was not sustained; empty if it was
+ */
+public record RunResult(
+    Variant variant,
+    TrafficPlan.Purpose purpose,
+    double rate,
+    double seconds,
+    Map<RequestClass, Traffic> traffic,
+    List<Window> windows,
+    GeneratorUsage generator,
+    ServerUsage server,
+    List<String> missedLimits) {
+
+  /** Percentiles in milliseconds, all 0 if {@code count} is 0. */
+  public record Latency(long count, double p50, double p99, double p999, double max) {
+    static Latency summarizeMicros(Histogram micros) {
+      return new Latency(
+          micros.getTotalCount(),
+          micros.getValueAtPercentile(50) / 1e3,
+          micros.getValueAtPercentile(99) / 1e3,
+          micros.getValueAtPercentile(99.9) / 1e3,
+          micros.getMaxValue() / 1e3);
+    }
+  }
+
+  /**
+   * The outcomes of one {@link RequestClass}. An operation is a search or one update.
+   *
+   * @param latency of the requests that were answered with success
+   * @param errors failed operations by HTTP status or client-side cause
+   */
+  public record Traffic(long successCount, Latency latency, Map<String, Long> errors) {
+    public long getErrorCount() {
+      return errors.values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
+  /** The latency of the requests that were due in one interval. */
+  public record Window(double startSeconds, Map<RequestClass, Latency> latency) {
+    public Latency getLatency(RequestClass requestClass) {
+      return Objects.requireNonNull(latency.get(requestClass));
+    }
+  }
+
+  /**
+   * The load generator's own cost.
+   *
+   * @param sendLag from the intended send time until the generator reached the request
+   */
+  public record GeneratorUsage(double cpuCores, int threadCount, Latency sendLag) {}
+
+  public Traffic getTraffic(RequestClass requestClass) {
+    return Objects.requireNonNull(traffic.get(requestClass));
+  }
+
+  public long getSearchCount() {
+    return getTraffic(RequestClass.SIMPLE_SEARCH).successCount()
+        + getTraffic(RequestClass.EXPENSIVE_SEARCH).successCount();
+  }
+
+  /** Returns server CPU a search, its share of updates included, or a lone update. */
+  public double getServerCpuMicrosPerOperation() {
+    long operationCount =
+        variant.hasSearches() ? getSearchCount() : getTraffic(RequestClass.WRITE).successCount();
+    return server.cpuSeconds() * 1e6 / Math.max(1, operationCount);
+  }
+
+  public boolean isSustained() {
+    return missedLimits.isEmpty();
+  }
+
+  RunResult withMissedLimits(List<String> limits) {
+    return new RunResult(variant, purpose, rate, seconds, traffic, windows, generator, server, limits);
+  }
+}
