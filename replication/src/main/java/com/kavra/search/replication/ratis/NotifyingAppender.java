@@ -1,0 +1,144 @@
+package com.kavra.search.replication.ratis;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Comparator;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+
+/**
+ * Sends a leader's log to one follower, one request at a time, on a thread of its own. Unlike the
+ * library's default appender it sends a new commit index at once, and asks a follower that is too
+ * far behind to fetch a checkpoint itself.
+ */
+final class NotifyingAppender extends LogAppenderBase {
+  private static final long RETRY_DELAY_MILLIS = 100;
+
+  /** The library's own signal loses a notification that comes before the wait. */
+  private final Semaphore wakeUps = new Semaphore(0);
+
+  private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
+
+  NotifyingAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    super(server, state, follower);
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    wakeUps.release();
+  }
+
+  @Override
+  public void run() throws InterruptedException, IOException {
+    while (isRunning()) {
+      wakeUps.drainPermits();
+      try {
+        if (!sendNextRequest()) {
+          wakeUps.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+        }
+      } catch (InterruptedIOException | RaftLogIOException e) {
+        throw e;
+      } catch (IOException e) {
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  /** Returns whether anything was due. */
+  private boolean sendNextRequest() throws IOException, InterruptedException {
+    TermIndex firstAvailable = shouldNotifyToInstallSnapshot();
+    if (firstAvailable != null && firstAvailable.getIndex() > RaftLog.LEAST_VALID_LOG_INDEX) {
+      sendInstallNotification(firstAvailable);
+      return true;
+    }
+    if (firstAvailable != null) {
+      getFollower().setAttemptedToInstallSnapshot();
+    }
+    long commitIndex =
+        Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getNextIndex() - 1);
+    boolean hasEntries = hasAppendEntries();
+    if (!hasEntries && commitIndex <= sentCommitIndex && getHeartbeatWaitTimeMs() > 0) {
+      return false;
+    }
+    AppendEntriesRequestProto request =
+        newAppendEntriesRequest(CallId.getAndIncrement(), !hasEntries);
+    if (request == null) {
+      return false;
+    }
+    resetHeartbeatTrigger();
+    getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
+    AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
+    sentCommitIndex = Math.max(commitIndex, request.getLeaderCommit());
+    handleReply(request, reply);
+    return true;
+  }
+
+  private void handleReply(AppendEntriesRequestProto request, AppendEntriesReplyProto reply)
+      throws InterruptedException {
+    FollowerInfo follower = getFollower();
+    follower.updateLastRpcResponseTime();
+    boolean hasEntries = request.getEntriesCount() > 0;
+    switch (reply.getResult()) {
+      case SUCCESS -> {
+        follower.updateCommitIndex(reply.getFollowerCommit());
+        if (hasEntries) {
+          follower.updateMatchIndex(reply.getMatchIndex());
+          follower.updateNextIndex(reply.getMatchIndex() + 1);
+        }
+        if (hasEntries || getLeaderState().isFollowerBootstrapping(follower)) {
+          getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+      }
+      case INCONSISTENCY -> {
+        long firstIndex = hasEntries ? request.getEntries(0).getIndex() : RaftLog.INVALID_LOG_INDEX;
+        follower.setNextIndex(getNextIndexForInconsistency(firstIndex, reply.getNextIndex()));
+        Thread.sleep(1);
+      }
+      default -> {
+        onFollowerTerm(reply.getTerm());
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  private void sendInstallNotification(TermIndex firstAvailable)
+      throws IOException, InterruptedException {
+    FollowerInfo follower = getFollower();
+    follower.updateLastRpcSendTime(false);
+    InstallSnapshotReplyProto reply =
+        getServerRpc().installSnapshot(newInstallSnapshotNotificationRequest(firstAvailable));
+    follower.updateLastRpcResponseTime();
+    switch (reply.getResult()) {
+      case SNAPSHOT_INSTALLED, ALREADY_INSTALLED -> {
+        follower.setSnapshotIndex(reply.getSnapshotIndex());
+        follower.setAttemptedToInstallSnapshot();
+        getLeaderState().onFollowerSuccessAppendEntries(follower);
+        return;
+      }
+      case NOT_LEADER -> onFollowerTerm(reply.getTerm());
+      default -> {}
+    }
+    Thread.sleep(RETRY_DELAY_MILLIS);
+  }
+}

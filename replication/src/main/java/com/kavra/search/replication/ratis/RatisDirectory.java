@@ -1,0 +1,61 @@
+package com.kavra.search.replication.ratis;
+
+import com.kavra.search.replication.files.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftGroupId;
+
+/** Adds the fsyncs that Ratis leaves out. Thread-safe. */
+final class RatisDirectory {
+  /** File times are coarse, so a change this recent may be followed by one with the same time. */
+  private static final long TIMESTAMP_RESOLUTION_MILLIS = 20;
+
+  private final Path root;
+  private final Path currentDirectory;
+  private long syncedModificationMillis;
+
+  RatisDirectory(Path root, RaftGroupId groupId) {
+    this.root = root;
+    this.currentDirectory = root.resolve(groupId.getUuid().toString()).resolve("current");
+  }
+
+  boolean exists() {
+    return Files.isDirectory(currentDirectory);
+  }
+
+  /**
+   * Ratis counts the entries that it recovers as flushed, though a crash may have preceded that.
+   */
+  void syncTree() throws IOException {
+    DurableFiles.createDirectories(root);
+    List<Path> paths;
+    try (Stream<Path> tree = Files.walk(root)) {
+      paths = tree.toList();
+    }
+    for (Path path : paths) {
+      try (FileChannel channel = FileChannel.open(path)) {
+        channel.force(true);
+      }
+    }
+  }
+
+  void syncParents() throws IOException {
+    DurableFiles.syncDirectory(currentDirectory.resolve(".."));
+    DurableFiles.syncDirectory(root);
+  }
+
+  /** Ratis does not sync the directory after it creates a segment or renames the vote file. */
+  synchronized void syncCurrentDirectory() throws IOException {
+    long modificationMillis = Files.getLastModifiedTime(currentDirectory).toMillis();
+    if (modificationMillis != syncedModificationMillis) {
+      boolean isSettled =
+          System.currentTimeMillis() - modificationMillis > TIMESTAMP_RESOLUTION_MILLIS;
+      DurableFiles.syncDirectory(currentDirectory);
+      syncedModificationMillis = isSettled ? modificationMillis : 0;
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package com.kavra.search.replication.ratis;
+
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.transport.Lane;
+import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.Transport;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+
+/** Sends one group's Ratis requests over the transport. Blocks the calling Ratis thread. */
+final class TransportRpc implements RaftServerRpc {
+  static final Duration TIMEOUT = Duration.ofMillis(1500);
+
+  private static final int VOTE_ATTEMPTS = 20;
+  private static final Duration VOTE_RETRY_DELAY = Duration.ofMillis(20);
+
+  record Request<Q>(GroupId groupId, Q message) {}
+
+  static final MessageType<Request<AppendEntriesRequestProto>, AppendEntriesReplyProto> APPEND =
+      createType("append", AppendEntriesRequestProto.parser(), AppendEntriesReplyProto.parser());
+  static final MessageType<Request<RequestVoteRequestProto>, RequestVoteReplyProto> VOTE =
+      createType("vote", RequestVoteRequestProto.parser(), RequestVoteReplyProto.parser());
+  static final MessageType<Request<InstallSnapshotRequestProto>, InstallSnapshotReplyProto>
+      INSTALL =
+          createType(
+              "install", InstallSnapshotRequestProto.parser(), InstallSnapshotReplyProto.parser());
+  static final MessageType<Request<StartLeaderElectionRequestProto>, StartLeaderElectionReplyProto>
+      TAKE_OVER =
+          createType(
+              "take_over",
+              StartLeaderElectionRequestProto.parser(),
+              StartLeaderElectionReplyProto.parser());
+
+  private final GroupId groupId;
+  private final Transport transport;
+  private final RatisDirectory directory;
+
+  TransportRpc(GroupId groupId, Transport transport, RatisDirectory directory) {
+    this.groupId = groupId;
+    this.transport = transport;
+    this.directory = directory;
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return call(APPEND, request.getServerRequest(), request);
+  }
+
+  /** Retries briefly, because the other founders of a new group may open it a moment later. */
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    directory.syncCurrentDirectory();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return call(VOTE, request.getServerRequest(), request);
+      } catch (IOException e) {
+        if (attempt == VOTE_ATTEMPTS || request.getCandidateTerm() > 0) {
+          throw e;
+        }
+      }
+      try {
+        Thread.sleep(VOTE_RETRY_DELAY);
+      } catch (InterruptedException e) {
+        throw toInterruptedIo();
+      }
+    }
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return call(INSTALL, request.getServerRequest(), request);
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return call(TAKE_OVER, request.getServerRequest(), request);
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new TransportRpcType();
+  }
+
+  /** Ratis only prints this. Peers are addressed by node id. */
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(0);
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+
+  private <Q, R> R call(MessageType<Request<Q>, R> type, RaftRpcRequestProto header, Q message)
+      throws IOException {
+    try {
+      return transport
+          .send(
+              RatisIds.toNodeId(header.getReplyId()),
+              type,
+              new Request<>(groupId, message),
+              TIMEOUT)
+          .get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (InterruptedException e) {
+      throw toInterruptedIo();
+    }
+  }
+
+  private static InterruptedIOException toInterruptedIo() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException();
+  }
+
+  private static <Q extends MessageLite, R extends MessageLite>
+      MessageType<Request<Q>, R> createType(String name, Parser<Q> request, Parser<R> response) {
+    Codec<Q> messageCodec = createCodec(request);
+    return new MessageType<>(
+        "ratis." + name,
+        Lane.WRITE,
+        Codec.of(
+            (writer, value) -> {
+              GroupId.CODEC.write(writer, value.groupId);
+              messageCodec.write(writer, value.message);
+            },
+            reader -> new Request<>(GroupId.CODEC.read(reader), messageCodec.read(reader))),
+        createCodec(response));
+  }
+
+  private static <T extends MessageLite> Codec<T> createCodec(Parser<T> parser) {
+    return Codec.of(
+        (writer, message) -> writer.writeByteArray(message.toByteArray()),
+        reader -> {
+          int length = reader.readVarInt();
+          try {
+            return parser.parseFrom(reader.getBuffer(), reader.skipBytes(length), length);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+}
