@@ -17,6 +17,8 @@ import picocli.CommandLine.Option;
 
 /** The options that shape the traffic. */
 final class TrafficOptions {
+  private static final Duration LEAD_IN = Duration.ofSeconds(2);
+
   @Option(
       names = "--variant",
       split = ",",
@@ -28,50 +30,85 @@ final class TrafficOptions {
       })
   List<Variant> variants = new ArrayList<>();
 
-  @Option(names = "--rate", split = ",", paramLabel = "RATE", description = "Fixed rates: searches a second, or updates if the variant has no searches.")
+  @Option(
+      names = "--rate",
+      split = ",",
+      paramLabel = "RATE",
+      description = "Fixed rates: searches a second, or updates if the variant has no searches.")
   List<Double> rates = new ArrayList<>();
 
-  @Option(names = "--start-rate", paramLabel = "RATE", description = "Search for the highest rate, from this one. `small` searches unless --rate is given.")
+  @Option(
+      names = "--start-rate",
+      paramLabel = "RATE",
+      description =
+          "Search for the highest rate, from this one. `small` searches unless --rate is given.")
   @Nullable Double startRate;
 
-  @Option(names = "--update-rate", paramLabel = "RATE", description = "Updates a second, in place of two a search.")
+  @Option(
+      names = "--update-rate",
+      paramLabel = "RATE",
+      description = "Updates a second, in place of two a search.")
   @Nullable Integer updateRate;
 
   @Option(
       names = "--seconds",
       paramLabel = "N",
-      description = "The length of a measured run; 0 skips it. Default: 120, or 30 for each steady phase of a scenario.")
+      description =
+          "The length of a measured run; 0 skips it. Default: 120, or 30 for each steady phase of a scenario.")
   @Nullable Integer seconds;
 
-  @Option(names = "--step-seconds", paramLabel = "N", description = "The length of a step of the rate search. Default: 10.")
+  @Option(
+      names = "--step-seconds",
+      paramLabel = "N",
+      description = "The length of a step of the rate search. Default: 10.")
   int stepSeconds = 10;
 
-  @Option(names = "--warm-up-seconds", paramLabel = "N", description = "Default: 180 for OpenSearch, 30 for Kavra Search.")
+  @Option(
+      names = "--warm-up-seconds",
+      paramLabel = "N",
+      description = "Default: 180 for OpenSearch, 30 for Kavra Search.")
   @Nullable Integer warmUpSeconds;
 
-  @Option(names = "--window-seconds", paramLabel = "N", description = "The interval of per-window latency. Default: 5, or 30 in a scenario.")
+  @Option(
+      names = "--window-seconds",
+      paramLabel = "N",
+      description = "The interval of per-window latency. Default: 5, or 30 in a scenario.")
   @Nullable Integer windowSeconds;
 
-  @Option(names = "--bulk-size", paramLabel = "N", description = "Updates in a bulk request. Default: 100 for `small`, else 10.")
+  @Option(
+      names = "--bulk-size",
+      paramLabel = "N",
+      description = "Updates in a bulk request. Default: 100 for `small`, else 10.")
   @Nullable Integer bulkSize;
 
-  @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: three quarters of the generator's cores, at most 8.")
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Event loops. Default: three quarters of the generator's cores, at most 8.")
   @Nullable Integer threadCount;
 
-  @Option(names = "--connections", paramLabel = "N", description = "The most connections for each class of request. Default: 1024.")
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "The most connections for each class of request. Default: 1024.")
   int connectionCount = 1_024;
 
-  @Option(names = "--wait-for-refresh", description = "Send writes to OpenSearch with refresh=wait_for, and require fresh reads.")
+  @Option(
+      names = "--wait-for-refresh",
+      description = "Send writes to OpenSearch with refresh=wait_for, and require fresh reads.")
   boolean waitsForRefresh;
 
-  @Option(names = "--skip-model", description = "Skip the comparison with the naive model, which scans every listing.")
+  @Option(
+      names = "--skip-model",
+      description = "Skip the comparison with the naive model, which scans every listing.")
   boolean skipsModel;
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: random.")
   long seed = ThreadLocalRandom.current().nextInt(1_000_000_000);
 
   void validateOptions() {
-    checkArgument(rates.isEmpty() || startRate == null, "--rate and --start-rate exclude each other");
+    checkArgument(
+        rates.isEmpty() || startRate == null, "--rate and --start-rate exclude each other");
     rates.forEach(rate -> checkMinimum("--rate", rate, 0.1));
     checkMinimum("--start-rate", startRate, 0.1);
     checkMinimum("--update-rate", updateRate, 0);
@@ -109,28 +146,37 @@ final class TrafficOptions {
   }
 
   Duration getRunDuration(Configuration configuration) {
-    return Duration.ofSeconds(Objects.requireNonNullElse(seconds, configuration.isScaling() ? 30 : 120));
+    return Duration.ofSeconds(
+        Objects.requireNonNullElse(seconds, configuration.isScaling() ? 30 : 120));
   }
 
   Duration getWarmUpDuration(SearchSystem system) {
-    return Duration.ofSeconds(Objects.requireNonNullElse(warmUpSeconds, system == SearchSystem.KAVRA ? 30 : 180));
+    return Duration.ofSeconds(
+        Objects.requireNonNullElse(warmUpSeconds, system == SearchSystem.KAVRA ? 30 : 180));
   }
 
   LoadSettings createLoadSettings(Configuration configuration, SearchSystem system, String index) {
-    Freshness openSearchFreshness = waitsForRefresh ? Freshness.WAIT_FOR_REFRESH : Freshness.PERIODIC_REFRESH;
+    Freshness openSearchFreshness =
+        waitsForRefresh ? Freshness.WAIT_FOR_REFRESH : Freshness.PERIODIC_REFRESH;
     return new LoadSettings(
         index,
         system == SearchSystem.KAVRA ? Freshness.IMMEDIATE : openSearchFreshness,
-        Objects.requireNonNullElse(threadCount, Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8)),
+        Objects.requireNonNullElse(
+            threadCount, Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8)),
         connectionCount,
         Objects.requireNonNullElse(bulkSize, configuration.getBulkSize()),
         updateRate == null ? configuration.getUpdateRate() : OptionalInt.of(updateRate),
-        Duration.ofSeconds(Objects.requireNonNullElse(windowSeconds, configuration.isScaling() ? 30 : 5)));
+        LEAD_IN,
+        Duration.ofSeconds(
+            Objects.requireNonNullElse(windowSeconds, configuration.isScaling() ? 30 : 5)));
   }
 
   private static void checkMinimum(String option, @Nullable Number value, Number minimum) {
     checkArgument(
         value == null || value.doubleValue() >= minimum.doubleValue(),
-        "%s must be at least %s, got %s", option, minimum, value);
+        "%s must be at least %s, got %s",
+        option,
+        minimum,
+        value);
   }
 }

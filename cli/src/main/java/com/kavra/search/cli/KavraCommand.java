@@ -1,5 +1,6 @@
 package com.kavra.search.cli;
 
+import com.kavra.search.benchmark.BenchCommand;
 import com.kavra.search.cli.client.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       ClusterCommand.class,
       ImportCommand.class,
+      BenchCommand.class,
       SecurityCommand.class
     })
 public final class KavraCommand implements IVersionProvider {

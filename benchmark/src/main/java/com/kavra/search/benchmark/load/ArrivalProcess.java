@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark.load;
 
+import java.time.Duration;
 import java.util.SplittableRandom;
 
 /** Poisson arrival times that never depend on responses. Confined to one thread. */
@@ -17,10 +18,11 @@ final class ArrivalProcess {
   private final SplittableRandom random;
   private double nextOffsetNanos;
 
-  ArrivalProcess(double ratePerSecond, boolean hasBursts, long seed) {
+  ArrivalProcess(double ratePerSecond, boolean hasBursts, Duration leadIn, long seed) {
     this.ratePerNano = ratePerSecond / 1e9;
     this.hasBursts = hasBursts;
     this.random = new SplittableRandom(seed);
+    this.nextOffsetNanos = (double) -leadIn.toNanos();
     advanceArrival();
   }
 

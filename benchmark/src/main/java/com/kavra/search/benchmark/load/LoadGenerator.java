@@ -5,13 +5,17 @@ import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.http.ConnectionPool;
 import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.load.TrafficPlan.Purpose;
 import com.kavra.search.benchmark.target.ServerMonitor;
 import com.kavra.search.benchmark.workload.SeenTexts;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -19,7 +23,7 @@ import java.util.stream.Stream;
 
 /** Makes open-loop runs against one index, one at a time. Confined to the calling thread. */
 public final class LoadGenerator implements AutoCloseable {
-  private static final Duration CONNECT_DELAY = Duration.ofMillis(300);
+  private static final int MAX_QUEUED_CHECKS = 2_000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final LoadSettings settings;
@@ -52,19 +56,35 @@ public final class LoadGenerator implements AutoCloseable {
    * listings whose writes failed, so that the expected state is exact again.
    */
   public RunResult runPlan(TrafficPlan plan, BooleanSupplier shouldStop) {
-    ServerMonitor monitor = monitorFactory.get();
-    Recorder recorder = new Recorder(settings.window());
-    long startNanos = System.nanoTime() + CONNECT_DELAY.toNanos();
-    RunContext context = new RunContext(settings, plan, state, checks, recorder, startNanos);
+    RunResult result;
+    try (ExecutorService checkExecutor = createCheckExecutor()) {
+      long startNanos = System.nanoTime() + settings.leadIn().toNanos();
+      Recorder recorder = new Recorder(settings.window());
+      result =
+          measureRun(
+              new RunContext(settings, plan, state, checks, recorder, checkExecutor, startNanos),
+              shouldStop);
+    }
+    new BulkLoader(client, settings.index()).applyRepairs(state.takeRepairs());
+    return result.withMissedLimits(RateLimits.findMissedLimits(result, settings.freshness()));
+  }
+
+  private RunResult measureRun(RunContext context, BooleanSupplier shouldStop) {
     List<LoadWorker> workers =
         Stream.generate(
-                () -> new LoadWorker(context, eventLoops.next(), client.getUrls(), seenTexts, seeds.nextLong()))
+                () ->
+                    new LoadWorker(
+                        context, eventLoops.next(), client.getUrls(), seenTexts, seeds.nextLong()))
             .limit(settings.threadCount())
             .toList();
-    Duration cpuAtStart = getOwnCpuTime();
     CompletableFuture<?>[] completions =
         workers.stream().map(LoadWorker::startRun).toArray(CompletableFuture[]::new);
-    boolean stopsOnMiss = plan.purpose() != TrafficPlan.Purpose.FIXED_RATE && plan.purpose() != TrafficPlan.Purpose.WARM_UP;
+    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(-context.getOffsetNanos()));
+
+    ServerMonitor monitor = monitorFactory.get();
+    Duration cpuAtStart = getOwnCpuTime();
+    TrafficPlan plan = context.plan();
+    boolean stopsOnMiss = plan.purpose() == Purpose.STEP || plan.purpose() == Purpose.CONFIRMATION;
     boolean isCutShort = false;
     while (!isCutShort && context.getOffsetNanos() < plan.duration().toNanos()) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
@@ -74,25 +94,36 @@ public final class LoadGenerator implements AutoCloseable {
               || (stopsOnMiss && RateLimits.isCertainToMiss(context))
               || Stream.of(completions).anyMatch(CompletableFuture::isCompletedExceptionally);
     }
-    double seconds = Math.clamp(context.getOffsetNanos(), 1, plan.duration().toNanos()) / 1e9;
-    if (isCutShort) {
+    double seconds = Math.min(context.getOffsetNanos(), plan.duration().toNanos()) / 1e9;
+    if (seconds < plan.duration().toNanos() / 1e9) {
       workers.forEach(LoadWorker::stopSending);
     }
     CompletableFuture.allOf(completions).join();
-    double cpuCores = getOwnCpuTime().minus(cpuAtStart).toNanos() / (double) context.getOffsetNanos();
-    RunResult result =
-        new RunResult(
-            plan.variant(),
-            plan.purpose(),
-            plan.rate(),
-            seconds,
-            recorder.summarizeTraffic(),
-            recorder.summarizeWindows(),
-            new RunResult.GeneratorUsage(cpuCores, settings.threadCount(), recorder.summarizeSendLag()),
-            monitor.finishMonitoring(),
-            List.of());
-    new BulkLoader(client, settings.index()).applyRepairs(state.takeRepairs());
-    return result.withMissedLimits(RateLimits.findMissedLimits(result, settings.freshness()));
+
+    double cpuCores =
+        getOwnCpuTime().minus(cpuAtStart).toNanos() / (double) context.getOffsetNanos();
+    Recorder recorder = context.recorder();
+    return new RunResult(
+        plan.variant(),
+        plan.purpose(),
+        plan.rate(),
+        seconds,
+        recorder.summarizeTraffic(),
+        recorder.summarizeWindows(),
+        new RunResult.GeneratorUsage(cpuCores, settings.threadCount(), recorder.summarizeSendLag()),
+        monitor.finishMonitoring(),
+        List.of());
+  }
+
+  /** Checks responses off the event loops, and skips those that it has no time for. */
+  private static ExecutorService createCheckExecutor() {
+    return new ThreadPoolExecutor(
+        1,
+        1,
+        0,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(MAX_QUEUED_CHECKS),
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.OptionalInt;
  * @param connectionCount the most connections for each {@link RequestClass}, over all threads
  * @param bulkSize the updates in a bulk request
  * @param updateRate replaces the two updates a search in variants that have both
+ * @param leadIn how long traffic runs unmeasured before each run, while connections open
  * @param window the length of the intervals for which latency is reported separately
  */
 public record LoadSettings(
@@ -18,4 +19,5 @@ public record LoadSettings(
     int connectionCount,
     int bulkSize,
     OptionalInt updateRate,
+    Duration leadIn,
     Duration window) {}

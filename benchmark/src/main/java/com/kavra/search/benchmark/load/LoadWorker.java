@@ -8,6 +8,7 @@ import com.kavra.search.benchmark.workload.SearchGenerator;
 import com.kavra.search.benchmark.workload.SeenTexts;
 import io.netty.channel.EventLoop;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,19 +36,26 @@ final class LoadWorker {
   private final WriteSender writeSender;
   private volatile boolean isSending = true;
 
-  LoadWorker(RunContext context, EventLoop eventLoop, List<URI> urls, SeenTexts seenTexts, long seed) {
+  LoadWorker(
+      RunContext context, EventLoop eventLoop, List<URI> urls, SeenTexts seenTexts, long seed) {
     this.context = context;
     this.eventLoop = eventLoop;
     int threadCount = context.settings().threadCount();
     int connectionCount = context.settings().connectionCount() / threadCount;
     this.pools =
         Recorder.mapClasses(
-            _ -> new ConnectionPool(eventLoop, urls, connectionCount, completion::completeExceptionally));
+            _ ->
+                new ConnectionPool(
+                    eventLoop, urls, connectionCount, completion::completeExceptionally));
     SplittableRandom seeds = new SplittableRandom(seed);
     TrafficPlan plan = context.plan();
-    double writeRate = plan.getUpdateRate(context.settings()) / WriteSender.getUpdatesPerRequest(context);
-    this.searchArrivals = new ArrivalProcess(plan.getSearchRate() / threadCount, false, seeds.nextLong());
-    this.writeArrivals = new ArrivalProcess(writeRate / threadCount, true, seeds.nextLong());
+    Duration leadIn = context.settings().leadIn();
+    double writeRate =
+        plan.getUpdateRate(context.settings()) / WriteSender.getUpdatesPerRequest(context);
+    this.searchArrivals =
+        new ArrivalProcess(plan.getSearchRate() / threadCount, false, leadIn, seeds.nextLong());
+    this.writeArrivals =
+        new ArrivalProcess(writeRate / threadCount, true, leadIn, seeds.nextLong());
     this.searchSender =
         new SearchSender(
             context,
@@ -56,7 +64,8 @@ final class LoadWorker {
             getPool(RequestClass.SIMPLE_SEARCH),
             getPool(RequestClass.EXPENSIVE_SEARCH));
     ProbeSender probes = new ProbeSender(context, getPool(RequestClass.PROBE), seeds.nextLong());
-    this.writeSender = new WriteSender(context, seeds.nextLong(), getPool(RequestClass.WRITE), probes);
+    this.writeSender =
+        new WriteSender(context, seeds.nextLong(), getPool(RequestClass.WRITE), probes);
   }
 
   /** Returns a future that completes when sending has ended and every request has its outcome. */
@@ -102,12 +111,13 @@ final class LoadWorker {
 
   private boolean isNextRequestDue() {
     return isSending
-        && getNextOffsetNanos() < Math.min(context.getOffsetNanos(), context.plan().duration().toNanos());
+        && getNextOffsetNanos()
+            < Math.min(context.getOffsetNanos(), context.plan().duration().toNanos());
   }
 
   private void sendNextRequest() {
     long intendedNanos = getNextOffsetNanos();
-    context.recorder().recordSendLag(context.getOffsetNanos() - intendedNanos);
+    context.recorder().recordSendLag(intendedNanos, context.getOffsetNanos());
     if (intendedNanos == searchArrivals.getNextOffsetNanos()) {
       searchSender.sendSearch(intendedNanos);
       searchArrivals.advanceArrival();

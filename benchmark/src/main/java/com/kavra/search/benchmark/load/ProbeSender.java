@@ -21,7 +21,7 @@ final class ProbeSender {
   private final ConnectionPool pool;
   private final SplittableRandom random;
   private final long intervalNanos;
-  private long nextProbeNanos;
+  private long nextProbeNanos = Long.MIN_VALUE;
 
   ProbeSender(RunContext context, ConnectionPool pool, long seed) {
     this.context = context;
@@ -50,7 +50,8 @@ final class ProbeSender {
     state
         .findQuietRow(row)
         .ifPresent(
-            quiet -> sendProbe(Probe.expectListing(quiet.listing()), () -> state.isUnchanged(quiet)));
+            quiet ->
+                sendProbe(Probe.expectListing(quiet.listing()), () -> state.isUnchanged(quiet)));
   }
 
   /** {@code isConclusive} is false once a later write could explain another answer. */
@@ -72,13 +73,16 @@ final class ProbeSender {
               context.recordErrorResponse(RequestClass.PROBE, status, 1, body);
               return;
             }
-            context.recorder().recordSuccess(RequestClass.PROBE, sentNanos, context.getOffsetNanos(), 1);
+            context
+                .recorder()
+                .recordSuccess(RequestClass.PROBE, sentNanos, context.getOffsetNanos(), 1);
             context
                 .createResponseChecker()
                 .checkResponse(probe.search(), body)
                 .filter(_ -> isConclusive.getAsBoolean())
                 .ifPresent(
-                    response -> probe.checkHits(response.hits(), Check.READ_AFTER_WRITE, context.checks()));
+                    response ->
+                        probe.checkHits(response.hits(), Check.READ_AFTER_WRITE, context.checks()));
           }
 
           @Override

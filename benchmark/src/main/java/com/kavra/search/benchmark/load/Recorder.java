@@ -11,7 +11,10 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 
-/** Collects the outcomes of one run. Thread-safe; times are offsets from the run's start. */
+/**
+ * Collects the outcomes of one run. Thread-safe; times are offsets from the run's start. A request
+ * that was due in the lead-in, at a negative offset, counts only if it fails.
+ */
 final class Recorder {
   private static final int SIGNIFICANT_DIGITS = 2;
 
@@ -23,13 +26,18 @@ final class Recorder {
     this.windowNanos = window.toNanos();
   }
 
-  synchronized void recordSendLag(long lagNanos) {
-    sendLagMicros.recordValue(lagNanos / 1_000);
+  synchronized void recordSendLag(long intendedNanos, long sentNanos) {
+    if (intendedNanos >= 0) {
+      sendLagMicros.recordValue((sentNanos - intendedNanos) / 1_000);
+    }
   }
 
   /** Records a response in which {@code successCount} operations succeeded. */
   synchronized void recordSuccess(
       RequestClass requestClass, long intendedNanos, long completedNanos, int successCount) {
+    if (intendedNanos < 0) {
+      return;
+    }
     Series target = getSeries(requestClass);
     long micros = (completedNanos - intendedNanos) / 1_000;
     target.successCount += successCount;
@@ -39,7 +47,8 @@ final class Recorder {
 
   /** Returns whether this is the first error with this class and cause. */
   synchronized boolean recordError(RequestClass requestClass, String cause, int operationCount) {
-    return getSeries(requestClass).errors.merge(cause, (long) operationCount, Long::sum) == operationCount;
+    return getSeries(requestClass).errors.merge(cause, (long) operationCount, Long::sum)
+        == operationCount;
   }
 
   synchronized long countSlowerThan(RequestClass requestClass, double millis) {

@@ -1,15 +1,16 @@
 package com.kavra.search.benchmark.load;
 
+import com.google.common.base.Ascii;
 import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.check.ResponseChecker;
 import com.kavra.search.benchmark.http.Exchange;
-import com.google.common.base.Ascii;
 import java.nio.charset.StandardCharsets;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the threads of one run share. Every component is immutable or thread-safe. */
 record RunContext(
@@ -18,13 +19,14 @@ record RunContext(
     ExpectedState state,
     CheckResults checks,
     Recorder recorder,
+    Executor checkExecutor,
     long startNanos) {
 
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RunContext.class);
 
-  /** Returns the time since the run's start. It is negative while connections open. */
+  /** Returns the time since the run's start. It is negative during the lead-in. */
   long getOffsetNanos() {
     return System.nanoTime() - startNanos;
   }
@@ -34,7 +36,8 @@ record RunContext(
   }
 
   Exchange.Request createSearchRequest(String body, boolean needsBody, Duration timeout) {
-    return new Exchange.Request("POST", "/" + settings.index() + "/_search", body, needsBody, timeout);
+    return new Exchange.Request(
+        "POST", "/" + settings.index() + "/_search", body, needsBody, timeout);
   }
 
   void recordFailure(RequestClass requestClass, Exchange.Failure failure, int operationCount) {

@@ -60,7 +60,8 @@ final class SearchSender {
     private final boolean disconnects;
     private final Request request;
 
-    SearchExchange(Search search, RequestClass requestClass, long intendedNanos, boolean isChecked) {
+    SearchExchange(
+        Search search, RequestClass requestClass, long intendedNanos, boolean isChecked) {
       this.search = search;
       this.requestClass = requestClass;
       this.intendedNanos = intendedNanos;
@@ -69,7 +70,9 @@ final class SearchSender {
               && context.plan().variant() == Variant.DISCONNECTING;
       this.request =
           context.createSearchRequest(
-              search.toJson(), isChecked, disconnects ? DISCONNECT_DELAY : RunContext.REQUEST_TIMEOUT);
+              search.toJson(),
+              isChecked,
+              disconnects ? DISCONNECT_DELAY : RunContext.REQUEST_TIMEOUT);
     }
 
     @Override
@@ -85,7 +88,7 @@ final class SearchSender {
       }
       context.recorder().recordSuccess(requestClass, intendedNanos, context.getOffsetNanos(), 1);
       if (request.needsBody()) {
-        checker.checkResponse(search, body);
+        context.checkExecutor().execute(() -> checker.checkResponse(search, body));
       }
     }
 
