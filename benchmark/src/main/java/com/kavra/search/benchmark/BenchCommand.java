@@ -3,6 +3,8 @@ package com.kavra.search.benchmark;
 import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.check.ModelComparison;
+import com.kavra.search.benchmark.deployment.CoreList;
+import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.load.LoadGenerator;
 import com.kavra.search.benchmark.load.LoadSettings;
 import com.kavra.search.benchmark.load.Variant;
@@ -13,8 +15,6 @@ import com.kavra.search.benchmark.report.TextReport;
 import com.kavra.search.benchmark.scaling.ScalingPlan;
 import com.kavra.search.benchmark.scaling.ScalingResult;
 import com.kavra.search.benchmark.scaling.ScalingScenario;
-import com.kavra.search.benchmark.target.CoreList;
-import com.kavra.search.benchmark.target.SearchSystem;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Seeds;
 import java.io.IOException;
@@ -43,7 +43,8 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "bench",
     sortOptions = false,
-    description = "Measures Kavra Search or OpenSearch under marketplace traffic, and checks the answers.",
+    description =
+        "Measures Kavra Search or OpenSearch under marketplace traffic, and checks the answers.",
     footer = "%nExits with 1 on a wrong answer or a failure, and 3 if a scenario misses a limit.")
 public final class BenchCommand implements Callable<Integer> {
   private static final int EXIT_MISSED_LIMIT = 3;
@@ -61,8 +62,12 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin private TrafficOptions trafficOptions = new TrafficOptions();
 
-  @Option(names = "--output", paramLabel = "DIRECTORY", description = "Receives the report and plots. Default: bench-results/<time>.")
-  private Path outputDirectory = Path.of("bench-results", Long.toString(Instant.now().getEpochSecond()));
+  @Option(
+      names = "--output",
+      paramLabel = "DIRECTORY",
+      description = "Receives the report and plots. Default: bench-results/<time>.")
+  private Path outputDirectory =
+      Path.of("bench-results", Long.toString(Instant.now().getEpochSecond()));
 
   @Override
   public Integer call() throws IOException {
@@ -74,13 +79,17 @@ public final class BenchCommand implements Callable<Integer> {
     BenchmarkReport report;
     try (target) {
       if (configuration.isScaling() && target.getSystem() != SearchSystem.KAVRA) {
-        throw new ParameterException(spec.commandLine(), "the stand-in configurations need Kavra Search");
+        throw new ParameterException(
+            spec.commandLine(), "the stand-in configurations need Kavra Search");
       }
-      printLine("Using %s with directory %s".formatted(target.getSystem().getDisplayName(), target.getDirectory()));
+      printLine(
+          "Using %s with directory %s"
+              .formatted(target.getSystem().getDisplayName(), target.getDirectory()));
       target.startCluster();
       report = runBenchmark(target);
       ReportWriter.writeReport(report, outputDirectory);
-      printLine("\n" + TextReport.formatMarkdown(report) + "\nResults and plots: " + outputDirectory);
+      printLine(
+          "\n" + TextReport.formatMarkdown(report) + "\nResults and plots: " + outputDirectory);
     } catch (IllegalStateException | CompletionException e) {
       spec.commandLine().getErr().println("kavra bench: " + e.getMessage());
       return ExitCode.SOFTWARE;
@@ -89,7 +98,9 @@ public final class BenchCommand implements Callable<Integer> {
       return ExitCode.SOFTWARE;
     }
     target.deleteTemporaryDirectory();
-    return report.scaling() == null || report.scaling().missedLimits().isEmpty() ? ExitCode.OK : EXIT_MISSED_LIMIT;
+    return report.scaling() == null || report.scaling().missedLimits().isEmpty()
+        ? ExitCode.OK
+        : EXIT_MISSED_LIMIT;
   }
 
   private void validateOptions() {
@@ -113,22 +124,35 @@ public final class BenchCommand implements Callable<Integer> {
 
     long seed = trafficOptions.seed;
     CheckResults checks = new CheckResults();
-    LoadSettings settings = trafficOptions.createLoadSettings(configuration, target.getSystem(), targetOptions.index);
+    LoadSettings settings =
+        trafficOptions.createLoadSettings(configuration, target.getSystem(), targetOptions.index);
     TrafficRunner runner;
     ScalingResult scaling;
-    try (LoadGenerator generator = new LoadGenerator(settings, target.getClient(), state, checks, target::startMonitor, seed)) {
-      runner = new TrafficRunner(generator, trafficOptions, configuration, target.getSystem(), this::printLine);
+    try (LoadGenerator generator =
+        new LoadGenerator(
+            settings, target.getClient(), state, checks, target::startMonitor, seed)) {
+      runner =
+          new TrafficRunner(
+              generator, trafficOptions, configuration, target.getSystem(), this::printLine);
       scaling = runTraffic(runner, target);
     }
     index.saveState(state);
     if (!trafficOptions.skipsModel) {
       printLine("Comparing the index with the naive model");
       index.refreshIndex();
-      new ModelComparison(state, index::searchIndex, checks).compareIndex(Seeds.deriveSeed(seed, 0));
+      new ModelComparison(state, index::searchIndex, checks)
+          .compareIndex(Seeds.deriveSeed(seed, 0));
     }
-    String command = "kavra " + String.join(" ", spec.root().commandLine().getParseResult().originalArgs());
+    String command =
+        "kavra " + String.join(" ", spec.root().commandLine().getParseResult().originalArgs());
     return new BenchmarkReport(
-        new BenchmarkReport.Setup(command, target.getSystem(), settings.freshness(), listings.getListingCount(), listings.getSeed(), seed),
+        new BenchmarkReport.Setup(
+            command,
+            target.getSystem(),
+            settings.freshness(),
+            listings.getListingCount(),
+            listings.getSeed(),
+            seed),
         bulkLoad,
         runner.getRuns(),
         runner.getHighestRates(),
@@ -137,12 +161,15 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private ExpectedState createInitialState() {
-    int listingCount = Objects.requireNonNullElse(targetOptions.listingCount, configuration.listingCount);
+    int listingCount =
+        Objects.requireNonNullElse(targetOptions.listingCount, configuration.listingCount);
     return new ExpectedState(new ListingGenerator(trafficOptions.seed, listingCount));
   }
 
   private BulkLoad loadIndex(BenchmarkIndex index, ListingGenerator listings) {
-    printLine("Loading %,d listings with seed %d".formatted(listings.getListingCount(), listings.getSeed()));
+    printLine(
+        "Loading %,d listings with seed %d"
+            .formatted(listings.getListingCount(), listings.getSeed()));
     BulkLoad bulkLoad = index.loadIndex(listings, configuration);
     printLine(TextReport.formatBulkLoad(bulkLoad));
     return bulkLoad;
@@ -156,7 +183,12 @@ public final class BenchCommand implements Callable<Integer> {
       return null;
     }
     return runner.measureScenario(
-        new ScalingScenario(createScalingPlan(), target.getClient(), targetOptions.index, target.createResizer(), this::printLine));
+        new ScalingScenario(
+            createScalingPlan(),
+            target.getClient(),
+            targetOptions.index,
+            target.createResizer(),
+            this::printLine));
   }
 
   private ScalingPlan createScalingPlan() {
@@ -174,7 +206,10 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private static <E extends Enum<E>> E parseHyphenatedName(E[] values, String name) {
-    List<String> names = Arrays.stream(values).map(value -> value.name().toLowerCase(Locale.ROOT).replace('_', '-')).toList();
+    List<String> names =
+        Arrays.stream(values)
+            .map(value -> value.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+            .toList();
     if (!names.contains(name)) {
       throw new TypeConversionException("expected one of %s, got '%s'".formatted(names, name));
     }

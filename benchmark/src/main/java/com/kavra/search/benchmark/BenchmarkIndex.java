@@ -2,12 +2,12 @@ package com.kavra.search.benchmark;
 
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.check.ExpectedStateFile;
+import com.kavra.search.benchmark.deployment.SearchSystem;
+import com.kavra.search.benchmark.deployment.ServerMonitor;
 import com.kavra.search.benchmark.http.Json;
 import com.kavra.search.benchmark.http.RestClient;
 import com.kavra.search.benchmark.load.BulkLoader;
 import com.kavra.search.benchmark.report.BenchmarkReport.BulkLoad;
-import com.kavra.search.benchmark.target.SearchSystem;
-import com.kavra.search.benchmark.target.ServerMonitor;
 import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import java.io.IOException;
@@ -19,7 +19,8 @@ import java.util.Optional;
 /** Creates, loads and reuses the index under test. */
 final class BenchmarkIndex {
   /** The best of the settings in journal/benchmark-design.md. */
-  private static final Map<String, String> OPENSEARCH_SETTINGS = Map.of("index.number_of_shards", "1");
+  private static final Map<String, String> OPENSEARCH_SETTINGS =
+      Map.of("index.number_of_shards", "1");
 
   private static final int MAX_COPY_COUNT = 3;
 
@@ -45,7 +46,10 @@ final class BenchmarkIndex {
       waitUntilHealthy();
       state =
           Optional.of(ExpectedStateFile.readState(target.getStateFile()))
-              .filter(saved -> options.listingCount == null || options.listingCount == saved.getListings().getListingCount());
+              .filter(
+                  saved ->
+                      options.listingCount == null
+                          || options.listingCount == saved.getListings().getListingCount());
     }
     Files.deleteIfExists(target.getStateFile());
     return state;
@@ -60,13 +64,21 @@ final class BenchmarkIndex {
     if (exists()) {
       client.fetchBody("DELETE", path, "");
     }
-    int nodeCount = client.fetchJson("GET", "/_cluster/health", "").required("number_of_nodes").asInt();
+    int nodeCount =
+        client.fetchJson("GET", "/_cluster/health", "").required("number_of_nodes").asInt();
     Map<String, String> settings =
-        new LinkedHashMap<>(target.getSystem() == SearchSystem.KAVRA ? configuration.getKavraIndexSettings() : OPENSEARCH_SETTINGS);
-    settings.put("index.number_of_replicas", Integer.toString(Math.min(nodeCount, MAX_COPY_COUNT) - 1));
+        new LinkedHashMap<>(
+            target.getSystem() == SearchSystem.KAVRA
+                ? configuration.getKavraIndexSettings()
+                : OPENSEARCH_SETTINGS);
+    settings.put(
+        "index.number_of_replicas", Integer.toString(Math.min(nodeCount, MAX_COPY_COUNT) - 1));
     settings.putAll(options.indexSettings);
     client.fetchBody(
-        "PUT", path, "{\"settings\":%s,\"mappings\":%s}".formatted(Json.MAPPER.writeValueAsString(settings), Listing.MAPPINGS_JSON));
+        "PUT",
+        path,
+        "{\"settings\":%s,\"mappings\":%s}"
+            .formatted(Json.MAPPER.writeValueAsString(settings), Listing.MAPPINGS_JSON));
     waitUntilHealthy();
 
     ServerMonitor monitor = target.startMonitor();
@@ -90,6 +102,9 @@ final class BenchmarkIndex {
   }
 
   private void waitUntilHealthy() {
-    client.fetchBody("GET", "/_cluster/health?wait_for_status=green&wait_for_no_relocating_shards=true&timeout=240s", "");
+    client.fetchBody(
+        "GET",
+        "/_cluster/health?wait_for_status=green&wait_for_no_relocating_shards=true&timeout=240s",
+        "");
   }
 }

@@ -2,15 +2,15 @@ package com.kavra.search.benchmark;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.kavra.search.benchmark.deployment.ClusterDirectory;
+import com.kavra.search.benchmark.deployment.KavraCluster;
+import com.kavra.search.benchmark.deployment.LaunchSettings;
+import com.kavra.search.benchmark.deployment.LaunchedCluster;
+import com.kavra.search.benchmark.deployment.OpenSearchCluster;
+import com.kavra.search.benchmark.deployment.SearchSystem;
+import com.kavra.search.benchmark.deployment.ServerMonitor;
 import com.kavra.search.benchmark.http.RestClient;
 import com.kavra.search.benchmark.scaling.NodeResizer;
-import com.kavra.search.benchmark.target.ClusterDirectory;
-import com.kavra.search.benchmark.target.KavraCluster;
-import com.kavra.search.benchmark.target.LaunchSettings;
-import com.kavra.search.benchmark.target.LaunchedCluster;
-import com.kavra.search.benchmark.target.OpenSearchCluster;
-import com.kavra.search.benchmark.target.SearchSystem;
-import com.kavra.search.benchmark.target.ServerMonitor;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -36,12 +36,19 @@ final class Target implements AutoCloseable {
     this.directory = new ClusterDirectory(chooseDirectory(options).toAbsolutePath());
     if (options.urls.isEmpty()) {
       int nodeCount = Objects.requireNonNullElse(options.nodeCount, configuration.nodeCount);
-      LaunchSettings settings = new LaunchSettings(directory, nodeCount, options.basePort, options.getCores(), options.heap);
+      LaunchSettings settings =
+          new LaunchSettings(
+              directory, nodeCount, options.basePort, options.getCores(), options.heap);
       Path home = options.openSearchHome;
-      this.cluster = home == null ? new KavraCluster(settings) : new OpenSearchCluster(settings, home);
+      this.cluster =
+          home == null ? new KavraCluster(settings) : new OpenSearchCluster(settings, home);
       this.system = home == null ? SearchSystem.KAVRA : SearchSystem.OPENSEARCH;
       // Clients use only the nodes that exist from the start of a scenario to its end.
-      this.client = new RestClient(settings.getUrls(Math.min(nodeCount, Objects.requireNonNullElse(options.finalNodeCount, nodeCount))));
+      this.client =
+          new RestClient(
+              settings.getUrls(
+                  Math.min(
+                      nodeCount, Objects.requireNonNullElse(options.finalNodeCount, nodeCount))));
     } else {
       this.cluster = null;
       this.client = new RestClient(List.copyOf(options.urls));
@@ -75,7 +82,9 @@ final class Target implements AutoCloseable {
   }
 
   NodeResizer createResizer() {
-    return cluster instanceof KavraCluster kavra ? NodeResizer.createLocal(kavra) : NodeResizer.createManual();
+    return cluster instanceof KavraCluster kavra
+        ? NodeResizer.createLocal(kavra)
+        : NodeResizer.createManual();
   }
 
   /** Stops the nodes. After a failure this keeps a temporary directory, for the nodes' logs. */

@@ -2,7 +2,7 @@ package com.kavra.search.benchmark;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.kavra.search.benchmark.target.CoreList;
+import com.kavra.search.benchmark.deployment.CoreList;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,16 +14,24 @@ import picocli.CommandLine.Option;
 
 /** The options that choose the cluster and its index. */
 final class TargetOptions {
-  @Option(names = "--url", split = ",", paramLabel = "URL", description = "Nodes of a running cluster. Without it, a cluster is launched.")
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      description = "Nodes of a running cluster. Without it, a cluster is launched.")
   List<URI> urls = new ArrayList<>();
 
-  @Option(names = "--opensearch-home", paramLabel = "DIRECTORY", description = "Launch OpenSearch from this install directory instead of Kavra Search.")
+  @Option(
+      names = "--opensearch-home",
+      paramLabel = "DIRECTORY",
+      description = "Launch OpenSearch from this install directory instead of Kavra Search.")
   @Nullable Path openSearchHome;
 
   @Option(
       names = "--dir",
       paramLabel = "DIRECTORY",
-      description = "The cluster's directory, which is kept. With --url it gives the server's CPU, memory and disk. Default: a temporary one.")
+      description =
+          "The cluster's directory, which is kept. With --url it gives the server's CPU, memory and disk. Default: a temporary one.")
   @Nullable Path directory;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Nodes to launch.")
@@ -32,19 +40,34 @@ final class TargetOptions {
   @Option(names = "--peak-nodes", paramLabel = "N", description = "Nodes to grow to. Default: 160.")
   int peakNodeCount = 160;
 
-  @Option(names = "--final-nodes", paramLabel = "N", description = "Nodes to shrink to. Default: as --nodes.")
+  @Option(
+      names = "--final-nodes",
+      paramLabel = "N",
+      description = "Nodes to shrink to. Default: as --nodes.")
   @Nullable Integer finalNodeCount;
 
-  @Option(names = "--rollovers", paramLabel = "N", description = "Rollovers while scaling. Default: 1.")
+  @Option(
+      names = "--rollovers",
+      paramLabel = "N",
+      description = "Rollovers while scaling. Default: 1.")
   int rolloverCount = 1;
 
-  @Option(names = "--base-port", paramLabel = "PORT", description = "The first HTTP port. Default: 19200.")
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first HTTP port. Default: 19200.")
   int basePort = 19_200;
 
-  @Option(names = "--cores", paramLabel = "LIST", description = "Cores that the nodes divide, such as 0-11.")
+  @Option(
+      names = "--cores",
+      paramLabel = "LIST",
+      description = "Cores that the nodes divide, such as 0-11.")
   @Nullable String cores;
 
-  @Option(names = "--load-cores", paramLabel = "LIST", description = "Cores for the load generator.")
+  @Option(
+      names = "--load-cores",
+      paramLabel = "LIST",
+      description = "Cores for the load generator.")
   @Nullable String loadCores;
 
   @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's heap, such as 8g.")
@@ -53,16 +76,24 @@ final class TargetOptions {
   @Option(names = "--keep-running", description = "Leave the launched nodes running. Needs --dir.")
   boolean keepsRunning;
 
-  @Option(names = "--index", paramLabel = "NAME", description = "The index, which is deleted and loaded again. Default: kavra-bench.")
+  @Option(
+      names = "--index",
+      paramLabel = "NAME",
+      description = "The index, which is deleted and loaded again. Default: kavra-bench.")
   String index = "kavra-bench";
 
-  @Option(names = "--index-setting", paramLabel = "KEY=VALUE", description = "A setting of the new index, such as index.number_of_shards=3.")
+  @Option(
+      names = "--index-setting",
+      paramLabel = "KEY=VALUE",
+      description = "A setting of the new index, such as index.number_of_shards=3.")
   Map<String, String> indexSettings = new LinkedHashMap<>();
 
   @Option(names = "--listings", paramLabel = "N", description = "Listings to load.")
   @Nullable Integer listingCount;
 
-  @Option(names = "--reuse", description = "Keep the index that the last completed command left, if there is one.")
+  @Option(
+      names = "--reuse",
+      description = "Keep the index that the last completed command left, if there is one.")
   boolean reusesIndex;
 
   @Nullable CoreList getCores() {
@@ -70,20 +101,27 @@ final class TargetOptions {
   }
 
   void validateOptions() {
-    checkArgument(urls.isEmpty() || openSearchHome == null, "--url and --opensearch-home exclude each other");
+    checkArgument(
+        urls.isEmpty() || openSearchHome == null, "--url and --opensearch-home exclude each other");
     for (URI url : urls) {
       checkArgument(
           "http".equals(url.getScheme()) && url.getHost() != null && url.getPort() > 0,
-          "--url must have the form http://HOST:PORT, got %s", url);
+          "--url must have the form http://HOST:PORT, got %s",
+          url);
     }
     checkArgument(!keepsRunning || directory != null, "--keep-running needs --dir");
     checkArgument(
         loadCores == null || cores != null || !urls.isEmpty(),
         "--load-cores needs --cores, or the nodes would inherit the load generator's cores");
-    checkArgument(nodeCount == null || nodeCount > 0, "--nodes must be positive, got %s", nodeCount);
-    checkArgument(finalNodeCount == null || finalNodeCount > 0, "--final-nodes must be positive, got %s", finalNodeCount);
+    checkArgument(
+        nodeCount == null || nodeCount > 0, "--nodes must be positive, got %s", nodeCount);
+    checkArgument(
+        finalNodeCount == null || finalNodeCount > 0,
+        "--final-nodes must be positive, got %s",
+        finalNodeCount);
     checkArgument(
         index.matches("[a-z0-9][a-z0-9_-]*"),
-        "--index must consist of lowercase letters, digits, '-' and '_', got %s", index);
+        "--index must consist of lowercase letters, digits, '-' and '_', got %s",
+        index);
   }
 }

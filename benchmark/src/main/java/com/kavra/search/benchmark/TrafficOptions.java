@@ -2,10 +2,10 @@ package com.kavra.search.benchmark;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.load.Freshness;
 import com.kavra.search.benchmark.load.LoadSettings;
 import com.kavra.search.benchmark.load.Variant;
-import com.kavra.search.benchmark.target.SearchSystem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark;
 
+import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.load.LoadGenerator;
 import com.kavra.search.benchmark.load.RateSearch;
 import com.kavra.search.benchmark.load.RunResult;
@@ -9,7 +10,6 @@ import com.kavra.search.benchmark.load.Variant;
 import com.kavra.search.benchmark.report.TextReport;
 import com.kavra.search.benchmark.scaling.ScalingResult;
 import com.kavra.search.benchmark.scaling.ScalingScenario;
-import com.kavra.search.benchmark.target.SearchSystem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,7 +35,11 @@ final class TrafficRunner {
   private final Map<Variant, Double> highestRates = new LinkedHashMap<>();
 
   TrafficRunner(
-      LoadGenerator generator, TrafficOptions options, Configuration configuration, SearchSystem system, Consumer<String> progress) {
+      LoadGenerator generator,
+      TrafficOptions options,
+      Configuration configuration,
+      SearchSystem system,
+      Consumer<String> progress) {
     this.generator = generator;
     this.options = options;
     this.configuration = configuration;
@@ -48,7 +52,9 @@ final class TrafficRunner {
     Duration stage = options.getWarmUpDuration(system).dividedBy(WARM_UP_SHARES.size());
     if (!stage.isZero()) {
       for (double share : WARM_UP_SHARES) {
-        runPlan(new TrafficPlan(variant, Purpose.WARM_UP, share * getFirstRate(variant), stage), () -> false);
+        runPlan(
+            new TrafficPlan(variant, Purpose.WARM_UP, share * getFirstRate(variant), stage),
+            () -> false);
       }
     }
   }
@@ -59,17 +65,24 @@ final class TrafficRunner {
     for (Variant variant : options.getVariants(configuration)) {
       if (rates.isEmpty()) {
         RateSearch search =
-            new RateSearch(variant, Duration.ofSeconds(options.stepSeconds), duration, plan -> runPlan(plan, () -> false).isSustained());
+            new RateSearch(
+                variant,
+                Duration.ofSeconds(options.stepSeconds),
+                duration,
+                plan -> runPlan(plan, () -> false).isSustained());
         highestRates.put(variant, search.findRate(getFirstRate(variant)).orElse(0));
       } else if (!duration.isZero()) {
-        rates.forEach(rate -> runPlan(new TrafficPlan(variant, Purpose.FIXED_RATE, rate, duration), () -> false));
+        rates.forEach(
+            rate ->
+                runPlan(new TrafficPlan(variant, Purpose.FIXED_RATE, rate, duration), () -> false));
       }
     }
   }
 
   ScalingResult measureScenario(ScalingScenario scenario) {
     Variant variant = options.getVariants(configuration).getFirst();
-    TrafficPlan plan = new TrafficPlan(variant, Purpose.FIXED_RATE, getFirstRate(variant), MAX_SCENARIO_DURATION);
+    TrafficPlan plan =
+        new TrafficPlan(variant, Purpose.FIXED_RATE, getFirstRate(variant), MAX_SCENARIO_DURATION);
     return scenario.runScenario(shouldStop -> runPlan(plan, shouldStop));
   }
 

@@ -1,6 +1,6 @@
 package com.kavra.search.benchmark.load;
 
-import com.kavra.search.benchmark.target.ServerUsage;
+import com.kavra.search.benchmark.deployment.ServerUsage;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,6 +81,7 @@ public record RunResult(
   }
 
   RunResult withMissedLimits(List<String> limits) {
-    return new RunResult(variant, purpose, rate, seconds, traffic, windows, generator, server, limits);
+    return new RunResult(
+        variant, purpose, rate, seconds, traffic, windows, generator, server, limits);
   }
 }

@@ -2,12 +2,12 @@ package com.kavra.search.benchmark.report;
 
 import com.kavra.search.benchmark.check.Check;
 import com.kavra.search.benchmark.check.CheckResults;
+import com.kavra.search.benchmark.deployment.SearchSystem;
+import com.kavra.search.benchmark.deployment.ServerUsage;
 import com.kavra.search.benchmark.load.Freshness;
 import com.kavra.search.benchmark.load.RunResult;
 import com.kavra.search.benchmark.load.Variant;
 import com.kavra.search.benchmark.scaling.ScalingResult;
-import com.kavra.search.benchmark.target.SearchSystem;
-import com.kavra.search.benchmark.target.ServerUsage;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -2,13 +2,13 @@ package com.kavra.search.benchmark.report;
 
 import com.google.common.base.Ascii;
 import com.kavra.search.benchmark.check.CheckResults;
+import com.kavra.search.benchmark.deployment.ServerUsage;
 import com.kavra.search.benchmark.load.RequestClass;
 import com.kavra.search.benchmark.load.RunResult;
 import com.kavra.search.benchmark.load.RunResult.Latency;
 import com.kavra.search.benchmark.load.RunResult.Traffic;
 import com.kavra.search.benchmark.load.TrafficPlan.Purpose;
 import com.kavra.search.benchmark.scaling.ScalingResult;
-import com.kavra.search.benchmark.target.ServerUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,31 +25,54 @@ public final class TextReport {
   /** Returns one line that sums up {@code run}. */
   public static String formatProgressLine(RunResult run) {
     List<String> parts = new ArrayList<>();
-    for (RequestClass requestClass : List.of(RequestClass.SIMPLE_SEARCH, RequestClass.EXPENSIVE_SEARCH, RequestClass.WRITE)) {
+    for (RequestClass requestClass :
+        List.of(RequestClass.SIMPLE_SEARCH, RequestClass.EXPENSIVE_SEARCH, RequestClass.WRITE)) {
       Traffic traffic = run.getTraffic(requestClass);
       if (traffic.successCount() > 0) {
         parts.add(
             "%s %.0f/s %s ms"
-                .formatted(requestClass.getLabel(), traffic.successCount() / run.seconds(), formatLatency(traffic.latency())));
+                .formatted(
+                    requestClass.getLabel(),
+                    traffic.successCount() / run.seconds(),
+                    formatLatency(traffic.latency())));
       }
     }
-    parts.add("server %.1f cores %.0f us/op".formatted(run.server().cpuSeconds() / run.seconds(), run.getServerCpuMicrosPerOperation()));
-    parts.add("generator %.1f cores lag p99 %.1f ms".formatted(run.generator().cpuCores(), run.generator().sendLag().p99()));
+    parts.add(
+        "server %.1f cores %.0f us/op"
+            .formatted(
+                run.server().cpuSeconds() / run.seconds(), run.getServerCpuMicrosPerOperation()));
+    parts.add(
+        "generator %.1f cores lag p99 %.1f ms"
+            .formatted(run.generator().cpuCores(), run.generator().sendLag().p99()));
     return "%s %s at %.0f/s for %.0f s: %s: %s"
-        .formatted(run.variant().getName(), formatName(run.purpose()), run.rate(), run.seconds(), String.join("; ", parts), formatVerdict(run));
+        .formatted(
+            run.variant().getName(),
+            formatName(run.purpose()),
+            run.rate(),
+            run.seconds(),
+            String.join("; ", parts),
+            formatVerdict(run));
   }
 
   /** Returns the report without its plots. */
   public static String formatMarkdown(BenchmarkReport report) {
     BenchmarkReport.Setup setup = report.setup();
     List<String> lines = new ArrayList<>();
-    lines.add("# %s, %,d listings%n".formatted(setup.system().getDisplayName(), setup.listingCount()));
+    lines.add(
+        "# %s, %,d listings%n".formatted(setup.system().getDisplayName(), setup.listingCount()));
     lines.add("    " + setup.command() + "\n");
-    lines.add("Corpus seed %d, traffic seed %d.%n".formatted(setup.corpusSeed(), setup.trafficSeed()));
+    lines.add(
+        "Corpus seed %d, traffic seed %d.%n".formatted(setup.corpusSeed(), setup.trafficSeed()));
     if (report.bulkLoad() != null) {
       lines.add(formatBulkLoad(report.bulkLoad()) + "\n");
     }
-    report.highestRates().forEach((variant, rate) -> lines.add("Highest sustained rate of `%s`: **%,.0f/s**.%n".formatted(variant.getName(), rate)));
+    report
+        .highestRates()
+        .forEach(
+            (variant, rate) ->
+                lines.add(
+                    "Highest sustained rate of `%s`: **%,.0f/s**.%n"
+                        .formatted(variant.getName(), rate)));
     List<RunResult> runs = selectReportedRuns(report);
     appendLatencyTable(runs, lines);
     appendResourceTable(runs, lines);
@@ -62,14 +85,19 @@ public final class TextReport {
 
   public static String formatBulkLoad(BenchmarkReport.BulkLoad load) {
     return "Bulk load: %,.0f listings/s (%.0f s), %.0f s of server CPU, %.2f GB on disk."
-        .formatted(load.listingsPerSecond(), load.seconds(), load.server().cpuSeconds(), load.server().diskBytes() / GIGABYTE);
+        .formatted(
+            load.listingsPerSecond(),
+            load.seconds(),
+            load.server().cpuSeconds(),
+            load.server().diskBytes() / GIGABYTE);
   }
 
   /** Returns the full-length runs, or the steps if the search made no confirmation. */
   static List<RunResult> selectReportedRuns(BenchmarkReport report) {
     List<RunResult> fullRuns =
         report.runs().stream()
-            .filter(run -> run.purpose() == Purpose.CONFIRMATION || run.purpose() == Purpose.FIXED_RATE)
+            .filter(
+                run -> run.purpose() == Purpose.CONFIRMATION || run.purpose() == Purpose.FIXED_RATE)
             .toList();
     return fullRuns.isEmpty()
         ? report.runs().stream().filter(run -> run.purpose() == Purpose.STEP).toList()
@@ -114,7 +142,9 @@ public final class TextReport {
                   formatRunName(run),
                   server.cpuSeconds() / run.seconds(),
                   run.getServerCpuMicrosPerOperation(),
-                  run.getSearchCount() == 0 ? 0 : server.shardSearchCpuSeconds() * 1e6 / run.getSearchCount(),
+                  run.getSearchCount() == 0
+                      ? 0
+                      : server.shardSearchCpuSeconds() * 1e6 / run.getSearchCount(),
                   server.residentBytes() / GIGABYTE,
                   server.anonymousBytes() / GIGABYTE,
                   server.diskBytes() / GIGABYTE,
@@ -127,7 +157,10 @@ public final class TextReport {
 
   private static void appendScaling(ScalingResult scaling, List<String> lines) {
     lines.add("\n## Scaling\n");
-    scaling.events().forEach(event -> lines.add("- %.0f s: %s".formatted(event.seconds(), event.description())));
+    scaling
+        .events()
+        .forEach(
+            event -> lines.add("- %.0f s: %s".formatted(event.seconds(), event.description())));
     lines.add(scaling.missedLimits().isEmpty() ? "\nEvery limit was met." : "\nMissed limits:\n");
     scaling.missedLimits().forEach(limit -> lines.add("- " + limit));
   }
@@ -140,19 +173,33 @@ public final class TextReport {
     for (CheckResults.Summary check : report.checks()) {
       boolean isWaived = report.isWaived(check.check());
       String name = formatName(check.check());
-      lines.add("| %s | %,d | %,d%s |".formatted(name, check.runCount(), check.failureCount(), isWaived ? " (waived)" : ""));
+      lines.add(
+          "| %s | %,d | %,d%s |"
+              .formatted(
+                  name, check.runCount(), check.failureCount(), isWaived ? " (waived)" : ""));
       if (!isWaived) {
         // Indented as code, because an example quotes the server's response.
-        check.examples().forEach(example -> examples.add("\n    %s: %s".formatted(name, Ascii.truncate(example, 3_000, "...").replace('\n', ' '))));
+        check
+            .examples()
+            .forEach(
+                example ->
+                    examples.add(
+                        "\n    %s: %s"
+                            .formatted(
+                                name, Ascii.truncate(example, 3_000, "...").replace('\n', ' '))));
       }
     }
-    lines.add(report.hasWrongAnswers() ? "\n**Wrong answers**, for example:" : "\nNo wrong answer.");
+    lines.add(
+        report.hasWrongAnswers() ? "\n**Wrong answers**, for example:" : "\nNo wrong answer.");
     lines.addAll(examples);
   }
 
   private static String formatVerdict(RunResult run) {
-    String verdict = run.isSustained() ? "sustained" : "missed, " + String.join(", ", run.missedLimits());
-    return run.generator().sendLag().p99() > MAX_SEND_LAG_P99_MILLIS ? verdict + " (the load generator fell behind)" : verdict;
+    String verdict =
+        run.isSustained() ? "sustained" : "missed, " + String.join(", ", run.missedLimits());
+    return run.generator().sendLag().p99() > MAX_SEND_LAG_P99_MILLIS
+        ? verdict + " (the load generator fell behind)"
+        : verdict;
   }
 
   static String formatRunName(RunResult run) {

@@ -1,8 +1,10 @@
 package com.kavra.search.benchmark.scaling;
 
-import com.kavra.search.benchmark.target.KavraCluster;
+import com.kavra.search.benchmark.deployment.KavraCluster;
 
-/** Changes the number of nodes. The scenario itself waits until the cluster map shows the change. */
+/**
+ * Changes the number of nodes. The scenario itself waits until the cluster map shows the change.
+ */
 public interface NodeResizer {
   void resizeCluster(int currentNodeCount, int targetNodeCount);
 

@@ -2,7 +2,7 @@ package com.kavra.search.benchmark.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.kavra.search.benchmark.target.ServerUsage;
+import com.kavra.search.benchmark.deployment.ServerUsage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

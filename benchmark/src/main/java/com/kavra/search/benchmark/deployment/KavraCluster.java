@@ -1,0 +1,67 @@
+package com.kavra.search.benchmark.deployment;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Runs Kavra Search through {@code kavra cluster}, as an operator would. */
+public final class KavraCluster implements LaunchedCluster {
+  private static final String LAUNCHER_PROPERTY = "kavra.launcher";
+
+  private final LaunchSettings settings;
+
+  public KavraCluster(LaunchSettings settings) {
+    this.settings = settings;
+  }
+
+  @Override
+  public void startNodes() {
+    List<String> arguments = new ArrayList<>();
+    arguments.addAll(List.of("--nodes", Integer.toString(settings.nodeCount())));
+    arguments.addAll(List.of("--base-port", Integer.toString(settings.basePort())));
+    if (settings.cores() != null) {
+      arguments.addAll(List.of("--cores", settings.cores().toString()));
+    }
+    if (settings.heap() != null) {
+      arguments.addAll(List.of("--heap", settings.heap()));
+    }
+    runClusterCommand("start", arguments);
+  }
+
+  /** Returns when the new nodes have joined. */
+  public void addNodes(int count) {
+    runClusterCommand("add", List.of("--nodes", Integer.toString(count)));
+  }
+
+  /** Drains and stops the nodes with indexes from {@code first}, inclusive, to {@code end}. */
+  public void removeNodes(int first, int end) {
+    String names =
+        IntStream.range(first, end)
+            .mapToObj(ClusterDirectory::getNodeName)
+            .collect(Collectors.joining(","));
+    runClusterCommand("remove", List.of("--node", names));
+  }
+
+  @Override
+  public void stopNodes() {
+    if (!settings.directory().findNodeProcesses().isEmpty()) {
+      runClusterCommand("stop", List.of());
+    }
+  }
+
+  private void runClusterCommand(String subcommand, List<String> arguments) {
+    String launcher = System.getProperty(LAUNCHER_PROPERTY);
+    if (launcher == null) {
+      throw new IllegalStateException(
+          "system property %s must be the path of bin/kavra; run through that script or pass --url"
+              .formatted(LAUNCHER_PROPERTY));
+    }
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                launcher, "cluster", subcommand, "--dir", settings.directory().path().toString()));
+    command.addAll(arguments);
+    Commands.runCommand(command);
+  }
+}
