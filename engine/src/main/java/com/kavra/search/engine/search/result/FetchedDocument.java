@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored data of one hit.
  *
+ * @param version 0 unless the request asks for it; likewise {@code seqNo}
  * @param source the filtered {@code _source}; null if the request does not fetch it
  * @param highlights fragments by field name, in the order of the request; empty if there are none
  */

@@ -1,0 +1,123 @@
+package com.kavra.search.engine.search;
+
+import com.kavra.search.engine.search.aggregation.AggregationPlan;
+import com.kavra.search.engine.search.highlight.Highlighter;
+import com.kavra.search.engine.search.plan.CostEstimator;
+import com.kavra.search.engine.search.plan.QueryCompiler;
+import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.plan.WeightTable;
+import com.kavra.search.engine.search.sort.SortPlan;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.model.search.SearchRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A search request, resolved against the schema of one index. Immutable and thread-safe. */
+public final class CompiledSearch {
+  private final SearchRequest request;
+  private final IndexId indexId;
+  private final SortPlan sort;
+  private final QueryPlan query;
+  private final QueryPlan postFilter;
+  private final List<AggregationPlan> aggregations;
+  private final WeightTable weights = new WeightTable();
+  private final @Nullable Highlighter highlighter;
+
+  private CompiledSearch(
+      SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis) {
+    this.request = request;
+    this.indexId = indexId;
+    QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis);
+    sort = SortPlan.compile(request, schema.mapping());
+    query =
+        sort.needsScores() && request.from() + request.size() > 0
+            ? compiler.compileScoring(request.query())
+            : compiler.compileFilter(request.query());
+    postFilter =
+        request.postFilter() == null
+            ? new QueryPlan.All()
+            : compiler.compileFilter(request.postFilter());
+    aggregations = AggregationPlan.compileAll(request.aggregations(), schema.mapping(), compiler);
+    highlighter =
+        request.highlight() == null ? null : new Highlighter(request.highlight(), schema, query);
+  }
+
+  /**
+   * Compiles {@code request}, or throws a 400 that names what the schema does not support.
+   *
+   * @param nowMillis the value of {@code now} in date math, the same on every node
+   */
+  public static CompiledSearch compile(
+      SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis) {
+    return new CompiledSearch(request, indexId, schema, nowMillis);
+  }
+
+  public SearchRequest getRequest() {
+    return request;
+  }
+
+  /** Returns the statistics that scoring needs, in an order that is the same on every node. */
+  public List<StatisticsKey> getStatisticsKeys() {
+    return weights.getKeys();
+  }
+
+  /**
+   * Returns roughly how many documents or postings the search visits, each for a few nanoseconds.
+   *
+   * @param statistics the values of {@link #getStatisticsKeys}
+   * @param documentCount the number of live documents in the index
+   */
+  public long estimateCost(long[] statistics, long documentCount) {
+    CostEstimator estimator = new CostEstimator(weights, statistics, documentCount);
+    double matchCount = estimator.estimateMatchCount(query);
+    double cost = estimator.estimateLoadCost(query) + estimator.estimateLoadCost(postFilter);
+    boolean visitsAllMatches =
+        !aggregations.isEmpty()
+            || request.trackTotalHitsUpTo() == SearchRequest.TRACK_ALL_HITS
+            || request.trackScores();
+    // Top hits skip most matches, at least when there are many.
+    cost +=
+        visitsAllMatches
+            ? matchCount * (1 + countAggregations(request.aggregations()))
+            : matchCount / 16;
+    return (long) cost + 64L * (request.from() + request.size());
+  }
+
+  IndexId getIndexId() {
+    return indexId;
+  }
+
+  SortPlan getSort() {
+    return sort;
+  }
+
+  QueryPlan getQuery() {
+    return query;
+  }
+
+  QueryPlan getPostFilter() {
+    return postFilter;
+  }
+
+  List<AggregationPlan> getAggregations() {
+    return aggregations;
+  }
+
+  WeightTable getWeights() {
+    return weights;
+  }
+
+  @Nullable Highlighter getHighlighter() {
+    return highlighter;
+  }
+
+  private static int countAggregations(List<Aggregation> aggregations) {
+    int count = aggregations.size();
+    for (Aggregation aggregation : aggregations) {
+      count += countAggregations(aggregation.subAggregations());
+    }
+    return count;
+  }
+}

@@ -1,0 +1,60 @@
+package com.kavra.search.engine.search;
+
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.highlight.Highlighter;
+import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.scheduler.TimeSlice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Reads the stored data of hits, and highlights it. */
+final class FetchTask implements ResumableTask<List<FetchedDocument>> {
+  private final CompiledSearch search;
+  private final List<Leaf> leaves;
+  private final List<RankedHit> hits;
+  private final List<FetchedDocument> documents;
+
+  FetchTask(CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits) {
+    this.search = search;
+    this.leaves = snapshot.getLeaves();
+    this.hits = hits;
+    this.documents = new ArrayList<>(hits.size());
+  }
+
+  @Override
+  public boolean run(TimeSlice slice) {
+    int documentsPerStep = search.getHighlighter() == null ? 16 : 1;
+    while (documents.size() < hits.size()) {
+      documents.add(fetchDocument(hits.get(documents.size()).address()));
+      if (documents.size() % documentsPerStep == 0 && slice.isExpired()) {
+        break;
+      }
+    }
+    return documents.size() == hits.size();
+  }
+
+  @Override
+  public List<FetchedDocument> getResult() {
+    return documents;
+  }
+
+  private FetchedDocument fetchDocument(long address) {
+    SearchRequest request = search.getRequest();
+    Highlighter highlighter = search.getHighlighter();
+    Leaf leaf = leaves.get(TopHits.getLeafIndex(address));
+    int document = TopHits.getDocument(address);
+    byte[] source =
+        request.source().fetch() || highlighter != null ? leaf.getSource(document) : null;
+    return new FetchedDocument(
+        leaf.getId(document),
+        request.version() ? leaf.getVersion(document) : 0,
+        request.seqNoPrimaryTerm() ? leaf.getSequenceNumber(document) : 0,
+        source != null && request.source().fetch() ? request.source().apply(source) : null,
+        source != null && highlighter != null ? highlighter.highlight(source) : Map.of());
+  }
+}

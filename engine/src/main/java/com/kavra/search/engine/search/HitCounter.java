@@ -1,0 +1,37 @@
+package com.kavra.search.engine.search;
+
+import com.kavra.search.model.search.SearchRequest;
+
+/** Counts the hits of one search over a snapshot, up to a limit. Not thread-safe. */
+final class HitCounter {
+  private final long limit;
+  private long count;
+  private boolean isExact = true;
+
+  /** Creates a counter that is exact up to {@code limit}, which is negative for no count. */
+  HitCounter(int limit) {
+    this.limit = limit == SearchRequest.TRACK_ALL_HITS ? Long.MAX_VALUE - 1 : limit;
+  }
+
+  /** Returns how many more hits would put the count past the limit; 0 or less if it is past. */
+  long getRemainingCount() {
+    return limit + 1 - count;
+  }
+
+  void addHits(int hitCount) {
+    count += hitCount;
+  }
+
+  /** Records that some hits may have been left uncounted. */
+  void markInexact() {
+    isExact = false;
+  }
+
+  long getCount() {
+    return count;
+  }
+
+  boolean isExact() {
+    return isExact;
+  }
+}

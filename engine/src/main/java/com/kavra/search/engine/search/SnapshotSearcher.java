@@ -1,0 +1,44 @@
+package com.kavra.search.engine.search;
+
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.QueryResult;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+
+/**
+ * Runs searches over snapshots. Thread-safe. The caller retains the snapshot for as long as it runs
+ * a task, and from a search until the fetch of its hits (I5).
+ */
+public interface SnapshotSearcher {
+  /** Counts the live documents of {@code partitions}; the result is parallel to {@code keys}. */
+  ResumableTask<long[]> startStatistics(
+      List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions);
+
+  /**
+   * Passes every statistic of every text field to {@code visitor} once, with the value that {@link
+   * #startStatistics} gives. Terms whose frequency is 0 are left out. Reads all postings, and does
+   * not yield.
+   */
+  void visitStatistics(
+      IndexSchema schema,
+      EngineSnapshot snapshot,
+      Predicate<PartitionId> partitions,
+      ObjLongConsumer<StatisticsKey> visitor);
+
+  /**
+   * Finds the best hits, counts hits and aggregates. Every hit has source ordinal 0.
+   *
+   * @param statistics the cluster-wide values of {@link CompiledSearch#getStatisticsKeys}
+   */
+  ResumableTask<QueryResult> startSearch(
+      CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope);
+
+  /** Reads the documents of {@code hits}, which a search of {@code snapshot} returned. */
+  ResumableTask<List<FetchedDocument>> startFetch(
+      CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits);
+}

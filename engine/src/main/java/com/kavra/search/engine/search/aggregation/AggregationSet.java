@@ -1,0 +1,102 @@
+package com.kavra.search.engine.search.aggregation;
+
+import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.search.plan.LeafBinder;
+import com.kavra.search.engine.search.result.PartialAggregation;
+import com.kavra.search.model.search.Aggregation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The aggregators of sibling aggregations. Not thread-safe. */
+public final class AggregationSet {
+  /** The parent buckets of a batch at the top level. Never written. */
+  static final int[] ROOT_PARENTS = new int[Scratch.BATCH_SIZE];
+
+  private final Aggregator[] aggregators;
+  private final boolean showsEmptyTerms;
+
+  /** Creates the top-level aggregators of one search. */
+  public AggregationSet(List<AggregationPlan> plans) {
+    this(plans, new BucketBudget());
+  }
+
+  AggregationSet(List<AggregationPlan> plans, BucketBudget budget) {
+    aggregators = new Aggregator[plans.size()];
+    boolean hasEmptyTerms = false;
+    for (int i = 0; i < aggregators.length; i++) {
+      AggregationPlan plan = plans.get(i);
+      hasEmptyTerms |= plan.showsEmptyTerms();
+      aggregators[i] =
+          switch (plan.definition()) {
+            case Aggregation.Metric _ -> new MetricAggregator(plan, budget);
+            case Aggregation.Terms terms -> new TermsAggregator(plan, terms, budget);
+            case Aggregation.Histogram histogram ->
+                new HistogramAggregator(plan, histogram, budget);
+            case Aggregation.Range range -> new RangeAggregator(plan, range, budget);
+            case Aggregation.Filter _ -> new FilterAggregator(plan, budget);
+          };
+    }
+    showsEmptyTerms = hasEmptyTerms;
+  }
+
+  public boolean isEmpty() {
+    return aggregators.length == 0;
+  }
+
+  public int getSize() {
+    return aggregators.length;
+  }
+
+  /** Returns whether {@link #collectEmptyTerms} must be called with every live document. */
+  public boolean showsEmptyTerms() {
+    return showsEmptyTerms;
+  }
+
+  /** Directs later calls to a leaf. It may be repeated after the leaf's context was suspended. */
+  public void startLeaf(LeafBinder binder) {
+    for (Aggregator aggregator : aggregators) {
+      aggregator.startLeaf(binder);
+    }
+  }
+
+  /** Adds a batch of matching documents at the top level. */
+  public void collect(int[] documents, int count, Scratch scratch) {
+    collect(documents, ROOT_PARENTS, count, scratch);
+  }
+
+  void collect(int[] documents, int[] parents, int count, Scratch scratch) {
+    for (Aggregator aggregator : aggregators) {
+      aggregator.collect(documents, parents, count, scratch);
+    }
+  }
+
+  /** Notes the terms of a batch of live documents. */
+  public void collectEmptyTerms(int[] documents, int count, Scratch scratch) {
+    for (Aggregator aggregator : aggregators) {
+      aggregator.collectEmptyTerms(documents, count, scratch);
+    }
+  }
+
+  /** Completes the current leaf. */
+  public void finishLeaf() {
+    for (Aggregator aggregator : aggregators) {
+      aggregator.finishLeaf();
+    }
+  }
+
+  /** Returns the top-level results. */
+  public List<PartialAggregation> build(boolean isOnlyResult) {
+    return build(0, isOnlyResult);
+  }
+
+  List<PartialAggregation> build(int parent, boolean isOnlyResult) {
+    if (isEmpty()) {
+      return List.of();
+    }
+    List<PartialAggregation> results = new ArrayList<>(aggregators.length);
+    for (Aggregator aggregator : aggregators) {
+      results.add(aggregator.build(parent, isOnlyResult));
+    }
+    return results;
+  }
+}

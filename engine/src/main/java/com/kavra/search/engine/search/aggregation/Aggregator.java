@@ -1,0 +1,35 @@
+package com.kavra.search.engine.search.aggregation;
+
+import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.search.plan.LeafBinder;
+import com.kavra.search.engine.search.result.PartialAggregation;
+
+/**
+ * The state of one requested aggregation in one search, for all buckets of its parent. Parent
+ * buckets are numbered from 0; at the top level there is only bucket 0. Not thread-safe.
+ */
+abstract class Aggregator {
+  final AggregationPlan plan;
+
+  Aggregator(AggregationPlan plan) {
+    this.plan = plan;
+  }
+
+  /** Directs later calls to a leaf. It may be repeated after the leaf's context was suspended. */
+  abstract void startLeaf(LeafBinder binder);
+
+  /** Adds {@code documents[i]} to parent bucket {@code parents[i]}. It changes neither array. */
+  abstract void collect(int[] documents, int[] parents, int count, Scratch scratch);
+
+  /** Notes the terms of live documents, whether or not they match the query. */
+  void collectEmptyTerms(int[] documents, int count, Scratch scratch) {}
+
+  void finishLeaf() {}
+
+  /**
+   * Returns the state of one parent bucket. No document is collected afterwards.
+   *
+   * @param isOnlyResult whether buckets that cannot be in the response may be left out
+   */
+  abstract PartialAggregation build(int parent, boolean isOnlyResult);
+}

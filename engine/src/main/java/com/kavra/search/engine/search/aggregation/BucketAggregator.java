@@ -1,0 +1,69 @@
+package com.kavra.search.engine.search.aggregation;
+
+import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.search.result.PartialAggregation;
+import com.kavra.search.engine.search.result.SortValue;
+import org.apache.lucene.util.ArrayUtil;
+
+/** An aggregator that numbers its own buckets from 0, counts their documents, and has children. */
+abstract class BucketAggregator extends Aggregator {
+  final AggregationSet children;
+  private final BucketBudget budget;
+  private long[] docCounts = new long[0];
+  private int bucketCount;
+
+  BucketAggregator(AggregationPlan plan, BucketBudget budget) {
+    super(plan);
+    this.budget = budget;
+    this.children = new AggregationSet(plan.children(), budget);
+  }
+
+  @Override
+  void collectEmptyTerms(int[] documents, int count, Scratch scratch) {
+    children.collectEmptyTerms(documents, count, scratch);
+  }
+
+  @Override
+  void finishLeaf() {
+    children.finishLeaf();
+  }
+
+  final int getBucketCount() {
+    return bucketCount;
+  }
+
+  /** Creates empty buckets until there are at least {@code count}. */
+  final void ensureBucketCount(long count) {
+    if (count > bucketCount) {
+      budget.addBuckets(count - bucketCount);
+      bucketCount = (int) count;
+      docCounts = ArrayUtil.grow(docCounts, bucketCount);
+    }
+  }
+
+  final long getDocCount(int bucket) {
+    return bucket < bucketCount ? docCounts[bucket] : 0;
+  }
+
+  final void addDocCount(int bucket, long docCount) {
+    docCounts[bucket] += docCount;
+  }
+
+  /** Returns a batch whose rows are counted in their buckets and passed to the children. */
+  final RowBatch openBucketRows(Scratch scratch) {
+    return new RowBatch(
+        scratch,
+        (documents, buckets, _, count) -> {
+          for (int i = 0; i < count; i++) {
+            docCounts[buckets[i]]++;
+          }
+          children.collect(documents, buckets, count, scratch);
+        });
+  }
+
+  final PartialAggregation.PartialBucket buildBucket(
+      SortValue key, int bucket, boolean isOnlyResult) {
+    return new PartialAggregation.PartialBucket(
+        key, getDocCount(bucket), children.build(bucket, isOnlyResult));
+  }
+}

@@ -1,0 +1,83 @@
+package com.kavra.search.engine.search.aggregation;
+
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.postings.KeywordOrdinals;
+import com.kavra.search.engine.search.result.ValueFormat;
+import com.kavra.search.engine.search.sort.SortPlan;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldOptions;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.query.Scalar;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The field that an aggregation reads. Immutable.
+ *
+ * @param field for an unmapped field, one of the type of {@code missing} that no document has
+ * @param missing the value of documents without one; null if they are skipped
+ */
+public record FieldValues(FieldMapping field, ValueFormat format, @Nullable Scalar missing) {
+  /** Receives values, with the document and the parent bucket of each. */
+  interface Consumer {
+    /** The values of one document and parent bucket are adjacent, and in monotonic order. */
+    void accept(int[] documents, int[] parents, long[] values, int count);
+  }
+
+  static FieldValues resolve(Mapping mapping, String fieldName, @Nullable Scalar missing) {
+    FieldMapping field = mapping.findField(fieldName);
+    if (field == null && fieldName.startsWith("_")) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "aggregations do not support field [%s]", fieldName);
+    }
+    if (field == null) {
+      FieldType type =
+          switch (missing) {
+            case Scalar.Text _ -> FieldType.KEYWORD;
+            case Scalar.Bool _ -> FieldType.BOOLEAN;
+            case Scalar.Integral _ -> FieldType.LONG;
+            case null, default -> FieldType.DOUBLE;
+          };
+      FieldMapping substitute = new FieldMapping(0, fieldName, type, FieldOptions.DEFAULTS, null);
+      return new FieldValues(
+          substitute,
+          missing == null ? ValueFormat.UNMAPPED : ValueFormat.forField(substitute),
+          missing);
+    }
+    SortPlan.checkHasDocValues(field);
+    FieldValues values = new FieldValues(field, ValueFormat.forField(field), missing);
+    if (missing != null && field.type().isNumeric()) {
+      values.encodeValue(missing); // Reports an invalid value before the search starts.
+    }
+    return values;
+  }
+
+  /** Returns the encoding of a request's value in a numeric field, or throws a 400. */
+  long encodeValue(Scalar value) {
+    if (field.type() == FieldType.DATE && value instanceof Scalar.Integral(long millis)) {
+      return millis;
+    }
+    try {
+      return field.encodeValue(value.asText());
+    } catch (IllegalArgumentException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "[%s] is not a value of field [%s] of type [%s]: %s",
+          value.asText(), field.name(), field.type(), e.getMessage());
+    }
+  }
+
+  /** Returns the reader for a leaf; see {@link LeafContext} for suspension. */
+  ValueReader openReader(LeafContext context) {
+    if (field.type().isNumeric()) {
+      return new ValueReader.OfColumn(
+          context.getLeaf().getColumn(field.name()),
+          missing != null,
+          missing == null ? 0 : encodeValue(missing));
+    }
+    return new ValueReader.OfKeywords(
+        context.getValue(new KeywordOrdinals.Key(field.name())),
+        missing == null ? null : new BytesRef(missing.asText()));
+  }
+}

@@ -1,0 +1,125 @@
+package com.kavra.search.engine.search.aggregation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.ValueFormat;
+import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.search.Aggregation;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefHash;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers the distinct values of a terms aggregation from 0, across leaves. Not thread-safe. */
+abstract sealed class TermKeys {
+  static TermKeys create(FieldValues values, Aggregation.Terms definition) {
+    return values.field().type().isNumeric()
+        ? new OfNumbers(values, definition)
+        : new OfKeywords(definition);
+  }
+
+  void startLeaf(ValueReader reader) {}
+
+  /** Returns the id of a value of the current leaf, or {@link KeyedAggregator#EXCLUDED}. */
+  abstract int getKeyId(long value);
+
+  abstract SortValue getKey(int keyId);
+
+  /** Compares two keys without creating them. */
+  abstract int compareKeys(int leftId, int rightId);
+
+  private static <T> Predicate<T> createSelector(
+      Aggregation.Terms definition, Function<Scalar, T> converter) {
+    Set<T> excluded = definition.exclude().stream().map(converter).collect(Collectors.toSet());
+    if (definition.include() == null) {
+      return excluded.isEmpty() ? _ -> true : value -> !excluded.contains(value);
+    }
+    Set<T> included = definition.include().stream().map(converter).collect(Collectors.toSet());
+    return value -> included.contains(value) && !excluded.contains(value);
+  }
+
+  private static final class OfNumbers extends TermKeys {
+    private final FieldValues values;
+    private final @Nullable Predicate<Long> selector;
+    private final LongKeys keys = new LongKeys();
+
+    OfNumbers(FieldValues values, Aggregation.Terms definition) {
+      this.values = values;
+      boolean selectsAll = definition.include() == null && definition.exclude().isEmpty();
+      this.selector = selectsAll ? null : createSelector(definition, values::encodeValue);
+    }
+
+    @Override
+    int getKeyId(long value) {
+      return selector == null || selector.test(value)
+          ? keys.getOrAssignId(value)
+          : KeyedAggregator.EXCLUDED;
+    }
+
+    @Override
+    SortValue getKey(int keyId) {
+      return values.format().kind() == ValueFormat.Kind.DECIMAL
+          ? new SortValue.OfDouble(values.field().decodeValue(keys.getKey(keyId)))
+          : new SortValue.OfLong(keys.getKey(keyId));
+    }
+
+    @Override
+    int compareKeys(int leftId, int rightId) {
+      return Long.compare(keys.getKey(leftId), keys.getKey(rightId));
+    }
+  }
+
+  private static final class OfKeywords extends TermKeys {
+    private final Predicate<BytesRef> selector;
+    private final BytesRefHash terms = new BytesRefHash();
+    private ValueReader.@Nullable OfKeywords reader;
+
+    /** By ordinal of the current leaf, the id plus 2, or 0 until it is known. */
+    private int[] idsByOrdinal = new int[0];
+
+    OfKeywords(Aggregation.Terms definition) {
+      selector = createSelector(definition, value -> new BytesRef(value.asText()));
+    }
+
+    @Override
+    void startLeaf(ValueReader leafReader) {
+      reader = (ValueReader.OfKeywords) leafReader;
+      idsByOrdinal = new int[0];
+    }
+
+    @Override
+    int getKeyId(long value) {
+      int ordinal = (int) value;
+      if (idsByOrdinal.length == 0) {
+        idsByOrdinal = new int[requireNonNull(reader).getOrdinalCount()];
+      }
+      if (idsByOrdinal[ordinal] == 0) {
+        idsByOrdinal[ordinal] = lookUpId(ordinal) + 2;
+      }
+      return idsByOrdinal[ordinal] - 2;
+    }
+
+    @Override
+    SortValue getKey(int keyId) {
+      return new SortValue.OfString(terms.get(keyId, new BytesRef()).utf8ToString());
+    }
+
+    @Override
+    int compareKeys(int leftId, int rightId) {
+      return terms.get(leftId, new BytesRef()).compareTo(terms.get(rightId, new BytesRef()));
+    }
+
+    private int lookUpId(int ordinal) {
+      BytesRef term = requireNonNull(reader).getTerm(ordinal);
+      if (!selector.test(term)) {
+        return KeyedAggregator.EXCLUDED;
+      }
+      int id = terms.add(term);
+      return id >= 0 ? id : ~id;
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package com.kavra.search.engine.search.aggregation;
+
+import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.search.plan.LeafBinder;
+import com.kavra.search.engine.search.result.BucketLimits;
+import com.kavra.search.engine.search.result.PartialAggregation;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.model.search.BucketOrder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import java.util.BitSet;
+
+/** Keys a value by itself. */
+final class TermsAggregator extends KeyedAggregator {
+  private final Aggregation.Terms definition;
+  private final TermKeys keys;
+
+  /** The key ids of the terms of all live documents, if empty buckets are shown. */
+  private final BitSet liveKeyIds = new BitSet(0);
+
+  TermsAggregator(AggregationPlan plan, Aggregation.Terms definition, BucketBudget budget) {
+    super(plan, budget);
+    this.definition = definition;
+    this.keys = TermKeys.create(plan.values(), definition);
+  }
+
+  @Override
+  void startLeaf(LeafBinder binder) {
+    super.startLeaf(binder);
+    keys.startLeaf(reader);
+  }
+
+  @Override
+  int getKeyId(long value) {
+    return keys.getKeyId(value);
+  }
+
+  @Override
+  SortValue getKey(int keyId) {
+    return keys.getKey(keyId);
+  }
+
+  @Override
+  void collectEmptyTerms(int[] documents, int count, Scratch scratch) {
+    if (definition.minDocCount() > 0) {
+      return;
+    }
+    reader.readValues(
+        documents,
+        AggregationSet.ROOT_PARENTS,
+        count,
+        scratch,
+        (_, _, values, valueCount) -> {
+          for (int i = 0; i < valueCount; i++) {
+            int keyId = getKeyId(values[i]);
+            if (keyId != EXCLUDED) {
+              BucketLimits.checkCollectedCount(keyId);
+              liveKeyIds.set(keyId);
+            }
+          }
+        });
+  }
+
+  @Override
+  PartialAggregation build(int parent, boolean isOnlyResult) {
+    liveKeyIds.stream().forEach(keyId -> getOrCreateBucket(parent, keyId));
+    IntArrayList buckets = listBuckets(parent);
+    boolean isOrderKnown =
+        definition.order().stream().noneMatch(order -> order instanceof BucketOrder.Metric);
+    if (!isOnlyResult || !isOrderKnown || buckets.size() <= definition.size()) {
+      return buildBuckets(buckets, 0, isOnlyResult);
+    }
+    IntComparator order = this::compareBuckets;
+    IntHeapPriorityQueue first = new IntHeapPriorityQueue(order.reversed());
+    long omittedDocCount = 0;
+    for (int i = 0; i < buckets.size(); i++) {
+      int bucket = buckets.getInt(i);
+      omittedDocCount += getDocCount(bucket);
+      if (getDocCount(bucket) >= definition.minDocCount()
+          && (first.size() < definition.size() || order.compare(bucket, first.firstInt()) < 0)) {
+        first.enqueue(bucket);
+        if (first.size() > definition.size()) {
+          first.dequeueInt();
+        }
+      }
+    }
+    buckets.clear();
+    while (!first.isEmpty()) {
+      omittedDocCount -= getDocCount(first.firstInt());
+      buckets.add(first.dequeueInt());
+    }
+    return buildBuckets(buckets, omittedDocCount, isOnlyResult);
+  }
+
+  /** Compares by an order that has only count and key criteria. */
+  private int compareBuckets(int left, int right) {
+    int order = 0;
+    for (int i = 0; order == 0 && i < definition.order().size(); i++) {
+      BucketOrder criterion = definition.order().get(i);
+      int first = criterion.descending() ? right : left;
+      int second = criterion.descending() ? left : right;
+      order =
+          criterion instanceof BucketOrder.Count
+              ? Long.compare(getDocCount(first), getDocCount(second))
+              : keys.compareKeys(getKeyIdOfBucket(first), getKeyIdOfBucket(second));
+    }
+    return order;
+  }
+}

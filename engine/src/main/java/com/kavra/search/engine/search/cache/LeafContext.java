@@ -1,0 +1,133 @@
+package com.kavra.search.engine.search.cache;
+
+import com.kavra.search.engine.CacheScope;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.scheduler.TimeSlice;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's access to one leaf and to the values derived from it. Confined to the task.
+ *
+ * <p>Loading a value may outlast a time slice. Then the context is <em>suspended</em>: it keeps the
+ * unfinished loader and returns empty values. The caller discards what it built from them, and
+ * repeats the same requests in the next slice.
+ */
+public final class LeafContext {
+  /** The most memory that one task may hold for one leaf (I12). */
+  private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private final SearchCache cache;
+  private final EngineSnapshot snapshot;
+  private final int leafIndex;
+  private final Leaf leaf;
+  private final @Nullable CacheScope scope;
+
+  /** Every value that was requested, in order, so that a repetition needs no lookup. */
+  private final List<LeafValue> values = new ArrayList<>();
+
+  private int requestCount;
+  private long retainedBytes;
+  private TimeSlice slice = TimeSlice.UNLIMITED;
+  private LeafKey.@Nullable Loader<? extends LeafValue> unfinishedLoader;
+  private boolean hasLoaded;
+  private boolean isSuspended;
+
+  public LeafContext(SearchCache cache, EngineSnapshot snapshot, int leafIndex) {
+    this.cache = cache;
+    this.snapshot = snapshot;
+    this.leafIndex = leafIndex;
+    this.leaf = snapshot.getLeaves().get(leafIndex);
+    this.scope = leaf.getCacheScope();
+  }
+
+  public Leaf getLeaf() {
+    return leaf;
+  }
+
+  /** Returns the index of the leaf in its snapshot. */
+  public int getLeafIndex() {
+    return leafIndex;
+  }
+
+  /** Begins, or after a suspension begins again, the sequence of {@link #getValue} calls. */
+  public void beginRequests(TimeSlice newSlice) {
+    slice = newSlice;
+    requestCount = 0;
+    hasLoaded = false;
+    isSuspended = false;
+  }
+
+  /** Returns whether a value since {@link #beginRequests} was an empty substitute. */
+  public boolean isSuspended() {
+    return isSuspended;
+  }
+
+  /** Suspends the context if its slice has expired, and returns whether it is suspended. */
+  public boolean suspendIfExpired() {
+    isSuspended |= slice.isExpired();
+    return isSuspended;
+  }
+
+  /** Returns the value of {@code key}, or its empty value if the context is or gets suspended. */
+  @SuppressWarnings("unchecked") // A repeated sequence has the same key at each position.
+  public <V extends LeafValue> V getValue(LeafKey<V> key) {
+    if (isSuspended) {
+      return key.getEmptyValue();
+    }
+    if (requestCount == values.size()) {
+      V value = scope == null || unfinishedLoader != null ? null : cache.get(scope, key);
+      if (value == null) {
+        value = load(key);
+      }
+      if (value == null) {
+        isSuspended = true;
+        return key.getEmptyValue();
+      }
+      values.add(value);
+    }
+    return (V) values.get(requestCount++);
+  }
+
+  @SuppressWarnings("unchecked") // The unfinished loader was created by an equal key.
+  private <V extends LeafValue> @Nullable V load(LeafKey<V> key) {
+    if (hasLoaded && slice.isExpired()) {
+      return null;
+    }
+    hasLoaded = true;
+    V value;
+    try {
+      LeafKey.Loader<V> loader =
+          unfinishedLoader != null
+              ? (LeafKey.Loader<V>) unfinishedLoader
+              : key.createLoader(snapshot, leaf);
+      do {
+        value = loader.advance();
+      } while (value == null && !slice.isExpired());
+      unfinishedLoader = value == null ? loader : null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (value != null) {
+      retain(value);
+      if (scope != null) {
+        cache.put(scope, key, value);
+      }
+    }
+    return value;
+  }
+
+  private void retain(LeafValue value) {
+    retainedBytes += value.getMemoryBytes();
+    if (retainedBytes > MAX_RETAINED_BYTES) {
+      throw ErrorType.BUSY.createException(
+          "the search needs more than %d bytes for the terms of one segment; use fewer clauses",
+          MAX_RETAINED_BYTES);
+    }
+  }
+}

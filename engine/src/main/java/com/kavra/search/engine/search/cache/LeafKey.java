@@ -1,0 +1,27 @@
+package com.kavra.search.engine.search.cache;
+
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.Leaf;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies a {@link LeafValue} within a leaf, by {@code equals}. The value depends only on the
+ * leaf's terms, lengths and ids, never on live documents or columns, so it cannot become stale.
+ */
+public interface LeafKey<V extends LeafValue> {
+  /** Computes a value in steps. Not thread-safe. */
+  interface Loader<V> {
+    /** Does at most about 100 microseconds of work, and returns the value once it is complete. */
+    @Nullable V advance() throws IOException;
+  }
+
+  /** Returns a new loader of the value in {@code leaf}, which belongs to {@code snapshot}. */
+  Loader<V> createLoader(EngineSnapshot snapshot, Leaf leaf) throws IOException;
+
+  /** Returns the value in a leaf that has no documents. */
+  V getEmptyValue();
+
+  /** Returns the approximate heap size of this key. */
+  long getMemoryBytes();
+}

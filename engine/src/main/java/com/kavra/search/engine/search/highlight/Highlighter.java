@@ -1,0 +1,167 @@
+package com.kavra.search.engine.search.highlight;
+
+import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.engine.analysis.TextAnalyzer;
+import com.kavra.search.engine.analysis.Token;
+import com.kavra.search.engine.search.plan.FieldPatterns;
+import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.postings.PhraseOccurrences;
+import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermPattern;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.search.Highlight;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.lucene.util.BytesRef;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Highlights the fields of one request by analyzing their source text again, so the index needs no
+ * offsets. Immutable and thread-safe.
+ */
+public final class Highlighter {
+  /** Text past this many chars of a field is not highlighted, which bounds the work for a hit. */
+  private static final int MAX_ANALYZED_LENGTH = 100_000;
+
+  private final List<Target> targets = new ArrayList<>();
+
+  /** A field to highlight, with the terms and phrases to mark in it. */
+  private record Target(
+      FieldMapping field, Highlight.Field options, TextAnalyzer analyzer, List<PostingsKey> keys) {}
+
+  public Highlighter(Highlight highlight, IndexSchema schema, QueryPlan query) {
+    IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
+    List<PostingsKey> keys = new ArrayList<>();
+    collectKeys(query, keys);
+    for (Highlight.Field options : highlight.fields()) {
+      for (FieldMapping field : FieldPatterns.listFields(schema.mapping(), options.pattern())) {
+        List<PostingsKey> fieldKeys =
+            keys.stream()
+                .filter(key -> !options.requireFieldMatch() || key.field().equals(field.name()))
+                .toList();
+        if (!field.type().isNumeric() && (!fieldKeys.isEmpty() || options.noMatchSize() > 0)) {
+          targets.add(new Target(field, options, analyzers.getIndexAnalyzer(field), fieldKeys));
+        }
+      }
+    }
+  }
+
+  /** Returns the fragments of each field of {@code source} that has any. */
+  public Map<String, List<String>> highlight(byte[] source) {
+    if (targets.isEmpty()) {
+      return Map.of();
+    }
+    JsonNode document = Json.MAPPER.readTree(source);
+    Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
+    for (Target target : targets) {
+      List<String> values = new ArrayList<>();
+      collectValues(document, target.field().getSourcePath(), values);
+      List<String> fragments = highlightValues(target, values);
+      if (!fragments.isEmpty()) {
+        fragmentsByField.put(target.field().name(), fragments);
+      }
+    }
+    return fragmentsByField;
+  }
+
+  private static List<String> highlightValues(Target target, List<String> values) {
+    Fragmenter fragmenter =
+        new Fragmenter(target.options(), target.field().type() == FieldType.KEYWORD);
+    int remainingLength = MAX_ANALYZED_LENGTH;
+    for (String value : values) {
+      String analyzedPart = value.substring(0, Math.min(value.length(), remainingLength));
+      remainingLength -= analyzedPart.length();
+      fragmenter.addValue(
+          value, findMatches(target.analyzer().listTokens(List.of(analyzedPart)), target.keys()));
+    }
+    return fragmenter.selectFragments();
+  }
+
+  /** Returns the tokens that {@code keys} match, by ascending start offset. */
+  private static List<Token> findMatches(List<Token> tokens, List<PostingsKey> keys) {
+    BitSet matches = new BitSet();
+    for (PostingsKey key : keys) {
+      matches.or(
+          switch (key) {
+            case PostingsKey.SingleTerm single -> findTokens(tokens, single.term()::equals);
+            case PostingsKey.TermUnion union -> findTokens(tokens, union.pattern());
+            case PostingsKey.TermSum sum -> findTokens(tokens, sum.pattern());
+            case PostingsKey.Phrase phrase -> findPhraseTokens(tokens, phrase);
+          });
+    }
+    return matches.stream()
+        .mapToObj(tokens::get)
+        .sorted(Comparator.comparingInt(Token::startOffset))
+        .toList();
+  }
+
+  private static BitSet findPhraseTokens(List<Token> tokens, PostingsKey.Phrase phrase) {
+    PhraseOccurrences occurrences = new PhraseOccurrences(phrase.slots(), phrase.slop());
+    BitSet slotTokens = new BitSet();
+    for (int slot = 0; slot < phrase.slots().size(); slot++) {
+      BitSet tokenIndexes = findTokens(tokens, phrase.getSlotPattern(slot));
+      IntArrayList positions = occurrences.clearPositions(slot);
+      tokenIndexes.stream().forEach(index -> positions.add(tokens.get(index).position()));
+      slotTokens.or(tokenIndexes);
+    }
+    BitSet matchedPositions = new BitSet();
+    occurrences.computeFrequency(matchedPositions::set);
+    BitSet matches = new BitSet();
+    slotTokens.stream()
+        .filter(index -> matchedPositions.get(tokens.get(index).position()))
+        .forEach(matches::set);
+    return matches;
+  }
+
+  private static BitSet findTokens(List<Token> tokens, TermPattern pattern) {
+    return findTokens(tokens, term -> pattern.matchesTerm(new BytesRef(term)));
+  }
+
+  private static BitSet findTokens(List<Token> tokens, Predicate<String> isMatch) {
+    BitSet indexes = new BitSet();
+    for (int i = 0; i < tokens.size(); i++) {
+      if (isMatch.test(tokens.get(i).term())) {
+        indexes.set(i);
+      }
+    }
+    return indexes;
+  }
+
+  private static void collectKeys(QueryPlan plan, List<PostingsKey> keys) {
+    switch (plan) {
+      case QueryPlan.InPostings postings -> keys.add(postings.key());
+      case QueryPlan.Weighted weighted -> keys.add(weighted.key());
+      default -> plan.listPositiveClauses().forEach(clause -> collectKeys(clause, keys));
+    }
+  }
+
+  /**
+   * Adds the scalars at a dotted {@code path} below {@code node}, whose names may have dots too.
+   */
+  private static void collectValues(JsonNode node, String path, List<String> values) {
+    if (node.isArray()) {
+      node.forEach(element -> collectValues(element, path, values));
+    } else if (path.isEmpty() && node.isValueNode() && !node.isNull()) {
+      values.add(node.asString());
+    } else if (node.isObject()) {
+      for (Map.Entry<String, JsonNode> member : node.properties()) {
+        String name = member.getKey();
+        if (path.equals(name) || path.startsWith(name + ".")) {
+          collectValues(
+              member.getValue(),
+              path.substring(Math.min(path.length(), name.length() + 1)),
+              values);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package com.kavra.search.engine.search.match;
+
+/** The documents that another matcher does not match. */
+public final class Complement extends Matcher {
+  private final Matcher excluded;
+
+  private Complement(Matcher excluded) {
+    super(
+        1 - excluded.getDensity(),
+        excluded.getProbeNanos() + 1,
+        excluded.getWordNanos() + WORD_OPERATION_NANOS);
+    this.excluded = excluded;
+  }
+
+  /** Returns the complement of {@code matcher}. */
+  public static Matcher negate(Matcher matcher) {
+    return matcher == NONE ? ALL : matcher == ALL ? NONE : new Complement(matcher);
+  }
+
+  @Override
+  public int retain(int[] documents, int count, Scratch scratch) {
+    return excluded.remove(documents, count, scratch);
+  }
+
+  @Override
+  void fillWords(int from, int to, long[] words, Scratch scratch) {
+    excluded.fillWords(from, to, words, scratch);
+    for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
+      words[i] = ~words[i];
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package com.kavra.search.engine.search.match;
+
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.column.DocumentBits;
+import com.kavra.search.model.PartitionId;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The documents of a leaf that are live in its snapshot. Not thread-safe. */
+public final class LiveMatcher extends Matcher {
+  private final DocumentBits liveDocuments;
+
+  private LiveMatcher(Leaf leaf) {
+    super((float) leaf.getLiveDocumentCount() / leaf.getMaxDocument(), 2f, 2f / Long.SIZE);
+    this.liveDocuments = leaf.getLiveDocuments();
+  }
+
+  /** Returns the live documents of {@code leaf}. */
+  public static Matcher matchLive(Leaf leaf) {
+    int liveCount = leaf.getLiveDocumentCount();
+    return liveCount == 0 ? NONE : liveCount == leaf.getMaxDocument() ? ALL : new LiveMatcher(leaf);
+  }
+
+  /** Returns a matcher that a live document satisfies if it is in one of {@code partitions}. */
+  public static Matcher matchPartitions(Leaf leaf, Predicate<PartitionId> partitions) {
+    Set<PartitionId> leafPartitions = leaf.getPartitions();
+    IntOpenHashSet ordinals = new IntOpenHashSet(leafPartitions.size());
+    for (PartitionId partition : leafPartitions) {
+      if (partitions.test(partition)) {
+        ordinals.add(partition.toOrdinal());
+      }
+    }
+    if (ordinals.isEmpty() || ordinals.size() == leafPartitions.size()) {
+      return ordinals.isEmpty() ? NONE : ALL;
+    }
+    return ProbeMatcher.fromPredicate(
+        document -> ordinals.contains(leaf.getPartitionOrdinal(document)),
+        (float) ordinals.size() / leafPartitions.size(),
+        2 * ColumnMatcher.PROBE_NANOS);
+  }
+
+  @Override
+  public int retain(int[] documents, int count, Scratch scratch) {
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      int document = documents[i];
+      documents[keptCount] = document;
+      keptCount += (int) (liveDocuments.getWord(document >>> 6) >>> document) & 1;
+    }
+    return keptCount;
+  }
+
+  @Override
+  void fillWords(int from, int to, long[] words, Scratch scratch) {
+    for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
+      words[i] = liveDocuments.getWord((from >>> 6) + i);
+    }
+  }
+}

@@ -1,0 +1,273 @@
+package com.kavra.search.engine.search.match;
+
+import java.util.Arrays;
+
+/**
+ * A set of one leaf's documents that can be evaluated in three ways: by enumerating it, by probing
+ * it with a batch of documents, or as bitmap words. Combinations choose among these by estimated
+ * cost. A matcher has no position, so ranges and batches may come in any order.
+ *
+ * <p>In every range {@code [from, to)}, {@code from} is a multiple of 64, and {@code to} is one too
+ * or is the end of the leaf.
+ */
+public abstract class Matcher {
+  /** Matches every document. */
+  public static final Matcher ALL = new Constant(-1L);
+
+  /** Matches no document. */
+  public static final Matcher NONE = new Constant(0L);
+
+  /** The cost of one operation on a bitmap word, for each of its documents. */
+  static final float WORD_OPERATION_NANOS = 0.4f / Long.SIZE;
+
+  /** The cost of turning a set bit into a document number. */
+  static final float EXTRACTION_NANOS = 1.5f;
+
+  private static final int WINDOW_DOCUMENTS = 512 * Long.SIZE;
+
+  private final float density;
+  private final float scanNanos;
+  private final float probeNanos;
+  private final float wordNanos;
+
+  /**
+   * Creates a matcher with cost estimates, which affect only speed.
+   *
+   * @param density the share of the leaf's documents that match
+   * @param scanNanos the cost of {@link #scan}, for each document of the range
+   * @param probeNanos the cost of {@link #retain}, for each document of the batch
+   * @param wordNanos the cost of {@link #fillWords}, for each document of the range
+   */
+  Matcher(float density, float scanNanos, float probeNanos, float wordNanos) {
+    this.density = density;
+    this.scanNanos = scanNanos;
+    this.probeNanos = probeNanos;
+    this.wordNanos = wordNanos;
+  }
+
+  /** Creates a matcher that is enumerated through its words. */
+  Matcher(float density, float probeNanos, float wordNanos) {
+    this(density, estimateWordScanNanos(wordNanos, density), probeNanos, wordNanos);
+  }
+
+  public final float getDensity() {
+    return density;
+  }
+
+  public final float getScanNanos() {
+    return scanNanos;
+  }
+
+  public final float getProbeNanos() {
+    return probeNanos;
+  }
+
+  final float getWordNanos() {
+    return wordNanos;
+  }
+
+  /** Moves the matching documents of a batch to its start, in order, and returns their number. */
+  public abstract int retain(int[] documents, int count, Scratch scratch);
+
+  /** Passes each match in the range to {@code consumer} once. */
+  public void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
+    long[] words = scratch.borrowLongs();
+    int[] documents = scratch.borrowInts();
+    int[] wordIndexes = scratch.borrowInts();
+    int count = 0;
+    for (int start = from; start < to; start += WINDOW_DOCUMENTS) {
+      int wordCount = fillWindow(start, to, words, scratch);
+      // Listing the non-zero words first avoids a mispredicted branch for each word.
+      int nonZeroCount = 0;
+      for (int i = 0; i < wordCount; i++) {
+        wordIndexes[nonZeroCount] = i;
+        nonZeroCount += (int) ((words[i] | -words[i]) >>> 63);
+      }
+      for (int i = 0; i < nonZeroCount; i++) {
+        if (count > Scratch.BATCH_SIZE - Long.SIZE) {
+          consumer.accept(documents, count);
+          count = 0;
+        }
+        int wordIndex = wordIndexes[i];
+        count = extractBits(words[wordIndex], start + wordIndex * Long.SIZE, documents, count);
+      }
+    }
+    if (count > 0) {
+      consumer.accept(documents, count);
+    }
+    scratch.release(wordIndexes);
+    scratch.release(documents);
+    scratch.release(words);
+  }
+
+  /** Returns the number of matches in the range. */
+  public int count(int from, int to, Scratch scratch) {
+    if (scanNanos < wordNanos) {
+      return countByScan(from, to, scratch);
+    }
+    long[] words = scratch.borrowLongs();
+    int count = 0;
+    for (int start = from; start < to; start += WINDOW_DOCUMENTS) {
+      int wordCount = fillWindow(start, to, words, scratch);
+      for (int i = 0; i < wordCount; i++) {
+        count += Long.bitCount(words[i]);
+      }
+    }
+    scratch.release(words);
+    return count;
+  }
+
+  /** Adds 1 to {@code marks[i]} for each {@code documents[i]} that matches. */
+  public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
+    int[] matches = scratch.borrowInts();
+    System.arraycopy(documents, 0, matches, 0, count);
+    int matchCount = retain(matches, count, scratch);
+    for (int i = 0, matchIndex = 0; matchIndex < matchCount; i++) {
+      int isMatch = isZero(documents[i] ^ matches[matchIndex]);
+      marks[i] += isMatch;
+      matchIndex += isMatch;
+    }
+    scratch.release(matches);
+  }
+
+  /** The complement of {@link #retain}. */
+  final int remove(int[] documents, int count, Scratch scratch) {
+    int[] marks = scratch.borrowInts();
+    Arrays.fill(marks, 0, count, 0);
+    mark(documents, count, marks, scratch);
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      documents[keptCount] = documents[i];
+      keptCount += 1 - marks[i];
+    }
+    scratch.release(marks);
+    return keptCount;
+  }
+
+  /** Writes the bitmap of the range to the start of {@code words}. Bits past it are arbitrary. */
+  abstract void fillWords(int from, int to, long[] words, Scratch scratch);
+
+  /** Intersects {@code words} with the bitmap of the range. */
+  void andWords(int from, int to, long[] words, Scratch scratch) {
+    long[] ownWords = scratch.borrowLongs();
+    fillWords(from, to, ownWords, scratch);
+    for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
+      words[i] &= ownWords[i];
+    }
+    scratch.release(ownWords);
+  }
+
+  /** Unites {@code words} with the bitmap of the range. */
+  void orWords(int from, int to, long[] words, Scratch scratch) {
+    long[] ownWords = scratch.borrowLongs();
+    fillWords(from, to, ownWords, scratch);
+    for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
+      words[i] |= ownWords[i];
+    }
+    scratch.release(ownWords);
+  }
+
+  /** Implements {@link #fillWords} for a matcher that has its own {@link #scan}. */
+  final void fillWordsByScan(int from, int to, long[] words, Scratch scratch) {
+    Arrays.fill(words, 0, countWords(to - from), 0);
+    scan(from, to, scratch, (documents, count) -> setBits(documents, 0, count, from, words));
+  }
+
+  final int countByScan(int from, int to, Scratch scratch) {
+    int[] total = {0};
+    scan(from, to, scratch, (_, count) -> total[0] += count);
+    return total[0];
+  }
+
+  static void setBits(int[] documents, int start, int end, int firstDocument, long[] words) {
+    for (int i = start; i < end; i++) {
+      words[(documents[i] - firstDocument) >>> 6] |= 1L << documents[i];
+    }
+  }
+
+  /** Returns the end of a range of about {@code width} documents; NaN selects all the rest. */
+  public static int findRangeEnd(int from, float width, int maxDocument) {
+    return width < maxDocument
+        ? (int) Math.min((from + (long) width | 63) + 1, maxDocument)
+        : maxDocument;
+  }
+
+  /** Returns the length of a bitmap of {@code documentCount} documents. */
+  public static int countWords(int documentCount) {
+    return (documentCount + Long.SIZE - 1) >>> 6;
+  }
+
+  /** Returns 1 if the non-negative {@code value} is 0, else 0, without a branch. */
+  static int isZero(int value) {
+    return (value - 1) >>> 31;
+  }
+
+  static float estimateWordScanNanos(float wordNanos, float density) {
+    return wordNanos + 2 * WORD_OPERATION_NANOS + density * EXTRACTION_NANOS;
+  }
+
+  /** Fills the window that begins at {@code start}, and returns its number of words. */
+  private int fillWindow(int start, int to, long[] words, Scratch scratch) {
+    int end = Math.min(to, start + WINDOW_DOCUMENTS);
+    fillWords(start, end, words, scratch);
+    int wordCount = countWords(end - start);
+    words[wordCount - 1] &= -1L >>> -end;
+    return wordCount;
+  }
+
+  /** Appends the documents of a non-zero word, and may write two more elements after them. */
+  private static int extractBits(long word, int firstDocument, int[] documents, int count) {
+    int end = count + Long.bitCount(word);
+    long remainingBits = word;
+    // Three at a time: most words then take one iteration, and the branch is predictable.
+    documents[count] = firstDocument + Long.numberOfTrailingZeros(remainingBits);
+    int position = count + 1;
+    do {
+      remainingBits &= remainingBits - 1;
+      documents[position] = firstDocument + Long.numberOfTrailingZeros(remainingBits);
+      remainingBits &= remainingBits - 1;
+      documents[position + 1] = firstDocument + Long.numberOfTrailingZeros(remainingBits);
+      remainingBits &= remainingBits - 1;
+      documents[position + 2] = firstDocument + Long.numberOfTrailingZeros(remainingBits);
+      position += 3;
+    } while (position < end);
+    return end;
+  }
+
+  private static final class Constant extends Matcher {
+    private final long word;
+
+    Constant(long word) {
+      super(word == 0 ? 0 : 1, word == 0 ? 0 : 0.3f, 0, 0);
+      this.word = word;
+    }
+
+    @Override
+    public int retain(int[] documents, int count, Scratch scratch) {
+      return count & (int) word;
+    }
+
+    @Override
+    public void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
+      int[] documents = scratch.borrowInts();
+      for (int start = from; word != 0 && start < to; start += Scratch.BATCH_SIZE) {
+        int count = Math.min(to - start, Scratch.BATCH_SIZE);
+        for (int i = 0; i < count; i++) {
+          documents[i] = start + i;
+        }
+        consumer.accept(documents, count);
+      }
+      scratch.release(documents);
+    }
+
+    @Override
+    public int count(int from, int to, Scratch scratch) {
+      return (to - from) & (int) word;
+    }
+
+    @Override
+    void fillWords(int from, int to, long[] words, Scratch scratch) {
+      Arrays.fill(words, 0, countWords(to - from), word);
+    }
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Compiles search requests and executes them over a shard's snapshot. {@code docs/search.md}
+ * describes the stages.
+ */
+@NullMarked
+package com.kavra.search.engine.search;
+
+import org.jspecify.annotations.NullMarked;

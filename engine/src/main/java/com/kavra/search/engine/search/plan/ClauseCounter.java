@@ -1,0 +1,26 @@
+package com.kavra.search.engine.search.plan;
+
+import com.kavra.search.model.ErrorType;
+
+/** Bounds the size of one request's plan (I12). Not thread-safe. */
+final class ClauseCounter {
+  /** OpenSearch's default {@code indices.query.bool.max_clause_count}. */
+  private static final int MAX_CLAUSE_COUNT = 1024;
+
+  private int clauseCount;
+
+  /** Counts {@code count} more terms or ranges, and throws a 400 past the limit. */
+  void addClauses(int count) {
+    clauseCount += count;
+    checkCount(clauseCount);
+  }
+
+  /** Throws a 400 if {@code count} clauses exceed the limit. */
+  static void checkCount(int count) {
+    if (count > MAX_CLAUSE_COUNT) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "too many clauses: a search may have at most %d terms and ranges over all its fields",
+          MAX_CLAUSE_COUNT);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package com.kavra.search.engine.search.plan;
+
+import com.kavra.search.engine.search.postings.Glob;
+import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermPattern;
+import java.util.List;
+
+/**
+ * Estimates the work of a plan from cluster-wide statistics, before any shard is asked. The
+ * scheduler demotes a search that overruns, so an estimate need only be of the right order.
+ */
+public final class CostEstimator {
+  /** The assumed share of documents that have a term for which there are no statistics. */
+  private static final double UNKNOWN_TERM_SHARE = 0.01;
+
+  /** The cost of reading positions, relative to that of visiting a document. */
+  private static final double POSITIONS_COST = 8;
+
+  /** The cost of building and running the automaton of a fuzzy term. */
+  private static final double FUZZY_COST = 100_000;
+
+  private final WeightTable weights;
+  private final long[] statistics;
+  private final double documentCount;
+
+  public CostEstimator(WeightTable weights, long[] statistics, long documentCount) {
+    this.weights = weights;
+    this.statistics = statistics;
+    this.documentCount = (double) documentCount;
+  }
+
+  /** Returns an estimate of the documents that must be examined to enumerate the matches. */
+  public double estimateMatchCount(QueryPlan plan) {
+    return switch (plan) {
+      case QueryPlan.None _ -> 0;
+      case QueryPlan.All _, QueryPlan.HasTerms _, QueryPlan.InRange _, QueryPlan.InValues _ ->
+          documentCount;
+      case QueryPlan.InIds ids -> ids.ids().size();
+      case QueryPlan.InPostings postings -> documentCount * estimateShare(postings.key());
+      case QueryPlan.Weighted weighted ->
+          (double) weights.getLowestFrequency(weighted.weightIndex(), statistics);
+      case QueryPlan.Constant constant -> estimateMatchCount(constant.filter());
+      case QueryPlan.Rescored rescored -> estimateMatchCount(rescored.query());
+      case QueryPlan.Max max -> estimateUnion(max.clauses());
+      case QueryPlan.Sum sum ->
+          estimateIntersection(
+              sum.required(),
+              sum.minimumOptionalCount() > 0 ? estimateUnion(sum.optional()) : documentCount);
+      case QueryPlan.Filtered filtered ->
+          estimateIntersection(filtered.filters(), estimateMatchCount(filtered.query()));
+    };
+  }
+
+  /** Returns an estimate of the work that no pruning saves: expansions, phrases and functions. */
+  public double estimateLoadCost(QueryPlan plan) {
+    double cost =
+        switch (plan) {
+          case QueryPlan.InPostings postings -> estimateLoadCost(postings.key(), plan);
+          case QueryPlan.Weighted weighted -> estimateLoadCost(weighted.key(), plan);
+          case QueryPlan.InIds ids -> 32.0 * ids.ids().size();
+          case QueryPlan.Rescored _ -> 4 * estimateMatchCount(plan);
+          case QueryPlan.Filtered filtered -> sumLoadCosts(filtered.exclusions());
+          default -> 0;
+        };
+    return cost + sumLoadCosts(plan.listPositiveClauses());
+  }
+
+  private double sumLoadCosts(List<QueryPlan> plans) {
+    double cost = 0;
+    for (QueryPlan plan : plans) {
+      cost += estimateLoadCost(plan);
+    }
+    return cost;
+  }
+
+  private double estimateLoadCost(PostingsKey key, QueryPlan plan) {
+    return switch (key) {
+      case PostingsKey.SingleTerm _ -> 0;
+      case PostingsKey.Phrase phrase ->
+          estimateMatchCount(plan) * (phrase.isPrefix() ? POSITIONS_COST : 1);
+      case PostingsKey.TermUnion union -> estimatePatternCost(union.pattern());
+      case PostingsKey.TermSum sum -> estimatePatternCost(sum.pattern());
+    };
+  }
+
+  private double estimatePatternCost(TermPattern pattern) {
+    return documentCount * estimateShare(pattern)
+        + (pattern instanceof TermPattern.Fuzzy ? FUZZY_COST : 0);
+  }
+
+  private double estimateUnion(List<QueryPlan> plans) {
+    double count = 0;
+    for (QueryPlan plan : plans) {
+      count += estimateMatchCount(plan);
+    }
+    return Math.min(count, documentCount);
+  }
+
+  private double estimateIntersection(List<QueryPlan> plans, double otherCount) {
+    double count = otherCount;
+    for (QueryPlan plan : plans) {
+      count = Math.min(count, estimateMatchCount(plan));
+    }
+    return count;
+  }
+
+  private static double estimateShare(PostingsKey key) {
+    return key instanceof PostingsKey.TermUnion union
+        ? Math.min(1, estimateShare(union.pattern()))
+        : UNKNOWN_TERM_SHARE;
+  }
+
+  /** Returns the postings of a pattern's terms for each document of the index. */
+  private static double estimateShare(TermPattern pattern) {
+    return switch (pattern) {
+      case TermPattern.Listed listed -> listed.sortedTerms().size() * UNKNOWN_TERM_SHARE / 10;
+      case TermPattern.Fuzzy _ -> UNKNOWN_TERM_SHARE;
+      case TermPattern.Between _ -> 1;
+      // Each leading letter leaves about an eighth of the terms, of which a document has dozens.
+      case TermPattern.AnyGlob(List<Glob> globs) ->
+          32 * Math.pow(0.125, globs.size() == 1 ? globs.getFirst().getLiteralPrefix().length : 0);
+    };
+  }
+}

@@ -1,0 +1,196 @@
+package com.kavra.search.engine.search.plan;
+
+import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.match.ColumnMatcher;
+import com.kavra.search.engine.search.match.Complement;
+import com.kavra.search.engine.search.match.Conjunction;
+import com.kavra.search.engine.search.match.Disjunction;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.ProbeMatcher;
+import com.kavra.search.engine.search.postings.Postings;
+import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.score.ConstantScorer;
+import com.kavra.search.engine.search.score.FilteredScorer;
+import com.kavra.search.engine.search.score.FunctionScorer;
+import com.kavra.search.engine.search.score.MaxScorer;
+import com.kavra.search.engine.search.score.Scorer;
+import com.kavra.search.engine.search.score.SumScorer;
+import com.kavra.search.engine.search.score.TermScorer;
+import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.model.mapping.EncodedRange;
+import com.kavra.search.model.mapping.FieldMapping;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Turns plans into the matchers and scorers of one leaf. A clause is not loaded once another has
+ * decided the result. If the context is suspended afterwards, what was returned must be discarded.
+ */
+public final class LeafBinder {
+  private final LeafContext context;
+  private final TermWeight[] weights;
+  private final IdResolver ids;
+  private final Matcher visibleDocuments;
+
+  /**
+   * Creates a binder.
+   *
+   * @param visibleDocuments the live documents of the partitions that are searched
+   */
+  public LeafBinder(
+      LeafContext context, TermWeight[] weights, IdResolver ids, Matcher visibleDocuments) {
+    this.context = context;
+    this.weights = weights;
+    this.ids = ids;
+    this.visibleDocuments = visibleDocuments;
+  }
+
+  public LeafContext getContext() {
+    return context;
+  }
+
+  /** Returns the matches of {@code plan}, live or not. */
+  public Matcher bindMatcher(QueryPlan plan) {
+    return switch (plan) {
+      case QueryPlan.Weighted weighted -> context.getValue(weighted.key()).getMatcher();
+      case QueryPlan.InPostings postings -> context.getValue(postings.key()).getMatcher();
+      case QueryPlan.InRange(String field, EncodedRange range) -> {
+        NumericColumn column = context.getLeaf().getColumn(field);
+        yield column == null
+            ? Matcher.NONE
+            : ColumnMatcher.matchRange(column, range.min(), range.max());
+      }
+      case QueryPlan.Sum sum -> {
+        Matcher required = bindIntersection(sum.required());
+        yield required == Matcher.NONE || sum.minimumOptionalCount() == 0
+            ? required
+            : Conjunction.intersect(
+                required,
+                Disjunction.requireAtLeast(
+                    sum.minimumOptionalCount(), bindMatchers(sum.optional())));
+      }
+      case QueryPlan.Max max -> Disjunction.unite(bindMatchers(max.clauses()));
+      case QueryPlan.Filtered filtered -> {
+        Matcher filter = bindFilter(filtered);
+        yield filter == Matcher.NONE
+            ? filter
+            : Conjunction.intersect(bindMatcher(filtered.query()), filter);
+      }
+      case QueryPlan.All _ -> Matcher.ALL;
+      case QueryPlan.None _ -> Matcher.NONE;
+      case QueryPlan.Constant constant -> bindMatcher(constant.filter());
+      case QueryPlan.InValues(String field, long[] sortedValues) -> {
+        NumericColumn column = context.getLeaf().getColumn(field);
+        yield column == null ? Matcher.NONE : ColumnMatcher.matchValues(column, sortedValues);
+      }
+      case QueryPlan.HasTerms(String field) -> {
+        FieldLengths lengths = context.getLeaf().getFieldLengths(field);
+        yield lengths == null
+            ? Matcher.NONE
+            : ProbeMatcher.fromPredicate(
+                document -> lengths.get(document) != FieldLengths.MISSING, 0.9f, 3);
+      }
+      case QueryPlan.InIds inIds -> ids.matchIds(inIds, context);
+      case QueryPlan.Rescored _ -> bindScorer(plan, Matcher.ALL).getMatcher();
+    };
+  }
+
+  /** Returns the documents that pass the filters and exclusions of {@code plan}. */
+  public Matcher bindFilter(QueryPlan.Filtered plan) {
+    Matcher filter = bindIntersection(plan.filters());
+    return filter == Matcher.NONE || plan.exclusions().isEmpty()
+        ? filter
+        : Conjunction.intersect(
+            filter, Complement.negate(Disjunction.unite(bindMatchers(plan.exclusions()))));
+  }
+
+  /**
+   * Returns the scorer of {@code plan}.
+   *
+   * @param outerFilter a condition that the caller applies to every match of the scorer
+   */
+  public Scorer bindScorer(QueryPlan plan, Matcher outerFilter) {
+    return switch (plan) {
+      case QueryPlan.Weighted(PostingsKey key, int weightIndex) -> {
+        Postings postings = context.getValue(key);
+        yield postings.getMatcher() == Matcher.NONE
+            ? ConstantScorer.EMPTY
+            : new TermScorer(postings, weights[weightIndex]);
+      }
+      case QueryPlan.Sum sum -> bindSum(sum, outerFilter);
+      case QueryPlan.Max max ->
+          MaxScorer.create(bindScorers(max.clauses(), outerFilter), max.tieBreaker());
+      case QueryPlan.Constant constant ->
+          new ConstantScorer(bindMatcher(constant.filter()), constant.score());
+      case QueryPlan.Filtered filtered -> {
+        Matcher filter = bindFilter(filtered);
+        yield filter == Matcher.NONE
+            ? ConstantScorer.EMPTY
+            : new FilteredScorer(
+                bindScorer(filtered.query(), Conjunction.intersect(outerFilter, filter)), filter);
+      }
+      case QueryPlan.Rescored rescored -> bindFunctions(rescored, outerFilter);
+      default -> new ConstantScorer(bindMatcher(plan), 0);
+    };
+  }
+
+  private Scorer bindSum(QueryPlan.Sum sum, Matcher outerFilter) {
+    Scorer[] required = new Scorer[sum.required().size()];
+    for (int i = 0; i < required.length; i++) {
+      required[i] = bindScorer(sum.required().get(i), outerFilter);
+      if (required[i].getMatcher() == Matcher.NONE) {
+        return ConstantScorer.EMPTY;
+      }
+    }
+    return SumScorer.create(
+        required, bindScorers(sum.optional(), outerFilter), sum.minimumOptionalCount());
+  }
+
+  private Scorer bindFunctions(QueryPlan.Rescored plan, Matcher outerFilter) {
+    List<FunctionScorer.LeafFunction> functions = new ArrayList<>();
+    for (QueryPlan.FunctionPlan function : plan.functions()) {
+      FieldMapping field = function.field();
+      functions.add(
+          new FunctionScorer.LeafFunction(
+              function.definition(),
+              bindMatcher(function.filter()),
+              field,
+              field == null ? null : context.getLeaf().getColumn(field.name())));
+    }
+    return FunctionScorer.create(
+        bindScorer(plan.query(), outerFilter),
+        functions,
+        plan.definition(),
+        plan.boost(),
+        Conjunction.intersect(visibleDocuments, outerFilter));
+  }
+
+  private Matcher bindIntersection(List<QueryPlan> plans) {
+    Matcher[] matchers = new Matcher[plans.size()];
+    for (int i = 0; i < matchers.length; i++) {
+      matchers[i] = bindMatcher(plans.get(i));
+      if (matchers[i] == Matcher.NONE) {
+        return Matcher.NONE;
+      }
+    }
+    return Conjunction.intersect(matchers);
+  }
+
+  private Matcher[] bindMatchers(List<QueryPlan> plans) {
+    Matcher[] matchers = new Matcher[plans.size()];
+    for (int i = 0; i < matchers.length; i++) {
+      matchers[i] = bindMatcher(plans.get(i));
+    }
+    return matchers;
+  }
+
+  private Scorer[] bindScorers(List<QueryPlan> plans, Matcher outerFilter) {
+    Scorer[] scorers = new Scorer[plans.size()];
+    for (int i = 0; i < scorers.length; i++) {
+      scorers[i] = bindScorer(plans.get(i), outerFilter);
+    }
+    return scorers;
+  }
+}

@@ -1,0 +1,127 @@
+package com.kavra.search.engine.search.plan;
+
+import com.kavra.search.engine.search.postings.Glob;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.query.ScoreFunction;
+import com.kavra.search.model.query.SearchQuery;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles the queries of one request. Not thread-safe. */
+public final class QueryCompiler {
+  private final Mapping mapping;
+  private final ValueQueryCompiler values;
+  private final TextQueryCompiler texts;
+
+  public QueryCompiler(IndexSchema schema, WeightTable weights, long nowMillis) {
+    ClauseCounter clauses = new ClauseCounter();
+    mapping = schema.mapping();
+    values = new ValueQueryCompiler(mapping, weights, clauses, nowMillis);
+    texts = new TextQueryCompiler(schema, values, weights, clauses);
+  }
+
+  /** Returns a plan with the matches and the scores of {@code query}. */
+  public QueryPlan compileScoring(SearchQuery query) {
+    return compile(query, Boost.ONE);
+  }
+
+  /** Returns a plan with the matches of {@code query}, whose scores must not be used. */
+  public QueryPlan compileFilter(SearchQuery query) {
+    return compile(query, Boost.FILTER);
+  }
+
+  private QueryPlan compile(SearchQuery query, Boost outerBoost) {
+    Boost boost = outerBoost.multiply(query.boost());
+    return switch (query) {
+      case SearchQuery.MatchAll _ -> boost.scoreConstantly(new QueryPlan.All());
+      case SearchQuery.MatchNone _ -> new QueryPlan.None();
+      case SearchQuery.Match match -> texts.compileMatch(match, boost);
+      case SearchQuery.MultiMatch match -> texts.compileMultiMatch(match, boost);
+      case SearchQuery.MatchPhrase phrase -> texts.compilePhrase(phrase, boost);
+      case SearchQuery.MatchPhrasePrefix phrase -> texts.compilePhrasePrefix(phrase, boost);
+      case SearchQuery.Term term -> values.compileTerm(term, boost);
+      case SearchQuery.Terms terms -> boost.scoreConstantly(values.compileTerms(terms));
+      case SearchQuery.Range range -> boost.scoreConstantly(values.compileRange(range));
+      case SearchQuery.Exists exists -> boost.scoreConstantly(values.compileExists(exists));
+      case SearchQuery.Ids ids -> boost.scoreConstantly(new QueryPlan.InIds(ids.ids()));
+      case SearchQuery.Prefix(String field, String prefix, boolean ignoresCase, _) ->
+          boost.scoreConstantly(
+              values.compileGlob("prefix", field, Glob.fromLiteral(prefix, true, ignoresCase)));
+      case SearchQuery.Wildcard(String field, String pattern, boolean ignoresCase, _) ->
+          boost.scoreConstantly(
+              values.compileGlob("wildcard", field, Glob.parse(pattern, ignoresCase)));
+      case SearchQuery.Bool bool -> compileBool(bool, boost);
+      case SearchQuery.ConstantScore constant ->
+          boost.scoreConstantly(compileFilter(constant.filter()));
+      case SearchQuery.DisMax disMax ->
+          new QueryPlan.Max(compileAll(disMax.queries(), boost), disMax.tieBreaker());
+      case SearchQuery.FunctionScore functionScore -> compileFunctionScore(functionScore, boost);
+    };
+  }
+
+  private List<QueryPlan> compileAll(List<SearchQuery> queries, Boost boost) {
+    List<QueryPlan> plans = new ArrayList<>(queries.size());
+    for (SearchQuery query : queries) {
+      plans.add(compile(query, boost));
+    }
+    return plans;
+  }
+
+  private QueryPlan compileBool(SearchQuery.Bool bool, Boost boost) {
+    boolean hasRequiredClause = !bool.must().isEmpty() || !bool.filter().isEmpty();
+    if (!hasRequiredClause && bool.should().isEmpty() && bool.mustNot().isEmpty()) {
+      return boost.scoreConstantly(new QueryPlan.All());
+    }
+    int minimumCount =
+        bool.minimumShouldMatch() == null
+            ? 0
+            : bool.minimumShouldMatch().getRequiredCount(bool.should().size());
+    if (!hasRequiredClause && !bool.should().isEmpty()) {
+      minimumCount = Math.max(minimumCount, 1);
+    }
+    List<QueryPlan> required = compileAll(bool.must(), boost);
+    List<QueryPlan> optional = compileAll(bool.should(), boost);
+    QueryPlan query =
+        optional.isEmpty() && minimumCount == 0 && required.size() <= 1
+            ? (required.isEmpty() ? new QueryPlan.All() : required.getFirst())
+            : new QueryPlan.Sum(required, optional, minimumCount);
+    if (bool.filter().isEmpty() && bool.mustNot().isEmpty()) {
+      return query;
+    }
+    return new QueryPlan.Filtered(
+        query, compileAll(bool.filter(), Boost.FILTER), compileAll(bool.mustNot(), Boost.FILTER));
+  }
+
+  private QueryPlan compileFunctionScore(SearchQuery.FunctionScore query, Boost boost) {
+    List<QueryPlan.FunctionPlan> functions = new ArrayList<>();
+    for (ScoreFunction function : query.functions()) {
+      QueryPlan filter =
+          function.filter() == null ? new QueryPlan.All() : compileFilter(function.filter());
+      functions.add(new QueryPlan.FunctionPlan(function, filter, findFactorField(function)));
+    }
+    if (!boost.isScoring() && query.minScore() == null) {
+      return compileFilter(query.query());
+    }
+    // As in OpenSearch, the boost applies to the inner query, before the functions.
+    Boost innerBoost = boost.isScoring() ? boost : Boost.ONE;
+    return new QueryPlan.Rescored(compile(query.query(), innerBoost), functions, query, 1);
+  }
+
+  private @Nullable FieldMapping findFactorField(ScoreFunction function) {
+    ScoreFunction.FieldValueFactor factor = function.fieldValueFactor();
+    if (factor == null) {
+      return null;
+    }
+    FieldMapping field = mapping.findField(factor.field());
+    if (field == null ? factor.missing() == null : !field.type().isNumeric()) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "field_value_factor needs a numeric field, but [%s] is %s",
+          factor.field(), field == null ? "not mapped, and [missing] is not set" : field.type());
+    }
+    return field;
+  }
+}

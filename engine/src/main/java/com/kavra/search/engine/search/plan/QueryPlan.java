@@ -1,0 +1,82 @@
+package com.kavra.search.engine.search.plan;
+
+import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.model.mapping.EncodedRange;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.query.ScoreFunction;
+import com.kavra.search.model.query.SearchQuery;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query with its fields resolved, its text analyzed and its boosts multiplied into the leaves. It
+ * does not depend on any shard. A node that says nothing about scores gives its matches score 0.
+ */
+public sealed interface QueryPlan {
+  /** Matches every document. */
+  record All() implements QueryPlan {}
+
+  /** Matches no document. */
+  record None() implements QueryPlan {}
+
+  /** Matches the documents of some postings. */
+  record InPostings(PostingsKey key) implements QueryPlan {}
+
+  /** Matches the documents that have a value in a text or keyword field. */
+  record HasTerms(String field) implements QueryPlan {}
+
+  /** Matches the documents that have a value of a numeric field in a non-empty range. */
+  record InRange(String field, EncodedRange range) implements QueryPlan {}
+
+  /** Matches the documents that have one of some encoded values, of which there is at least one. */
+  record InValues(String field, long[] sortedValues) implements QueryPlan {}
+
+  /** Matches documents by {@code _id}. */
+  record InIds(List<String> ids) implements QueryPlan {}
+
+  /** Scores postings with BM25, with the weight at {@code weightIndex} of the weight table. */
+  record Weighted(PostingsKey key, int weightIndex) implements QueryPlan {}
+
+  /** Gives every match of {@code filter} the same score. */
+  record Constant(QueryPlan filter, float score) implements QueryPlan {}
+
+  /** Adds the scores of all required clauses and of at least a number of optional clauses. */
+  record Sum(List<QueryPlan> required, List<QueryPlan> optional, int minimumOptionalCount)
+      implements QueryPlan {}
+
+  /** Scores by the best clause, plus {@code tieBreaker} times the other matching clauses. */
+  record Max(List<QueryPlan> clauses, float tieBreaker) implements QueryPlan {}
+
+  /** Restricts {@code query} to the documents that match every filter and no exclusion. */
+  record Filtered(QueryPlan query, List<QueryPlan> filters, List<QueryPlan> exclusions)
+      implements QueryPlan {}
+
+  /** Changes the scores of {@code query} as {@code definition} says, then multiplies by boost. */
+  record Rescored(
+      QueryPlan query,
+      List<FunctionPlan> functions,
+      SearchQuery.FunctionScore definition,
+      float boost)
+      implements QueryPlan {}
+
+  /**
+   * One function of a {@link Rescored} node.
+   *
+   * @param field the field of its field value factor, if it has one and the field is mapped
+   */
+  record FunctionPlan(ScoreFunction definition, QueryPlan filter, @Nullable FieldMapping field) {}
+
+  /** Returns the clauses that a document may match in order to match this node. */
+  default List<QueryPlan> listPositiveClauses() {
+    return switch (this) {
+      case Constant constant -> List.of(constant.filter());
+      case Sum sum -> Stream.concat(sum.required().stream(), sum.optional().stream()).toList();
+      case Max max -> max.clauses();
+      case Filtered filtered ->
+          Stream.concat(Stream.of(filtered.query()), filtered.filters().stream()).toList();
+      case Rescored rescored -> List.of(rescored.query());
+      default -> List.of();
+    };
+  }
+}

@@ -1,0 +1,317 @@
+package com.kavra.search.engine.search.plan;
+
+import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.engine.analysis.TextAnalyzer;
+import com.kavra.search.engine.search.postings.Glob;
+import com.kavra.search.engine.search.postings.PhraseSlot;
+import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermPattern;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.query.BoostedField;
+import com.kavra.search.model.query.Fuzziness;
+import com.kavra.search.model.query.MatchOptions;
+import com.kavra.search.model.query.MinimumShouldMatch;
+import com.kavra.search.model.query.MultiMatchType;
+import com.kavra.search.model.query.Operator;
+import com.kavra.search.model.query.SearchQuery;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles the queries whose text is analyzed. Not thread-safe. */
+final class TextQueryCompiler {
+  private static final int MAX_FUZZY_TERM_LENGTH = 255;
+
+  private final Mapping mapping;
+  private final IndexAnalyzers analyzers;
+  private final ValueQueryCompiler values;
+  private final WeightTable weights;
+  private final ClauseCounter clauses;
+
+  /** A field to search, with the boost of its scores. */
+  private record Target(FieldMapping field, Boost boost) {}
+
+  /**
+   * How an analyzed text is matched.
+   *
+   * @param targets more than one if each word may match in any of them
+   * @param tieBreaker the share that targets other than the best one add to a word's score
+   */
+  private record Matching(
+      List<Target> targets, float tieBreaker, MatchOptions options, MultiMatchType type, int slop) {
+    boolean isPhrase() {
+      return type == MultiMatchType.PHRASE || isPrefix();
+    }
+
+    boolean isPrefix() {
+      return type == MultiMatchType.PHRASE_PREFIX;
+    }
+  }
+
+  TextQueryCompiler(
+      IndexSchema schema, ValueQueryCompiler values, WeightTable weights, ClauseCounter clauses) {
+    this.mapping = schema.mapping();
+    this.analyzers = IndexAnalyzers.forSettings(schema.analysis());
+    this.values = values;
+    this.weights = weights;
+    this.clauses = clauses;
+  }
+
+  QueryPlan compileMatch(SearchQuery.Match query, Boost boost) {
+    return compileField(
+        query.field(), query.text(), query.options(), MultiMatchType.BEST_FIELDS, 0, boost);
+  }
+
+  QueryPlan compilePhrase(SearchQuery.MatchPhrase query, Boost boost) {
+    MatchOptions options =
+        createPhraseOptions(
+            query.analyzer(), MatchOptions.DEFAULT_MAX_EXPANSIONS, query.zeroTermsMatchAll());
+    return compileField(
+        query.field(), query.text(), options, MultiMatchType.PHRASE, query.slop(), boost);
+  }
+
+  QueryPlan compilePhrasePrefix(SearchQuery.MatchPhrasePrefix query, Boost boost) {
+    MatchOptions options =
+        createPhraseOptions(query.analyzer(), query.maxExpansions(), query.zeroTermsMatchAll());
+    return compileField(
+        query.field(), query.text(), options, MultiMatchType.PHRASE_PREFIX, query.slop(), boost);
+  }
+
+  QueryPlan compileMultiMatch(SearchQuery.MultiMatch query, Boost boost) {
+    boolean isLenient = query.options().lenient();
+    Map<String, Target> targetsByName = new LinkedHashMap<>();
+    for (BoostedField boosted : query.fields()) {
+      isLenient |= boosted.pattern().equals("*");
+      List<FieldMapping> fields = FieldPatterns.listFields(mapping, boosted.pattern());
+      for (FieldMapping field : fields) {
+        if (boosted.pattern().contains("*")
+            ? ValueQueryCompiler.isSearchable(field)
+            : values.findSearchableField(field.name()) != null) {
+          Target earlier = targetsByName.get(field.name());
+          Boost baseBoost = earlier == null ? boost : earlier.boost();
+          targetsByName.put(field.name(), new Target(field, baseBoost.multiply(boosted.boost())));
+        }
+      }
+    }
+    // The key is the analyzer for fields that are searched as one, and otherwise the field.
+    Map<Object, List<Target>> groups = new LinkedHashMap<>();
+    for (Target target : targetsByName.values()) {
+      boolean isBlended =
+          query.type() == MultiMatchType.CROSS_FIELDS && !target.field().type().isNumeric();
+      Object key = isBlended ? getAnalyzer(target.field(), query.options()) : target.field().name();
+      groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(target);
+    }
+    List<QueryPlan> plans = new ArrayList<>();
+    for (List<Target> targets : groups.values()) {
+      Matching matching =
+          new Matching(targets, query.tieBreaker(), query.options(), query.type(), query.slop());
+      plans.add(compileText(query.text(), matching, isLenient));
+    }
+    return combineAlternatives(plans, query.tieBreaker());
+  }
+
+  private QueryPlan compileField(
+      String fieldName,
+      String text,
+      MatchOptions options,
+      MultiMatchType type,
+      int slop,
+      Boost boost) {
+    if (fieldName.equals("_id") && type != MultiMatchType.PHRASE_PREFIX) {
+      return values.compileTerm(fieldName, text, false, boost);
+    }
+    FieldMapping field = values.findSearchableField(fieldName);
+    if (field == null) {
+      return new QueryPlan.None();
+    }
+    Matching matching = new Matching(List.of(new Target(field, boost)), 0, options, type, slop);
+    return compileText(text, matching, options.lenient());
+  }
+
+  private QueryPlan compileText(String text, Matching matching, boolean isLenient) {
+    MatchOptions options = matching.options();
+    if (options.maxExpansions() != MatchOptions.DEFAULT_MAX_EXPANSIONS) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "[max_expansions] is not supported, got [%d]: every expansion matches, so that results do"
+              + " not depend on how documents are distributed",
+          options.maxExpansions());
+    }
+    Target first = matching.targets().getFirst();
+    if (first.field().type() != FieldType.TEXT) {
+      try {
+        checkFieldType(first.field(), matching);
+        if (first.field().type().isNumeric()) {
+          return values.compileTerm(first.field().name(), text, false, first.boost());
+        }
+      } catch (KavraException e) {
+        clauses.addClauses(0); // The clause limit is not a matter of leniency.
+        if (isLenient) {
+          return new QueryPlan.None();
+        }
+        throw e;
+      }
+    }
+    TextAnalyzer analyzer = getAnalyzer(first.field(), options);
+    AnalyzedText analyzed =
+        matching.isPhrase()
+            ? AnalyzedText.analyzePhrase(analyzer, text)
+            : AnalyzedText.analyzeWords(analyzer, text, options);
+    if (analyzed == null) {
+      return options.zeroTermsMatchAll()
+          ? first.boost().scoreConstantly(new QueryPlan.All())
+          : new QueryPlan.None();
+    }
+    return compilePart(
+        analyzed, matching, matching.isPhrase() ? null : options.minimumShouldMatch());
+  }
+
+  private QueryPlan compilePart(
+      AnalyzedText part, Matching matching, @Nullable MinimumShouldMatch minimumShouldMatch) {
+    List<QueryPlan> plans = new ArrayList<>();
+    if (part instanceof AnalyzedText.Group(List<AnalyzedText> parts, boolean isConjunction)) {
+      for (AnalyzedText child : parts) {
+        plans.add(compilePart(child, matching, null));
+      }
+      if (isConjunction) {
+        int optionalCount = minimumShouldMatch == null ? 0 : minimumShouldMatch.getRequiredCount(0);
+        return new QueryPlan.Sum(plans, List.of(), optionalCount);
+      }
+      int count =
+          minimumShouldMatch == null ? 1 : minimumShouldMatch.getRequiredCount(parts.size());
+      return new QueryPlan.Sum(List.of(), plans, Math.max(count, 1));
+    }
+    for (Target target : matching.targets()) {
+      plans.add(
+          part instanceof AnalyzedText.Phrase phrase
+              ? compilePhraseSlots(phrase.slots(), target, matching)
+              : compileWord(((AnalyzedText.Word) part).terms(), target, matching));
+    }
+    return combineAlternatives(plans, matching.tieBreaker());
+  }
+
+  private QueryPlan compileWord(List<String> terms, Target target, Matching matching) {
+    clauses.addClauses(terms.size());
+    FieldMapping field = target.field();
+    if (matching.isPrefix()) {
+      List<Glob> globs = terms.stream().map(term -> Glob.fromLiteral(term, true, false)).toList();
+      return target
+          .boost()
+          .scoreConstantly(ValueQueryCompiler.matchPattern(field, new TermPattern.AnyGlob(globs)));
+    }
+    if (terms.size() > 1) {
+      return compilePattern(TermPattern.Listed.fromTerms(terms), terms, target, matching, 1);
+    }
+    String term = terms.getFirst();
+    QueryPlan exact =
+        weighTerm(ValueQueryCompiler.createTermKey(field, term), terms, target, matching, 1);
+    Fuzziness fuzziness = matching.isPhrase() ? null : matching.options().fuzziness();
+    if (fuzziness == null || fuzziness.getMaxEdits(term) == 0) {
+      return exact;
+    }
+    if (term.length() > MAX_FUZZY_TERM_LENGTH) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "a term with [fuzziness] may have at most %d characters, got %d",
+          MAX_FUZZY_TERM_LENGTH, term.length());
+    }
+    List<QueryPlan> plans = new ArrayList<>(List.of(exact));
+    for (int edits = 1; edits <= fuzziness.getMaxEdits(term); edits++) {
+      TermPattern pattern =
+          new TermPattern.Fuzzy(term, edits, fuzziness.prefixLength(), fuzziness.transpositions());
+      float similarity = Math.max(0, 1 - (float) edits / term.codePointCount(0, term.length()));
+      plans.add(compilePattern(pattern, terms, target, matching, similarity));
+    }
+    return new QueryPlan.Max(plans, 0);
+  }
+
+  private QueryPlan compilePattern(
+      TermPattern pattern, List<String> terms, Target target, Matching matching, float factor) {
+    String fieldName = target.field().name();
+    PostingsKey key =
+        isWeighted(target)
+            ? new PostingsKey.TermSum(fieldName, pattern)
+            : new PostingsKey.TermUnion(fieldName, pattern);
+    return weighTerm(key, terms, target, matching, factor);
+  }
+
+  /** Scores {@code key} with the weight of {@code terms}, times {@code factor}. */
+  private QueryPlan weighTerm(
+      PostingsKey key, List<String> terms, Target target, Matching matching, float factor) {
+    Boost boost = target.boost().multiply(factor);
+    if (!isWeighted(target)) {
+      return boost.scoreConstantly(new QueryPlan.InPostings(key));
+    }
+    List<String> blendedFields = new ArrayList<>(matching.targets().size());
+    for (Target blended : matching.targets()) {
+      if (isWeighted(blended)) {
+        blendedFields.add(blended.field().name());
+      }
+    }
+    return new QueryPlan.Weighted(
+        key, weights.addTermWeight(key.field(), blendedFields, terms, boost.factor()));
+  }
+
+  private QueryPlan compilePhraseSlots(List<PhraseSlot> slots, Target target, Matching matching) {
+    String fieldName = target.field().name();
+    if (target.field().type() != FieldType.TEXT) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "field [%s] has no positions, so it cannot match a phrase", fieldName);
+    }
+    // A prefix is not a term, so it has no document frequency and adds nothing to the weight.
+    List<String> weightedTerms = new ArrayList<>();
+    for (PhraseSlot slot : slots.subList(0, slots.size() - (matching.isPrefix() ? 1 : 0))) {
+      weightedTerms.addAll(slot.terms());
+    }
+    clauses.addClauses(weightedTerms.size());
+    PostingsKey key =
+        new PostingsKey.Phrase(fieldName, slots, matching.slop(), matching.isPrefix());
+    return target.boost().isScoring()
+        ? new QueryPlan.Weighted(
+            key, weights.addPhraseWeight(fieldName, weightedTerms, target.boost().factor()))
+        : new QueryPlan.InPostings(key);
+  }
+
+  private TextAnalyzer getAnalyzer(FieldMapping field, MatchOptions options) {
+    return options.analyzer() == null
+        ? analyzers.getSearchAnalyzer(field)
+        : analyzers.getAnalyzer(options.analyzer());
+  }
+
+  private static void checkFieldType(FieldMapping field, Matching matching) {
+    if (matching.isPrefix()) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "Can only use phrase prefix queries on text fields - not on [%s] which is of type [%s]",
+          field.name(), field.type());
+    }
+    if (field.type().isNumeric() && matching.options().fuzziness() != null) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "Can only use fuzzy queries on keyword and text fields - not on [%s] which is of type [%s]",
+          field.name(), field.type());
+    }
+  }
+
+  private static boolean isWeighted(Target target) {
+    return target.boost().isScoring() && target.field().type() == FieldType.TEXT;
+  }
+
+  private static QueryPlan combineAlternatives(List<QueryPlan> plans, float tieBreaker) {
+    if (plans.size() == 1) {
+      return plans.getFirst();
+    }
+    return tieBreaker == 1
+        ? new QueryPlan.Sum(List.of(), plans, 1)
+        : new QueryPlan.Max(plans, tieBreaker);
+  }
+
+  private static MatchOptions createPhraseOptions(
+      @Nullable String analyzer, int maxExpansions, boolean zeroTermsMatchAll) {
+    return new MatchOptions(
+        Operator.OR, null, analyzer, null, maxExpansions, false, zeroTermsMatchAll, true);
+  }
+}

@@ -1,0 +1,235 @@
+package com.kavra.search.engine.search.plan;
+
+import com.kavra.search.engine.search.postings.Glob;
+import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermPattern;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.EncodedRange;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldOptions;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.query.SearchQuery;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles the queries whose values are not analyzed. Not thread-safe. */
+final class ValueQueryCompiler {
+  private static final String ID_FIELD = "_id";
+
+  /** Up to this many keywords are looked up one by one, so that each is cached for other lists. */
+  private static final int MAX_SEPARATE_TERMS = 8;
+
+  private final Mapping mapping;
+  private final WeightTable weights;
+  private final ClauseCounter clauses;
+  private final long nowMillis;
+
+  ValueQueryCompiler(Mapping mapping, WeightTable weights, ClauseCounter clauses, long nowMillis) {
+    this.mapping = mapping;
+    this.weights = weights;
+    this.clauses = clauses;
+    this.nowMillis = nowMillis;
+  }
+
+  /** Returns the field, or null if it is not mapped. Throws a 400 if it cannot be searched. */
+  @Nullable FieldMapping findSearchableField(String name) {
+    FieldMapping field = mapping.findField(name);
+    if (field == null && isMetadataField(name)) {
+      throw ErrorType.INVALID_QUERY.createException("this query does not support field [%s]", name);
+    }
+    if (field != null && !isSearchable(field)) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "Cannot search on field [%s] since it is not indexed", name);
+    }
+    return field;
+  }
+
+  static boolean isSearchable(FieldMapping field) {
+    return field.isIndexed() || field.hasDocValues();
+  }
+
+  QueryPlan compileTerm(SearchQuery.Term query, Boost boost) {
+    return compileTerm(query.field(), query.value().asText(), query.caseInsensitive(), boost);
+  }
+
+  QueryPlan compileTerm(String fieldName, String value, boolean ignoresCase, Boost boost) {
+    if (fieldName.equals(ID_FIELD)) {
+      return boost.scoreConstantly(new QueryPlan.InIds(List.of(value)));
+    }
+    FieldMapping field = findSearchableField(fieldName);
+    clauses.addClauses(1);
+    if (field == null) {
+      return new QueryPlan.None();
+    }
+    if (field.type().isNumeric()) {
+      return boost.scoreConstantly(matchRange(field, encodeRange(field, value, true, value, true)));
+    }
+    if (ignoresCase) {
+      return boost.scoreConstantly(
+          compileGlob("term", fieldName, Glob.fromLiteral(value, false, true)));
+    }
+    PostingsKey key = createTermKey(field, value);
+    if (field.type() == FieldType.KEYWORD || !boost.isScoring()) {
+      return boost.scoreConstantly(new QueryPlan.InPostings(key));
+    }
+    return new QueryPlan.Weighted(
+        key,
+        weights.addTermWeight(field.name(), List.of(field.name()), List.of(value), boost.factor()));
+  }
+
+  QueryPlan compileTerms(SearchQuery.Terms query) {
+    List<String> texts = query.values().stream().map(Scalar::asText).toList();
+    if (query.field().equals(ID_FIELD)) {
+      return new QueryPlan.InIds(texts);
+    }
+    FieldMapping field = findSearchableField(query.field());
+    clauses.addClauses(1);
+    if (field == null) {
+      return new QueryPlan.None();
+    }
+    if (field.type().isNumeric()) {
+      return compileNumericTerms(field, texts);
+    }
+    if (texts.size() > MAX_SEPARATE_TERMS) {
+      return matchPattern(field, TermPattern.Listed.fromTerms(texts));
+    }
+    return matchAny(
+        texts.stream()
+            .<QueryPlan>map(text -> new QueryPlan.InPostings(createTermKey(field, text)))
+            .toList());
+  }
+
+  QueryPlan compileRange(SearchQuery.Range query) {
+    FieldMapping field = findSearchableField(query.field());
+    clauses.addClauses(1);
+    if (field == null) {
+      return new QueryPlan.None();
+    }
+    String lower = query.lower() == null ? null : query.lower().asText();
+    String upper = query.upper() == null ? null : query.upper().asText();
+    if (!field.type().isNumeric()) {
+      return matchPattern(
+          field,
+          new TermPattern.Between(
+              lower == null ? null : new BytesRef(lower),
+              query.includeLower(),
+              upper == null ? null : new BytesRef(upper),
+              query.includeUpper()));
+    }
+    FieldMapping parsingField = query.format() == null ? field : withFormat(field, query.format());
+    return matchRange(
+        field, encodeRange(parsingField, lower, query.includeLower(), upper, query.includeUpper()));
+  }
+
+  QueryPlan compileExists(SearchQuery.Exists query) {
+    if (isMetadataField(query.field())) {
+      return new QueryPlan.All();
+    }
+    FieldMapping namedField = mapping.findField(query.field());
+    List<FieldMapping> fields =
+        namedField != null
+            ? List.of(namedField)
+            : FieldPatterns.listFields(
+                mapping, query.field().contains("*") ? query.field() : query.field() + ".*");
+    clauses.addClauses(fields.size());
+    List<QueryPlan> alternatives = new ArrayList<>();
+    for (FieldMapping field : fields) {
+      alternatives.add(
+          field.type().isNumeric()
+              ? matchRange(field, new EncodedRange(Long.MIN_VALUE, Long.MAX_VALUE))
+              : new QueryPlan.HasTerms(field.name()));
+    }
+    return matchAny(alternatives);
+  }
+
+  QueryPlan compileGlob(String queryName, String fieldName, Glob glob) {
+    FieldMapping field = findSearchableField(fieldName);
+    clauses.addClauses(1);
+    if (field == null) {
+      return new QueryPlan.None();
+    }
+    if (field.type().isNumeric()) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "Can only use %s queries on keyword and text fields - not on [%s] which is of type [%s]",
+          queryName, fieldName, field.type());
+    }
+    return matchPattern(field, new TermPattern.AnyGlob(List.of(glob)));
+  }
+
+  static PostingsKey createTermKey(FieldMapping field, String term) {
+    return new PostingsKey.SingleTerm(field.name(), term, field.type() == FieldType.TEXT);
+  }
+
+  static QueryPlan matchPattern(FieldMapping field, TermPattern pattern) {
+    return new QueryPlan.InPostings(new PostingsKey.TermUnion(field.name(), pattern));
+  }
+
+  private QueryPlan compileNumericTerms(FieldMapping field, List<String> texts) {
+    LongArrayList singleValues = new LongArrayList();
+    List<QueryPlan> alternatives = new ArrayList<>();
+    for (String text : texts) {
+      EncodedRange range = encodeRange(field, text, true, text, true);
+      if (range.min() == range.max()) {
+        singleValues.add(range.min());
+      } else if (!range.isEmpty()) {
+        clauses.addClauses(1);
+        alternatives.add(matchRange(field, range));
+      }
+    }
+    if (!singleValues.isEmpty()) {
+      alternatives.add(
+          new QueryPlan.InValues(field.name(), singleValues.longStream().sorted().toArray()));
+    }
+    return matchAny(alternatives);
+  }
+
+  private EncodedRange encodeRange(
+      FieldMapping field,
+      @Nullable String lower,
+      boolean includeLower,
+      @Nullable String upper,
+      boolean includeUpper) {
+    try {
+      return field.encodeRange(lower, includeLower, upper, includeUpper, nowMillis);
+    } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "failed to create query: %s is not valid for field [%s] of type [%s]: %s",
+          Stream.of(lower, upper).filter(Objects::nonNull).distinct().toList(),
+          field.name(),
+          field.type(),
+          e.getMessage());
+    }
+  }
+
+  private static FieldMapping withFormat(FieldMapping field, String format) {
+    FieldOptions options =
+        new FieldOptions(null, null, null, field.options().scalingFactor(), format, null, null);
+    return new FieldMapping(
+        field.ordinal(), field.name(), field.type(), options, field.parentName());
+  }
+
+  private static QueryPlan matchRange(FieldMapping field, EncodedRange range) {
+    return range.isEmpty() ? new QueryPlan.None() : new QueryPlan.InRange(field.name(), range);
+  }
+
+  private static QueryPlan matchAny(List<QueryPlan> alternatives) {
+    return alternatives.size() == 1
+        ? alternatives.getFirst()
+        : new QueryPlan.Sum(List.of(), alternatives, 1);
+  }
+
+  private static boolean isMetadataField(String name) {
+    return switch (name) {
+      case ID_FIELD, "_index", "_seq_no", "_version" -> true;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,122 @@
+package com.kavra.search.engine.search.plan;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.kavra.search.engine.search.StatisticsKey;
+import com.kavra.search.engine.search.postings.Bm25;
+import com.kavra.search.engine.search.score.TermWeight;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The BM25 weights that a plan refers to by index, and the statistics that they are computed from.
+ * Filled by one thread during compilation, and only read afterwards.
+ */
+public final class WeightTable {
+  /** Keeps sums of weights finite. */
+  private static final float MAX_WEIGHT = 1e30f;
+
+  private final List<StatisticsKey> keys = new ArrayList<>();
+  private final List<Entry> entries = new ArrayList<>();
+
+  /**
+   * One weight: the boost times the sum of one inverse document frequency for each group.
+   *
+   * @param fieldIndex the index of the field's document count, which its token count follows
+   * @param frequencyGroups indexes of document frequencies, of which each group's highest is used
+   */
+  private record Entry(int fieldIndex, int[][] frequencyGroups, float boost) {}
+
+  /** Returns the statistics that the weights need. */
+  public List<StatisticsKey> getKeys() {
+    return Collections.unmodifiableList(keys);
+  }
+
+  /** Returns the weights by index, for {@code statistics} parallel to {@link #getKeys}. */
+  public TermWeight[] computeWeights(long[] statistics) {
+    checkArgument(
+        statistics.length == keys.size(),
+        "expected %s statistics, got %s",
+        keys.size(),
+        statistics.length);
+    Bm25[] functionsByFieldIndex = new Bm25[keys.size()];
+    TermWeight[] weights = new TermWeight[entries.size()];
+    for (int i = 0; i < weights.length; i++) {
+      Entry entry = entries.get(i);
+      long documentCount = statistics[entry.fieldIndex];
+      if (functionsByFieldIndex[entry.fieldIndex] == null) {
+        functionsByFieldIndex[entry.fieldIndex] =
+            new Bm25(documentCount, statistics[entry.fieldIndex + 1]);
+      }
+      double idf = 0;
+      for (int[] group : entry.frequencyGroups) {
+        idf += Bm25.computeIdf(getHighestFrequency(group, statistics), documentCount);
+      }
+      float weight = Math.min(entry.boost * (float) idf, MAX_WEIGHT);
+      weights[i] = new TermWeight(weight, functionsByFieldIndex[entry.fieldIndex]);
+    }
+    return weights;
+  }
+
+  /** Returns the document frequency of the rarest term of a weight. */
+  long getLowestFrequency(int weightIndex, long[] statistics) {
+    long lowestFrequency = Long.MAX_VALUE;
+    for (int[] group : entries.get(weightIndex).frequencyGroups) {
+      lowestFrequency = Math.min(lowestFrequency, getHighestFrequency(group, statistics));
+    }
+    return lowestFrequency;
+  }
+
+  /** Adds the weight of a phrase, which sums over its terms, and returns its index. */
+  int addPhraseWeight(String field, List<String> terms, float boost) {
+    int[][] groups = new int[terms.size()][];
+    for (int i = 0; i < groups.length; i++) {
+      groups[i] = new int[] {addFrequencyKey(field, terms.get(i))};
+    }
+    return addEntry(field, groups, boost);
+  }
+
+  /**
+   * Adds the weight of interchangeable terms in {@code field}, and returns its index. It uses the
+   * highest frequency of any of the terms in any of {@code blendedFields}.
+   */
+  int addTermWeight(String field, List<String> blendedFields, List<String> terms, float boost) {
+    int[] group = new int[blendedFields.size() * terms.size()];
+    for (int i = 0; i < group.length; i++) {
+      group[i] = addFrequencyKey(blendedFields.get(i / terms.size()), terms.get(i % terms.size()));
+    }
+    return addEntry(field, new int[][] {group}, boost);
+  }
+
+  private int addEntry(String field, int[][] frequencyGroups, float boost) {
+    int fieldIndex = addKey(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field, ""));
+    addKey(new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field, ""));
+    entries.add(new Entry(fieldIndex, frequencyGroups, boost));
+    return entries.size() - 1;
+  }
+
+  private int addFrequencyKey(String field, String term) {
+    return addKey(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_FREQUENCY, field, term));
+  }
+
+  /**
+   * A linear search: nearly every query has a handful of keys, and the clause limit bounds them.
+   */
+  private int addKey(StatisticsKey key) {
+    int index = keys.indexOf(key);
+    if (index < 0) {
+      index = keys.size();
+      keys.add(key);
+    }
+    return index;
+  }
+
+  private static long getHighestFrequency(int[] group, long[] statistics) {
+    long highestFrequency = 0;
+    for (int index : group) {
+      highestFrequency = Math.max(highestFrequency, statistics[index]);
+    }
+    return highestFrequency;
+  }
+}

@@ -1,0 +1,70 @@
+package com.kavra.search.engine.search.postings;
+
+import org.apache.lucene.util.SmallFloat;
+
+/** BM25 as Lucene computes it, with its one-byte lengths and its float arithmetic. Immutable. */
+public final class Bm25 {
+  private static final float K1 = 1.2f;
+  private static final float B = 0.75f;
+  private static final float[] DECODED_LENGTHS = decodeLengths();
+
+  private final float averageLength;
+  private final float[] inverseNorms = new float[DECODED_LENGTHS.length];
+
+  /** Creates the function for a field with these totals, which may be 0 while statistics lag. */
+  public Bm25(long documentCount, long tokenCount) {
+    averageLength = computeAverageLength(documentCount, tokenCount);
+    for (int i = 0; i < inverseNorms.length; i++) {
+      inverseNorms[i] = computeInverseNorm(i, averageLength);
+    }
+  }
+
+  /** Returns the inverse document frequency. Lagging statistics are clamped to possible values. */
+  public static float computeIdf(long documentFrequency, long documentCount) {
+    long frequency = Math.max(documentFrequency, 1);
+    long count = Math.max(documentCount, frequency);
+    return (float)
+        StrictMath.log(1 + ((double) (count - frequency) + 0.5) / ((double) frequency + 0.5));
+  }
+
+  /** Returns the score for a saturation, which is the frequency divided by the length norm. */
+  public static float computeScore(float weight, float saturation) {
+    return weight - weight / (1f + saturation);
+  }
+
+  /** Returns the saturation of a frequency in a field whose length has the code {@code norm}. */
+  public float computeSaturation(float frequency, int norm) {
+    return frequency * inverseNorms[norm];
+  }
+
+  /**
+   * Returns a factor that turns a saturation under {@code otherAverageLength} into an upper bound
+   * of the saturation under this function, rounding errors included.
+   */
+  public float getSaturationBoundFactor(float otherAverageLength) {
+    return Math.max(1, averageLength / otherAverageLength) * 1.00001f;
+  }
+
+  static float computeAverageLength(long documentCount, long tokenCount) {
+    return documentCount <= 0 || tokenCount <= 0
+        ? 1
+        : (float) (tokenCount / (double) documentCount);
+  }
+
+  static float computeInverseNorm(int norm, float averageLength) {
+    return 1f / (K1 * ((1 - B) + B * DECODED_LENGTHS[norm] / averageLength));
+  }
+
+  /** Returns the one-byte code of a field length. */
+  static int encodeLength(int tokenCount) {
+    return Byte.toUnsignedInt(SmallFloat.intToByte4(Math.max(tokenCount, 0)));
+  }
+
+  private static float[] decodeLengths() {
+    float[] lengths = new float[256];
+    for (int i = 0; i < lengths.length; i++) {
+      lengths[i] = SmallFloat.byte4ToInt((byte) i);
+    }
+    return lengths;
+  }
+}

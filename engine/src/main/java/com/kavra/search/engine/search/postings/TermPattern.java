@@ -1,0 +1,139 @@
+package com.kavra.search.engine.search.postings;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
+import org.jspecify.annotations.Nullable;
+
+/** A set of terms, defined without reference to any index. Immutable, and equal by value. */
+public sealed interface TermPattern {
+  /** Returns whether {@code term} is in the set. */
+  boolean matchesTerm(BytesRef term);
+
+  /** Returns a new cursor over the terms of {@code terms} that are in the set. */
+  TermCursor openCursor(Terms terms) throws IOException;
+
+  /** Returns the approximate heap size. */
+  long getMemoryBytes();
+
+  /** The terms of a list, which is sorted and distinct. */
+  record Listed(List<BytesRef> sortedTerms) implements TermPattern {
+    /** Returns the set of {@code terms}. */
+    public static Listed fromTerms(Collection<String> terms) {
+      return new Listed(terms.stream().map(BytesRef::new).sorted().distinct().toList());
+    }
+
+    @Override
+    public boolean matchesTerm(BytesRef term) {
+      return Collections.binarySearch(sortedTerms, term) >= 0;
+    }
+
+    @Override
+    public TermCursor openCursor(Terms terms) throws IOException {
+      return TermCursor.seekEach(terms.iterator(), sortedTerms);
+    }
+
+    @Override
+    public long getMemoryBytes() {
+      return sortedTerms.stream().mapToLong(term -> 48 + term.bytes.length).sum();
+    }
+  }
+
+  /** The terms between two bounds. A null bound is open. */
+  record Between(
+      @Nullable BytesRef lower,
+      boolean includeLower,
+      @Nullable BytesRef upper,
+      boolean includeUpper)
+      implements TermPattern {
+    @Override
+    public boolean matchesTerm(BytesRef term) {
+      return (lower == null
+              || (includeLower ? term.compareTo(lower) >= 0 : term.compareTo(lower) > 0))
+          && isBelowUpper(term);
+    }
+
+    @Override
+    public TermCursor openCursor(Terms terms) throws IOException {
+      BytesRef first = lower == null ? new BytesRef() : lower;
+      return TermCursor.scanFrom(terms.iterator(), first, this::isBelowUpper, this::matchesTerm);
+    }
+
+    @Override
+    public long getMemoryBytes() {
+      return (lower == null ? 0L : lower.length) + (upper == null ? 0L : upper.length);
+    }
+
+    private boolean isBelowUpper(BytesRef term) {
+      return upper == null
+          || (includeUpper ? term.compareTo(upper) <= 0 : term.compareTo(upper) < 0);
+    }
+  }
+
+  /** The terms that match any of some globs. */
+  record AnyGlob(List<Glob> globs) implements TermPattern {
+    @Override
+    public boolean matchesTerm(BytesRef term) {
+      for (Glob glob : globs) {
+        if (glob.matches(term)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public TermCursor openCursor(Terms terms) throws IOException {
+      BytesRef prefix = globs.size() == 1 ? globs.getFirst().getLiteralPrefix() : new BytesRef();
+      return TermCursor.scanFrom(
+          terms.iterator(),
+          prefix,
+          term -> StringHelper.startsWith(term, prefix),
+          this::matchesTerm);
+    }
+
+    @Override
+    public long getMemoryBytes() {
+      return globs.stream().mapToLong(Glob::getMemoryBytes).sum();
+    }
+  }
+
+  /** The terms within {@code maxEdits}, which is 1 or 2, of {@code text}. */
+  record Fuzzy(String text, int maxEdits, int prefixLength, boolean transpositions)
+      implements TermPattern {
+    /** An automaton takes up to a millisecond to build, and each leaf needs the same one. */
+    private static final LoadingCache<Fuzzy, CompiledAutomaton> AUTOMATA =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(8 << 20)
+            .weigher((Fuzzy _, CompiledAutomaton automaton) -> (int) automaton.ramBytesUsed())
+            .build(
+                fuzzy ->
+                    FuzzyQuery.getFuzzyAutomaton(
+                        fuzzy.text, fuzzy.maxEdits, fuzzy.prefixLength, fuzzy.transpositions));
+
+    @Override
+    public boolean matchesTerm(BytesRef term) {
+      CompiledAutomaton automaton = AUTOMATA.get(this);
+      return automaton.getByteRunnable().run(term.bytes, term.offset, term.length);
+    }
+
+    @Override
+    public TermCursor openCursor(Terms terms) throws IOException {
+      return TermCursor.visitAll(AUTOMATA.get(this).getTermsEnum(terms));
+    }
+
+    @Override
+    public long getMemoryBytes() {
+      return text.length();
+    }
+  }
+}

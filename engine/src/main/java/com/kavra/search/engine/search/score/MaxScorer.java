@@ -1,0 +1,85 @@
+package com.kavra.search.engine.search.score;
+
+import com.kavra.search.engine.search.match.Disjunction;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.Scratch;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Scores by the best clause, plus {@code tieBreaker} times the other clauses. */
+public final class MaxScorer extends Scorer {
+  /** Covers the rounding of a score whose clauses are split differently from those of the bound. */
+  private static final float ROUNDING_FACTOR = 1.0002f;
+
+  private final Scorer[] clauses;
+  private final float tieBreaker;
+
+  private MaxScorer(Scorer[] clauses, float tieBreaker) {
+    super(Disjunction.unite(listMatchers(clauses)));
+    this.clauses = clauses;
+    this.tieBreaker = tieBreaker;
+  }
+
+  /** Returns the scorer of a {@code dis_max} query. */
+  public static Scorer create(Scorer[] allClauses, float tieBreaker) {
+    Scorer[] clauses = listNonEmpty(allClauses);
+    return switch (clauses.length) {
+      case 0 -> ConstantScorer.EMPTY;
+      case 1 -> clauses[0];
+      default -> new MaxScorer(clauses, tieBreaker);
+    };
+  }
+
+  @Override
+  public void score(int[] documents, int count, float[] scores, Scratch scratch) {
+    float[] clauseScores = scratch.borrowFloats();
+    float[] otherSums = scratch.borrowFloats();
+    clauses[0].score(documents, count, scores, scratch);
+    Arrays.fill(otherSums, 0, count, 0);
+    for (int clauseIndex = 1; clauseIndex < clauses.length; clauseIndex++) {
+      clauses[clauseIndex].score(documents, count, clauseScores, scratch);
+      for (int i = 0; i < count; i++) {
+        otherSums[i] += Math.max(0, Math.min(scores[i], clauseScores[i]));
+        scores[i] = Math.max(scores[i], clauseScores[i]);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      scores[i] += tieBreaker * otherSums[i];
+    }
+    scratch.release(otherSums);
+    scratch.release(clauseScores);
+  }
+
+  @Override
+  public float getUpperBound() {
+    float best = 0;
+    float otherSum = 0;
+    for (Scorer clause : clauses) {
+      float bound = clause.getUpperBound();
+      otherSum += Math.min(best, bound);
+      best = Math.max(best, bound);
+    }
+    return tieBreaker == 0 ? best : (best + tieBreaker * otherSum) * ROUNDING_FACTOR;
+  }
+
+  @Override
+  public Matcher matchCompetitive(float minScore) {
+    if (tieBreaker != 0) {
+      return super.matchCompetitive(minScore);
+    }
+    Matcher[] matchers = new Matcher[clauses.length];
+    for (int i = 0; i < clauses.length; i++) {
+      matchers[i] = clauses[i].matchCompetitive(minScore);
+    }
+    return Disjunction.unite(matchers);
+  }
+
+  @Override
+  public @Nullable TermScorer selectTerm() {
+    Scorer best = clauses[0];
+    for (Scorer clause : clauses) {
+      best = clause.getUpperBound() > best.getUpperBound() ? clause : best;
+    }
+    return best.selectTerm();
+  }
+}

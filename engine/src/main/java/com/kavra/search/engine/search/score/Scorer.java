@@ -1,0 +1,80 @@
+package com.kavra.search.engine.search.score;
+
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.Scratch;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scoring part of a query in one leaf. Not thread-safe.
+ *
+ * <p>A score is a function of the document and of cluster-wide statistics only: clauses are
+ * combined in the order of the query, whatever their cost in this leaf (I7).
+ *
+ * <p>The caller may take {@linkplain TermScorer#takeTier tiers} of the best documents of single
+ * terms, and evaluate them completely. Bounds then hold for the <em>remaining</em> documents, those
+ * in no tier that was taken.
+ */
+public abstract class Scorer {
+  /** The score of a document that does not match. Every other score is finite and not negative. */
+  public static final float NO_MATCH = Float.NEGATIVE_INFINITY;
+
+  private final Matcher matcher;
+
+  Scorer(Matcher matcher) {
+    this.matcher = matcher;
+  }
+
+  /** Returns the documents that have a score. */
+  public final Matcher getMatcher() {
+    return matcher;
+  }
+
+  /** Sets {@code scores[i]} to the score of {@code documents[i]}, or to {@link #NO_MATCH}. */
+  public abstract void score(int[] documents, int count, float[] scores, Scratch scratch);
+
+  /** Returns an upper bound of the score of the remaining documents. */
+  public abstract float getUpperBound();
+
+  /** Returns a matcher of at least the remaining documents that score {@code minScore} or more. */
+  public Matcher matchCompetitive(float minScore) {
+    return getUpperBound() < minScore ? Matcher.NONE : matcher;
+  }
+
+  /** Returns the term whose next tier lowers the bound most for its size, if any has a tier. */
+  public @Nullable TermScorer selectTerm() {
+    return null;
+  }
+
+  /** Sets the scores of the documents that {@code filter} does not match to {@link #NO_MATCH}. */
+  static void applyFilter(
+      Matcher filter, int[] documents, int count, float[] scores, Scratch scratch) {
+    int[] marks = scratch.borrowInts();
+    Arrays.fill(marks, 0, count, 0);
+    filter.mark(documents, count, marks, scratch);
+    for (int i = 0; i < count; i++) {
+      scores[i] = marks[i] == 0 ? NO_MATCH : scores[i];
+    }
+    scratch.release(marks);
+  }
+
+  static Matcher[] listMatchers(Scorer[] scorers) {
+    Matcher[] matchers = new Matcher[scorers.length];
+    for (int i = 0; i < scorers.length; i++) {
+      matchers[i] = scorers[i].matcher;
+    }
+    return matchers;
+  }
+
+  /** Returns the scorers that match any document. The others add nothing to a sum or a maximum. */
+  static Scorer[] listNonEmpty(Scorer[] scorers) {
+    Scorer[] nonEmpty = new Scorer[scorers.length];
+    int size = 0;
+    for (Scorer scorer : scorers) {
+      if (scorer.matcher != Matcher.NONE) {
+        nonEmpty[size++] = scorer;
+      }
+    }
+    return size == scorers.length ? scorers : Arrays.copyOf(nonEmpty, size);
+  }
+}

@@ -1,0 +1,82 @@
+package com.kavra.search.engine.search.sort;
+
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.postings.KeywordOrdinals;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.search.SortKey;
+import java.io.Reader;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts by a keyword field. A term's key is 4 times its ordinal plus 3, which leaves three keys
+ * between two terms: for the {@code missing} value, and for other strings below and above it.
+ */
+record KeywordSortColumn(SortKey.Field key) implements SortColumn {
+  @Override
+  public Reader openReader(LeafContext context) {
+    return new OrdinalReader(key, context.getValue(new KeywordOrdinals.Key(key.field())));
+  }
+
+  @Override
+  public SortValue parseValue(@Nullable Scalar value) {
+    return toSortValue(value);
+  }
+
+  @Override
+  public boolean hasGlobalKeys() {
+    return false;
+  }
+
+  private static SortValue toSortValue(@Nullable Scalar value) {
+    return value == null ? new SortValue.Missing() : new SortValue.OfString(value.asText());
+  }
+
+  private static final class OrdinalReader implements Reader {
+    private final SortKey.Field key;
+    private final KeywordOrdinals ordinals;
+    private final boolean usesMaximum;
+    private final long inversion;
+    private final SortValue missingValue;
+    private final long missingKey;
+
+    OrdinalReader(SortKey.Field key, KeywordOrdinals ordinals) {
+      this.key = key;
+      this.ordinals = ordinals;
+      this.usesMaximum = key.mode() == SortKey.Mode.MAX;
+      this.inversion = key.descending() ? -1 : 0;
+      this.missingValue = toSortValue(key.missingValue());
+      this.missingKey = encodeValue(missingValue);
+    }
+
+    @Override
+    public void computeKeys(int[] documents, int count, float[] scores, long[] keys) {
+      for (int i = 0; i < count; i++) {
+        int ordinal = ordinals.getOrdinal(documents[i], usesMaximum);
+        keys[i] = ordinal == KeywordOrdinals.NONE ? missingKey : (4L * ordinal + 3) ^ inversion;
+      }
+    }
+
+    @Override
+    public SortValue getValue(int document, float score) {
+      int ordinal = ordinals.getOrdinal(document, usesMaximum);
+      return ordinal == KeywordOrdinals.NONE
+          ? missingValue
+          : new SortValue.OfString(ordinals.getTerm(ordinal).utf8ToString());
+    }
+
+    @Override
+    public long encodeValue(SortValue value) {
+      if (!(value instanceof SortValue.OfString(String text))) {
+        return key.missingFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+      }
+      int ordinal = ordinals.findOrdinal(new BytesRef(text));
+      long ascendingKey =
+          ordinal >= 0
+              ? 4L * ordinal + 3
+              : 4L * ~ordinal + 1 + Integer.signum(value.compareTo(missingValue));
+      return ascendingKey ^ inversion;
+    }
+  }
+}

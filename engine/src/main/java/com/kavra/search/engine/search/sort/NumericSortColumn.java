@@ -1,0 +1,128 @@
+package com.kavra.search.engine.search.sort;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.search.SortKey;
+import java.io.Reader;
+import java.util.Arrays;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts by a numeric, date or boolean field. As in OpenSearch, a document without a value sorts and
+ * is shown as the highest or lowest value of the field's type.
+ */
+public final class NumericSortColumn implements SortColumn {
+  private final FieldMapping field;
+  private final boolean usesMaximum;
+  private final long inversion;
+  private final long missingValue;
+
+  NumericSortColumn(FieldMapping field, SortKey.Field key) {
+    this.field = field;
+    this.usesMaximum = key.mode() == SortKey.Mode.MAX;
+    this.inversion = key.descending() ? -1 : 0;
+    boolean isMissingHighest = key.missingFirst() == key.descending();
+    if (key.missingValue() != null) {
+      missingValue = field.encodeValue(key.missingValue().asText());
+    } else {
+      missingValue =
+          switch (field.type()) {
+            case INTEGER, SHORT, BYTE, BOOLEAN ->
+                isMissingHighest ? Integer.MAX_VALUE : Integer.MIN_VALUE;
+            default -> isMissingHighest ? Long.MAX_VALUE : Long.MIN_VALUE;
+          };
+    }
+  }
+
+  @Override
+  public Reader openReader(LeafContext context) {
+    return new ColumnReader(context.getLeaf().getColumn(field.name()));
+  }
+
+  @Override
+  public SortValue parseValue(@Nullable Scalar value) {
+    checkArgument(value != null, "expected a value of type %s", field.type());
+    String text = value.asText();
+    return switch (field.type()) {
+      case FLOAT -> new SortValue.OfFloat(Float.parseFloat(text));
+      case DOUBLE, SCALED_FLOAT -> new SortValue.OfDouble(Double.parseDouble(text));
+      default ->
+          new SortValue.OfLong(
+              switch (value) {
+                case Scalar.Integral(long number) -> number;
+                case Scalar.Decimal(double number) -> (long) number;
+                default -> field.encodeValue(text);
+              });
+    };
+  }
+
+  private SortValue decodeValue(long encoded) {
+    double number =
+        encoded == Long.MAX_VALUE || encoded == Long.MIN_VALUE
+            ? Math.copySign(Double.POSITIVE_INFINITY, (double) encoded)
+            : field.decodeValue(encoded);
+    return switch (field.type()) {
+      case FLOAT -> new SortValue.OfFloat((float) number);
+      case DOUBLE, SCALED_FLOAT -> new SortValue.OfDouble(number);
+      default -> new SortValue.OfLong(encoded);
+    };
+  }
+
+  private final class ColumnReader implements Reader {
+    private final @Nullable NumericColumn column;
+
+    ColumnReader(@Nullable NumericColumn column) {
+      this.column = column;
+    }
+
+    @Override
+    public void computeKeys(int[] documents, int count, float[] scores, long[] keys) {
+      if (column == null) {
+        Arrays.fill(keys, 0, count, missingValue ^ inversion);
+        return;
+      }
+      column.gather(documents, count, keys);
+      for (int i = 0; i < count; i++) {
+        keys[i] =
+            (keys[i] == NumericColumn.ABSENT ? selectValue(documents[i]) : keys[i]) ^ inversion;
+      }
+    }
+
+    @Override
+    public SortValue getValue(int document, float score) {
+      return decodeValue(selectValue(document));
+    }
+
+    @Override
+    public long encodeValue(SortValue value) {
+      double number = value.toDouble();
+      long encoded;
+      if (value instanceof SortValue.OfLong(long integer)) {
+        encoded = integer;
+      } else if (!Double.isFinite(number)) {
+        encoded = number < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+      } else {
+        encoded =
+            switch (field.type()) {
+              case FLOAT -> NumericUtils.floatToSortableInt((float) number);
+              case DOUBLE -> NumericUtils.doubleToSortableLong(number);
+              default -> Math.round(number * field.getScalingFactor());
+            };
+      }
+      return encoded ^ inversion;
+    }
+
+    private long selectValue(int document) {
+      int valueCount = column == null ? 0 : column.getValueCount(document);
+      return column == null || valueCount == 0
+          ? missingValue
+          : column.getValue(document, usesMaximum ? valueCount - 1 : 0);
+    }
+  }
+}

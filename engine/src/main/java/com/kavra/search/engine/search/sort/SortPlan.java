@@ -1,0 +1,100 @@
+package com.kavra.search.engine.search.sort;
+
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldOptions;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The order of a request's hits, resolved against a mapping. Immutable.
+ *
+ * @param keys the request's keys, or descending score if it has none
+ * @param columns parallel to {@code keys}
+ * @param searchAfter empty, or parallel to {@code keys}
+ */
+public record SortPlan(
+    List<SortKey> keys,
+    List<SortColumn> columns,
+    List<SortValue> searchAfter,
+    boolean needsScores) {
+  private static final SortKey BY_RELEVANCE = new SortKey.Score(/* descending= */ true);
+
+  /** Resolves the order of {@code request}, or throws a 400. */
+  public static SortPlan compile(SearchRequest request, Mapping mapping) {
+    List<SortKey> keys = request.sort().isEmpty() ? List.of(BY_RELEVANCE) : request.sort();
+    List<SortColumn> columns = new ArrayList<>(keys.size());
+    List<SortValue> searchAfter = new ArrayList<>();
+    boolean needsScores = request.trackScores();
+    for (SortKey key : keys) {
+      needsScores |= key instanceof SortKey.Score;
+      try {
+        SortColumn column = createColumn(key, mapping);
+        if (!request.searchAfter().isEmpty()) {
+          searchAfter.add(column.parseValue(request.searchAfter().get(columns.size())));
+        }
+        columns.add(column);
+      } catch (IllegalArgumentException e) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "invalid [search_after] or [missing] value for sort key [%s]: %s",
+            key instanceof SortKey.Field field ? field.field() : columns.size(), e.getMessage());
+      }
+    }
+    return new SortPlan(keys, columns, searchAfter, needsScores);
+  }
+
+  /** Returns whether the first key is descending score. */
+  public boolean isLedByRelevance() {
+    return keys.getFirst() instanceof SortKey.Score(boolean descending) && descending;
+  }
+
+  private static SortColumn createColumn(SortKey key, Mapping mapping) {
+    return switch (key) {
+      case SortKey.Score score -> new ScoreColumn(score.descending());
+      case SortKey.Doc doc -> new TieKeyColumn(doc.descending());
+      case SortKey.Field id when id.field().equals("_id") -> new IdColumn(id.descending());
+      case SortKey.Field fieldKey -> {
+        FieldMapping field = resolveField(fieldKey, mapping);
+        checkHasDocValues(field);
+        yield field.type().isNumeric()
+            ? new NumericSortColumn(field, fieldKey)
+            : new KeywordSortColumn(fieldKey);
+      }
+    };
+  }
+
+  /** Throws a 400 unless {@code field} can be sorted and aggregated. */
+  public static void checkHasDocValues(FieldMapping field) {
+    if (!field.hasDocValues()) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "field [%s] cannot be sorted or aggregated, because %s",
+          field.name(),
+          field.type() == FieldType.TEXT
+              ? "it is a text field; use a keyword field instead"
+              : "its mapping sets [doc_values] to false");
+    }
+  }
+
+  private static FieldMapping resolveField(SortKey.Field key, Mapping mapping) {
+    FieldMapping field = mapping.findField(key.field());
+    if (field != null) {
+      return field;
+    }
+    if (key.unmappedType() == null) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "No mapping found for [%s] in order to sort on", key.field());
+    }
+    for (FieldType type : FieldType.values()) {
+      if (type.toString().equals(key.unmappedType())) {
+        return new FieldMapping(0, key.field(), type, FieldOptions.DEFAULTS, null);
+      }
+    }
+    throw ErrorType.ILLEGAL_ARGUMENT.createException(
+        "unsupported [unmapped_type] [%s] for [%s]", key.unmappedType(), key.field());
+  }
+}

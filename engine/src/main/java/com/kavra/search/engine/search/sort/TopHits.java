@@ -1,0 +1,236 @@
+package com.kavra.search.engine.search.sort;
+
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.search.SearchRequest;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Selects the first hits of one search over the leaves of a snapshot. Not thread-safe.
+ *
+ * <p>A heap of first-column keys gives the <em>threshold</em>, past which no document can be among
+ * the first. Documents at or below it are appended to primitive arrays as <em>candidates</em>. Tie
+ * keys and sort values, each a cache miss, are read only when candidates are <em>resolved</em> into
+ * hits: at the end, or when ties fill the arrays.
+ */
+public final class TopHits {
+  private final SortPlan plan;
+  private final ResultMerger merger;
+  private final IndexId indexId;
+  private final List<Leaf> leaves;
+  private final boolean showsSortValues;
+  private final int limit;
+  private final SortColumn firstColumn;
+  private final SortColumn.Reader[][] readersByLeaf;
+  private final KeyHeap heap;
+
+  private final long[] candidateKeys;
+  private final long[] candidateAddresses;
+  private final float[] candidateScores;
+  private int candidateCount;
+
+  /** The first of the hits that were resolved, in order. */
+  private final List<RankedHit> hits = new ArrayList<>();
+
+  private int leafIndex;
+  private long threshold = Long.MAX_VALUE;
+
+  /** The key of the last of {@link #hits} once they are complete. */
+  private long lastHitKey = Long.MAX_VALUE;
+
+  /** The key of {@code search_after}. */
+  private long afterKey = Long.MIN_VALUE;
+
+  /** Creates a selection of the first {@code from + size} hits, of which there is at least one. */
+  public TopHits(SearchRequest request, SortPlan plan, IndexId indexId, List<Leaf> leaves) {
+    this.plan = plan;
+    this.merger = new ResultMerger(request);
+    this.indexId = indexId;
+    this.leaves = leaves;
+    this.showsSortValues = !request.sort().isEmpty();
+    this.limit = request.from() + request.size();
+    this.firstColumn = plan.columns().getFirst();
+    this.readersByLeaf = new SortColumn.Reader[leaves.size()][];
+    this.heap = new KeyHeap(limit);
+    int capacity = 2 * limit + 128;
+    this.candidateKeys = new long[capacity];
+    this.candidateAddresses = new long[capacity];
+    this.candidateScores = new float[capacity];
+  }
+
+  /** Returns the leaf index in the address of a hit. */
+  public static int getLeafIndex(long address) {
+    return (int) (address >>> Integer.SIZE);
+  }
+
+  /** Returns the document number in the address of a hit. */
+  public static int getDocument(long address) {
+    return (int) address;
+  }
+
+  /** Directs later calls to a leaf. It may be repeated after {@code context} was suspended. */
+  public void startLeaf(LeafContext context) {
+    if (!firstColumn.hasGlobalKeys()) {
+      resolveCandidates();
+      heap.clear();
+      threshold = Long.MAX_VALUE;
+    }
+    leafIndex = context.getLeafIndex();
+    SortColumn.Reader[] readers = new SortColumn.Reader[plan.columns().size()];
+    for (int i = 0; i < readers.length; i++) {
+      readers[i] = plan.columns().get(i).openReader(context);
+    }
+    readersByLeaf[leafIndex] = readers;
+    if (!plan.searchAfter().isEmpty()) {
+      afterKey = readers[0].encodeValue(plan.searchAfter().getFirst());
+    }
+    updateLastHitKey();
+  }
+
+  /** Returns the number of hits that are selected. */
+  public int getLimit() {
+    return limit;
+  }
+
+  /** Returns the highest key that can be among the first hits. */
+  public long getThreshold() {
+    return threshold;
+  }
+
+  /** Returns the lowest score that can be among the first hits, for an order led by relevance. */
+  public float getMinCompetitiveScore() {
+    return ScoreColumn.decodeMinScore(threshold);
+  }
+
+  /** Sets {@code keys[i]} to the key of {@code documents[i]} in the first column. */
+  public void computeKeys(int[] documents, int count, float[] scores, long[] keys) {
+    readersByLeaf[leafIndex][0].computeKeys(documents, count, scores, keys);
+  }
+
+  /** Offers a hit of the current leaf that was not offered before. */
+  public void offer(int document, long key, float score) {
+    if (key > threshold || key < afterKey) {
+      return;
+    }
+    if (key == afterKey
+        && !plan.searchAfter().isEmpty()
+        && compareValues(document, score, plan.searchAfter(), 0) <= 0) {
+      return;
+    }
+    if (key == lastHitKey && hits.size() == limit && isAfterLastHit(document, score)) {
+      return;
+    }
+    candidateKeys[candidateCount] = key;
+    candidateAddresses[candidateCount] = (long) leafIndex << Integer.SIZE | document;
+    candidateScores[candidateCount++] = score;
+    heap.offer(key);
+    threshold = Math.min(threshold, heap.getHighest());
+    if (candidateCount == candidateKeys.length) {
+      removeCandidatesPastThreshold();
+      if (candidateCount > candidateKeys.length * 3 / 4) {
+        resolveCandidates();
+      }
+    }
+  }
+
+  /** Returns the first hits, in order. */
+  public List<RankedHit> finish() {
+    resolveCandidates();
+    return hits;
+  }
+
+  private void removeCandidatesPastThreshold() {
+    int keptCount = 0;
+    for (int i = 0; i < candidateCount; i++) {
+      candidateKeys[keptCount] = candidateKeys[i];
+      candidateAddresses[keptCount] = candidateAddresses[i];
+      candidateScores[keptCount] = candidateScores[i];
+      keptCount += candidateKeys[i] <= threshold ? 1 : 0;
+    }
+    candidateCount = keptCount;
+  }
+
+  private void resolveCandidates() {
+    if (candidateCount == 0) {
+      return;
+    }
+    removeCandidatesPastThreshold();
+    long[] tieKeys = new long[candidateCount];
+    for (int i = 0; i < candidateCount; i++) {
+      long address = candidateAddresses[i];
+      tieKeys[i] = leaves.get(getLeafIndex(address)).getTieKey(getDocument(address));
+    }
+    long maxTieKey = findMaxTieKeyAtThreshold(tieKeys);
+    for (int i = 0; i < candidateCount; i++) {
+      if (candidateKeys[i] < threshold || tieKeys[i] <= maxTieKey) {
+        hits.add(createHit(candidateAddresses[i], candidateScores[i], tieKeys[i]));
+      }
+    }
+    candidateCount = 0;
+    hits.sort(merger::compareHits);
+    hits.subList(Math.min(limit, hits.size()), hits.size()).clear();
+    updateLastHitKey();
+  }
+
+  /** Returns the highest tie key with which a candidate at the threshold can be a hit. */
+  private long findMaxTieKeyAtThreshold(long[] tieKeys) {
+    if (candidateCount <= limit || plan.columns().size() > 1 || !firstColumn.hasExactKeys()) {
+      return Long.MAX_VALUE;
+    }
+    int remainingCount = limit;
+    for (int i = 0; i < candidateCount; i++) {
+      remainingCount -= candidateKeys[i] < threshold ? 1 : 0;
+    }
+    KeyHeap lowestTieKeys = new KeyHeap(Math.max(remainingCount, 1));
+    for (int i = 0; i < candidateCount; i++) {
+      if (candidateKeys[i] == threshold) {
+        lowestTieKeys.offer(tieKeys[i]);
+      }
+    }
+    return lowestTieKeys.getHighest();
+  }
+
+  private RankedHit createHit(long address, float score, long tieKey) {
+    List<SortValue> values = List.of();
+    if (showsSortValues) {
+      values = new ArrayList<>(plan.columns().size());
+      for (SortColumn.Reader reader : readersByLeaf[getLeafIndex(address)]) {
+        values.add(reader.getValue(getDocument(address), score));
+      }
+    }
+    return new RankedHit(
+        0, address, plan.needsScores() ? score : Float.NaN, tieKey, indexId, values);
+  }
+
+  private void updateLastHitKey() {
+    if (hits.size() == limit) {
+      RankedHit last = hits.getLast();
+      SortValue value =
+          showsSortValues ? last.sortValues().getFirst() : new SortValue.OfFloat(last.score());
+      lastHitKey = readersByLeaf[leafIndex][0].encodeValue(value);
+      threshold = Math.min(threshold, lastHitKey);
+    }
+  }
+
+  /** Returns whether a document with the key of the last hit sorts after that hit. */
+  private boolean isAfterLastHit(int document, float score) {
+    RankedHit last = hits.getLast();
+    int order =
+        compareValues(document, score, last.sortValues(), firstColumn.hasExactKeys() ? 1 : 0);
+    return order != 0 ? order > 0 : leaves.get(leafIndex).getTieKey(document) > last.tieKey();
+  }
+
+  private int compareValues(int document, float score, List<SortValue> values, int firstIndex) {
+    int order = 0;
+    for (int i = firstIndex; order == 0 && i < values.size(); i++) {
+      SortValue value = readersByLeaf[leafIndex][i].getValue(document, score);
+      order = ResultMerger.compareSortValues(plan.keys().get(i), value, values.get(i));
+    }
+    return order;
+  }
+}
