@@ -19,5 +19,12 @@
       <groupId>com.kavra.search</groupId>
       <artifactId>kavra-replication</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-replication</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

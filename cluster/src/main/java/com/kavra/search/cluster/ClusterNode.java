@@ -8,6 +8,8 @@ import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.move.MoveService;
+import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.SearchService;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.write.WriteCoordinator;
@@ -39,6 +41,7 @@ public final class ClusterNode {
   private final MembershipService membership;
   private final ControllerService controllerService;
   private final WriteCoordinator writeCoordinator;
+  private final SearchService searchService;
 
   private ClusterNode(NodeResources resources, NodeSettings settings, DataDirectory directory) {
     Transport transport = resources.transport();
@@ -88,6 +91,16 @@ public final class ClusterNode {
             resources.executors().createExecutor("write-coordinator"),
             createRandom.get(),
             settings.write());
+    searchService =
+        new SearchService(
+            new SearchEnvironment(
+                transport,
+                timerExecutor,
+                resources.scheduler(),
+                mapSource,
+                resources.searcher(),
+                createRandom.get()),
+            shardService::findReplica);
 
     replicas = new LocalReplicas(environment, resources.executors(), metadataReplica, shardService);
     controllerService =
@@ -131,6 +144,10 @@ public final class ClusterNode {
 
   public WriteCoordinator getWriteCoordinator() {
     return writeCoordinator;
+  }
+
+  public SearchService getSearchService() {
+    return searchService;
   }
 
   public ShardService getShardService() {

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster;
 
 import com.kavra.search.engine.EngineFactory;
+import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.transport.Transport;
@@ -20,4 +21,5 @@ public record NodeResources(
     Scheduler scheduler,
     LogFactory logFactory,
     EngineFactory engineFactory,
+    SnapshotSearcher searcher,
     RandomGenerator random) {}

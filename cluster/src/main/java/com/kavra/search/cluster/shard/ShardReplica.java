@@ -29,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
  * One node's copy of a shard: its state machine, and its member of the shard's replicated group.
  * Thread-safe unless a method says otherwise.
  */
-public final class ShardReplica {
+public final class ShardReplica implements ReadableReplica {
   /** Partition sizes in a report are at most this old. */
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
 
@@ -76,6 +76,7 @@ public final class ShardReplica {
    * Completes when {@link #acquireSnapshot} includes every write that was acknowledged before this
    * call (I5). See {@link ReplicatedGroup#awaitReadBarrier}.
    */
+  @Override
   public CompletableFuture<Void> awaitReadBarrier() {
     return group.awaitReadBarrier();
   }
@@ -85,6 +86,7 @@ public final class ShardReplica {
    *
    * @throws ReadBarrierException if the replica has not started to apply its log, or has closed
    */
+  @Override
   public ShardSnapshot acquireSnapshot() {
     ShardSnapshot snapshot = stateMachine.acquireSnapshot();
     if (snapshot == null) {

@@ -5,6 +5,8 @@ import com.kavra.search.cluster.ClusterNode;
 import com.kavra.search.cluster.NodeResources;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
+import com.kavra.search.engine.search.LeafSearcher;
+import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.EngineSettings;
 import com.kavra.search.engine.storage.LuceneEngineFactory;
 import com.kavra.search.replication.raft.RaftLogFactory;
@@ -15,6 +17,9 @@ import com.kavra.search.server.console.ConsoleRoutes;
 import com.kavra.search.server.http.HttpServer;
 import com.kavra.search.server.http.HttpServerConfig;
 import com.kavra.search.server.http.Router;
+import com.kavra.search.server.metrics.MonitoringApi;
+import com.kavra.search.server.metrics.StatisticsCollector;
+import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.transport.NettyTransport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -72,6 +77,7 @@ final class NodeInstance implements Closeable {
             config.security().findTlsFiles());
     closer.register(transport::close);
 
+    SearchCache cache = SearchCache.createDefault();
     NodeResources resources =
         new NodeResources(
             transport,
@@ -88,11 +94,13 @@ final class NodeInstance implements Closeable {
                 scheduler.getIndexingExecutor(),
                 scheduler.getBackgroundExecutor(),
                 EngineSettings.createDefault()),
+            new LeafSearcher(cache),
             random);
     clusterNode = ClusterNode.start(resources, config.settings(), directory);
     closer.register(this::stopClusterNode);
 
-    httpServer = HttpServer.start(httpConfig, createRouter(clusterNode));
+    httpServer =
+        HttpServer.start(httpConfig, createRouter(node.name(), clusterNode, scheduler, cache));
     closer.register(httpServer::close);
     LOGGER.info(
         "Node [{}] {} serves HTTP on port {} and its transport on port {}",
@@ -140,11 +148,27 @@ final class NodeInstance implements Closeable {
         .join();
   }
 
-  private static Router createRouter(ClusterNode node) {
+  private static Router createRouter(
+      String nodeName, ClusterNode node, CoreScheduler scheduler, SearchCache cache) {
     Router router = new Router();
-
+    RestApi.register(
+        router,
+        nodeName,
+        node.getMapSource(),
+        node.getAdmin(),
+        node.getWriteCoordinator(),
+        node.getSearchService());
     ClusterEndpoints.register(router, node.getMapSource(), node.getAdmin());
-
+    MonitoringApi.register(
+        router,
+        new StatisticsCollector(
+            nodeName,
+            node.getMapSource(),
+            scheduler,
+            node.getSearchService(),
+            cache,
+            node.getWriteCoordinator(),
+            node.getShardService()));
     ConsoleRoutes.register(router);
     return router;
   }

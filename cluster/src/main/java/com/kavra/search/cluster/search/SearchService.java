@@ -1,0 +1,85 @@
+package com.kavra.search.cluster.search;
+
+import com.kavra.search.cluster.search.fanout.FanOutMetrics;
+import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.get.GetRequest;
+import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.cluster.search.get.GetService;
+import com.kavra.search.cluster.search.query.QueryMetrics;
+import com.kavra.search.cluster.search.query.QueryService;
+import com.kavra.search.cluster.search.query.SearchResponse;
+import com.kavra.search.cluster.search.serving.ReadServer;
+import com.kavra.search.cluster.search.statistics.StatisticsService;
+import com.kavra.search.cluster.shard.ReadableReplica;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.SearchClass;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Assembles one node's read path, as a coordinator and as a server of sub-requests. Thread-safe.
+ */
+public final class SearchService implements SearchCoordinator {
+  private final ReadDispatcher dispatcher;
+  private final ReadServer server;
+  private final StatisticsService statistics;
+  private final QueryService queries;
+  private final GetService gets;
+  private final IndexingControl indexingControl;
+
+  /** Creates the services and registers their message handlers. */
+  public SearchService(SearchEnvironment environment, ReadableReplica.Directory replicas) {
+    dispatcher =
+        new ReadDispatcher(
+            environment.transport(),
+            environment.executor(),
+            environment.scheduler(),
+            environment.mapSource(),
+            environment.random());
+    server =
+        new ReadServer(
+            environment.transport(), environment.executor(), environment.scheduler(), replicas);
+    statistics = new StatisticsService(environment, dispatcher, server);
+    queries = new QueryService(environment, dispatcher, server, statistics);
+    gets = new GetService(dispatcher, server);
+    indexingControl =
+        new IndexingControl(
+            environment.transport(), environment.mapSource(), environment.scheduler());
+  }
+
+  @Override
+  public void checkAdmission() {
+    queries.checkAdmission();
+  }
+
+  @Override
+  public CompletableFuture<SearchResponse> search(String indexExpression, ParsedSearch search) {
+    return queries.search(indexExpression, search);
+  }
+
+  @Override
+  public CompletableFuture<List<GetResult>> getDocuments(List<GetRequest> requests) {
+    return gets.getDocuments(requests);
+  }
+
+  public IndexingControl getIndexingControl() {
+    return indexingControl;
+  }
+
+  public QueryMetrics getQueryMetrics(SearchClass searchClass) {
+    return queries.getMetrics(searchClass);
+  }
+
+  public FanOutMetrics getFanOutMetrics() {
+    return dispatcher.getMetrics();
+  }
+
+  public StatisticsService getStatistics() {
+    return statistics;
+  }
+
+  /** Returns the sub-requests on this node that are in progress or have pinned snapshots. */
+  public int getOpenReadCount() {
+    return server.getOpenReadCount();
+  }
+}

@@ -1,0 +1,110 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.kavra.search.cluster.search.protocol.PartitionSet;
+import com.kavra.search.cluster.search.protocol.ShardTarget;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.model.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Partitions that a read has still to cover, and the shard that is believed to own them. Guarded by
+ * the lock of its {@link FanOut}.
+ *
+ * <p>The open claims of a read are disjoint from each other and from everything accepted. A claim
+ * is settled once, by an accepted reply or by being replaced, which is what makes the cover exact
+ * (I6).
+ */
+final class Claim {
+  /** The source of a move that answered that it is fenced. */
+  record Fence(ShardLocation source, long epoch) {}
+
+  private final ShardTarget target;
+  private final @Nullable Fence fence;
+  private final int redirectCount;
+  private final List<SubRequest> outstandingRequests = new ArrayList<>(1);
+  private final List<PeerState> failedPeers = new ArrayList<>(0);
+  private List<NodeId> replicas;
+  private boolean settled;
+
+  /**
+   * Creates a claim.
+   *
+   * @param fence not null if the shard is the target of a move that may not have been activated
+   * @param redirectCount the replies that led to this claim since it was last routed by the map
+   */
+  Claim(ShardTarget target, List<NodeId> replicas, @Nullable Fence fence, int redirectCount) {
+    this.target = target;
+    this.replicas = replicas;
+    this.fence = fence;
+    this.redirectCount = redirectCount;
+  }
+
+  static Claim create(ShardLocation location, PartitionSet partitions, int redirectCount) {
+    ShardTarget target = new ShardTarget(location.shardId(), partitions, ShardTarget.NO_FENCE);
+    return new Claim(target, location.replicas(), null, redirectCount);
+  }
+
+  ShardTarget getTarget() {
+    return target;
+  }
+
+  List<NodeId> getReplicas() {
+    return replicas;
+  }
+
+  ShardLocation getLocation() {
+    return new ShardLocation(target.shardId(), replicas);
+  }
+
+  @Nullable Fence getFence() {
+    return fence;
+  }
+
+  int getRedirectCount() {
+    return redirectCount;
+  }
+
+  boolean isSettled() {
+    return settled;
+  }
+
+  void markSettled() {
+    settled = true;
+  }
+
+  List<SubRequest> getOutstandingRequests() {
+    return outstandingRequests;
+  }
+
+  /** Returns whether the claim is open and no node is making progress on it. */
+  boolean needsRequest() {
+    for (SubRequest request : outstandingRequests) {
+      if (!request.isStalled()) {
+        return false;
+      }
+    }
+    return !settled;
+  }
+
+  /** Returns whether {@code peer} is worth asking. A hedge to a suspected node is not. */
+  boolean maySendTo(PeerState peer) {
+    for (SubRequest request : outstandingRequests) {
+      if (request.getPeer() == peer || peer.isSuspected()) {
+        return false;
+      }
+    }
+    return !failedPeers.contains(peer);
+  }
+
+  void recordFailure(PeerState peer) {
+    failedPeers.add(peer);
+  }
+
+  /** Makes all of {@code newReplicas} eligible again, after a backoff. */
+  void resetReplicas(List<NodeId> newReplicas) {
+    replicas = newReplicas;
+    failedPeers.clear();
+  }
+}

@@ -1,0 +1,335 @@
+package com.kavra.search.cluster.search.fanout;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.cluster.search.protocol.ReadRequest;
+import com.kavra.search.cluster.search.protocol.ReadResponse;
+import com.kavra.search.cluster.search.protocol.ShardCover;
+import com.kavra.search.cluster.search.protocol.ShardTarget;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads every partition of a plan exactly once (I6).
+ *
+ * <p>Each event (a reply, a failure, a stall, the end of a backoff) updates the {@link Claim}s
+ * under this object's lock and then calls {@link #advance}, which sends whatever is needed now. A
+ * reply is accepted whole, and only while all its claims are open: accepting one reply abandons
+ * every other request that shares a claim with it. Messages are sent outside the lock, because a
+ * local handler runs on the calling thread.
+ */
+final class FanOut<Q, R> {
+  /** Bounds the work of following redirects that are out of date on both sides. */
+  private static final int MAX_REDIRECT_COUNT = 64;
+
+  private final ReadDispatcher dispatcher;
+  private final ReadScope scope;
+  private final ReadPlan plan;
+  private final ReadOperation<Q, R> operation;
+  private final CompletableFuture<List<NodeReply<R>>> result = new CompletableFuture<>();
+
+  /** The open claims, and settled ones that have not been removed yet. */
+  @GuardedBy("this")
+  private final List<Claim> claims = new ArrayList<>();
+
+  @GuardedBy("this")
+  private final Map<SubRequest, List<Claim>> claimsByRequest = new LinkedHashMap<>();
+
+  @GuardedBy("this")
+  private final List<NodeReply<R>> replies = new ArrayList<>();
+
+  @GuardedBy("this")
+  private boolean planUnchanged = true;
+
+  @GuardedBy("this")
+  private @Nullable Backoff backoff;
+
+  @GuardedBy("this")
+  private boolean backoffPending;
+
+  @GuardedBy("this")
+  private String lastFailure = "no replica responds";
+
+  private record Outgoing(SubRequest request, List<ShardTarget> targets, boolean coversPlan) {}
+
+  FanOut(ReadDispatcher dispatcher, ReadScope scope, ReadPlan plan, ReadOperation<Q, R> operation) {
+    this.dispatcher = dispatcher;
+    this.scope = scope;
+    this.plan = plan;
+    this.operation = operation;
+    for (ReadPlan.Route route : plan.routes()) {
+      claims.add(new Claim(route.target(), route.replicas(), null, 0));
+    }
+  }
+
+  CompletableFuture<List<NodeReply<R>>> start() {
+    advance();
+    return result;
+  }
+
+  private void advance() {
+    if (result.isDone() || scope.isClosed()) {
+      return;
+    }
+    List<Outgoing> outgoing;
+    List<NodeReply<R>> finalReplies;
+    try {
+      synchronized (this) {
+        claims.removeIf(Claim::isSettled);
+        finalReplies = claims.isEmpty() ? replies : null;
+        outgoing = claims.isEmpty() ? List.of() : assignClaims();
+      }
+      outgoing.forEach(this::send);
+    } catch (RuntimeException e) {
+      result.completeExceptionally(e);
+      return;
+    }
+    if (finalReplies != null) {
+      // Tombstones outlive the deadline, so no id can have changed partition between the replies.
+      scope.failIfExpired();
+      if (!scope.isClosed()) {
+        result.complete(finalReplies);
+      }
+    }
+  }
+
+  /**
+   * Groups the claims that need a request by node. Starts a backoff for those that have no node.
+   */
+  @GuardedBy("this")
+  private List<Outgoing> assignClaims() {
+    ClusterMap map = dispatcher.getMap();
+    long nowNanos = dispatcher.getNowNanos();
+    Map<PeerState, List<Claim>> claimsByPeer = new LinkedHashMap<>();
+    for (Claim claim : claims) {
+      if (!claim.needsRequest()) {
+        continue;
+      }
+      PeerState peer =
+          claim.getRedirectCount() > MAX_REDIRECT_COUNT
+              ? null
+              : dispatcher.getSelector().selectPeer(claim, claimsByPeer, map, nowNanos);
+      if (peer == null) {
+        startBackoff();
+      } else if (!peer.isOverloaded(nowNanos)) {
+        claimsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(claim);
+      } else if (claim.getOutstandingRequests().isEmpty()) {
+        throw createOverloadedException();
+      } else {
+        startBackoff();
+      }
+    }
+    List<Outgoing> outgoing = new ArrayList<>(claimsByPeer.size());
+    for (Map.Entry<PeerState, List<Claim>> entry : claimsByPeer.entrySet()) {
+      outgoing.add(createRequest(entry.getKey(), entry.getValue()));
+    }
+    return outgoing;
+  }
+
+  @GuardedBy("this")
+  private Outgoing createRequest(PeerState peer, List<Claim> assignedClaims) {
+    SubRequest request = scope.addRequest(peer, dispatcher.createRequestId(), this::advance);
+    claimsByRequest.put(request, assignedClaims);
+    List<ShardTarget> targets = new ArrayList<>(assignedClaims.size());
+    boolean hedge = false;
+    for (Claim claim : assignedClaims) {
+      hedge |= !claim.getOutstandingRequests().isEmpty();
+      claim.getOutstandingRequests().add(request);
+      targets.add(claim.getTarget());
+    }
+    dispatcher.getMetrics().subRequests().increment();
+    if (hedge) {
+      dispatcher.getMetrics().hedgedSubRequests().increment();
+    }
+    return new Outgoing(request, targets, planUnchanged && targets.size() == plan.routes().size());
+  }
+
+  private void send(Outgoing outgoing) {
+    SubRequest request = outgoing.request();
+    ReadRequest<Q> message =
+        new ReadRequest<>(
+            request.getRequestId(),
+            plan.index().id(),
+            plan.index().schema().epoch(),
+            plan.newestGeneration(),
+            Math.max(0, TimeUnit.NANOSECONDS.toMillis(scope.getRemainingNanos())),
+            outgoing.targets(),
+            request.getPeer().takePendingReleases(),
+            operation.bodyFactory().createBody(outgoing.coversPlan()));
+    scope
+        .send(request, operation.type(), message)
+        .whenComplete((response, failure) -> handleOutcome(request, response, failure));
+  }
+
+  private void handleOutcome(
+      SubRequest request, @Nullable ReadResponse<R> response, @Nullable Throwable failure) {
+    if (!request.tryFinish(response != null && response.pinned())) {
+      return;
+    }
+    try {
+      List<SubRequest> abandoned =
+          response != null
+              ? recordResponse(request, response)
+              : recordFailure(request, KavraException.unwrap(requireNonNull(failure)));
+      abandoned.forEach(scope::releaseRequest);
+    } catch (RuntimeException e) {
+      result.completeExceptionally(e);
+    }
+    advance();
+  }
+
+  /** Returns the requests that the response has made useless. */
+  private synchronized List<SubRequest> recordResponse(
+      SubRequest request, ReadResponse<R> response) {
+    boolean overloaded = response.status() == ReadResponse.Status.OVERLOADED;
+    request.getPeer().recordLoad(response.queueDelayNanos(), overloaded, dispatcher.getNowNanos());
+    List<Claim> requestClaims = removeRequest(request);
+    if (requestClaims.isEmpty()) {
+      return List.of(request);
+    } else if (response.status() == ReadResponse.Status.STALE_SCHEMA) {
+      throw new StaleSchemaException(plan.index());
+    } else if (overloaded) {
+      // A rejected hedge leaves the original request; otherwise retrying would add to the overload.
+      if (requestClaims.stream().anyMatch(claim -> claim.getOutstandingRequests().isEmpty())) {
+        throw createOverloadedException();
+      }
+      requestClaims.forEach(claim -> claim.recordFailure(request.getPeer()));
+      return List.of();
+    }
+    List<SubRequest> abandoned = new ArrayList<>(0);
+    for (int i = 0; i < requestClaims.size(); i++) {
+      Claim claim = requestClaims.get(i);
+      ShardCover cover = response.covers().get(i);
+      String failure = cover.failure();
+      if (failure != null) {
+        recordClaimFailure(claim, request, failure);
+        continue;
+      }
+      settleClaim(claim, abandoned);
+      if (!cover.reports().isEmpty()) {
+        dispatcher.getMetrics().redirects().increment();
+        claims.addAll(ClaimRouter.followReports(claim, cover, dispatcher.getMap()));
+      }
+    }
+    R body = response.body();
+    if (body != null) {
+      replies.add(new NodeReply<>(request, body));
+    }
+    return abandoned;
+  }
+
+  /** Leaves the claims to another replica, or throws if every replica would fail alike. */
+  private synchronized List<SubRequest> recordFailure(SubRequest request, Throwable failure) {
+    List<Claim> requestClaims = removeRequest(request);
+    if (!ReadScope.isRetryable(failure) && !requestClaims.isEmpty()) {
+      throw KavraException.from(failure);
+    }
+    for (Claim claim : requestClaims) {
+      recordClaimFailure(claim, request, String.valueOf(failure.getMessage()));
+    }
+    return List.of();
+  }
+
+  @GuardedBy("this")
+  private void recordClaimFailure(Claim claim, SubRequest request, String failure) {
+    dispatcher.getMetrics().failovers().increment();
+    claim.recordFailure(request.getPeer());
+    lastFailure = failure;
+  }
+
+  /** Settles {@code claim}, and adds the requests that still carry it to {@code abandoned}. */
+  @GuardedBy("this")
+  private void settleClaim(Claim claim, List<SubRequest> abandoned) {
+    claim.markSettled();
+    planUnchanged = false;
+    while (!claim.getOutstandingRequests().isEmpty()) {
+      SubRequest other = claim.getOutstandingRequests().getLast();
+      removeRequest(other);
+      abandoned.add(other);
+    }
+  }
+
+  /** Detaches {@code request} from its claims. Returns them, or none if it was abandoned before. */
+  @GuardedBy("this")
+  private List<Claim> removeRequest(SubRequest request) {
+    List<Claim> requestClaims = claimsByRequest.remove(request);
+    if (requestClaims == null) {
+      return List.of();
+    }
+    for (Claim claim : requestClaims) {
+      claim.getOutstandingRequests().remove(request);
+    }
+    return requestClaims;
+  }
+
+  @GuardedBy("this")
+  private void startBackoff() {
+    if (backoffPending) {
+      return;
+    }
+    if (backoff == null) {
+      backoff = new Backoff(dispatcher.getNowNanos());
+    }
+    Duration delay = backoff.computeNextDelay(dispatcher.getNowNanos());
+    if (delay == null) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "not every partition of index [%s] is available: %s", plan.index().name(), lastFailure);
+    }
+    backoffPending = true;
+    dispatcher.scheduleWithFreshMap(delay, this::endBackoff);
+  }
+
+  private void endBackoff() {
+    ClusterMap map = dispatcher.getMap();
+    IndexMetadata index = map.findIndex(plan.index().id());
+    if (index == null || index.schema().epoch() != plan.index().schema().epoch()) {
+      result.completeExceptionally(new StaleSchemaException(plan.index()));
+      return;
+    }
+    removeLostRequests().forEach(scope::releaseRequest);
+    rerouteClaims(map);
+    advance();
+  }
+
+  private synchronized List<SubRequest> removeLostRequests() {
+    List<SubRequest> lost = claimsByRequest.keySet().stream().filter(SubRequest::isLost).toList();
+    for (SubRequest request : lost) {
+      removeRequest(request);
+    }
+    return lost;
+  }
+
+  private synchronized void rerouteClaims(ClusterMap map) {
+    backoffPending = false;
+    List<Claim> waitingClaims = claims.stream().filter(Claim::needsRequest).toList();
+    if (waitingClaims.isEmpty()) {
+      backoff = null;
+    }
+    for (Claim claim : waitingClaims) {
+      if (claim.getOutstandingRequests().isEmpty()) {
+        settleClaim(claim, List.of());
+        claims.addAll(
+            ClaimRouter.routeByMap(claim, map, plan.index().id(), plan.newestGeneration()));
+      } else {
+        // A stalled request may still answer, so its claim has to stay.
+        claim.resetReplicas(ClaimRouter.addKnownReplicas(claim.getLocation(), map).replicas());
+      }
+    }
+  }
+
+  private KavraException createOverloadedException() {
+    return new KavraException(
+        ErrorType.BUSY, "the nodes that hold index [" + plan.index().name() + "] are overloaded");
+  }
+}

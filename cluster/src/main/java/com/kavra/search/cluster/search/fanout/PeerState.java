@@ -1,0 +1,129 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.model.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * What a coordinator has learned about one node that serves its reads, which may be itself. All of
+ * it is a hint for replica selection, so racing updates are harmless. Thread-safe.
+ */
+final class PeerState {
+  /** A load report is ignored after this long, so that a node that was avoided is tried again. */
+  private static final long REPORT_LIFETIME_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final long RECOVERY_PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** Counts the work that the node's last report cannot have included. */
+  private static final long DELAY_PER_OUTSTANDING_READ_NANOS = 200_000;
+
+  /** Reads that do not fit expire with their lease. */
+  private static final int MAX_PENDING_RELEASE_COUNT = 1024;
+
+  private final NodeId nodeId;
+  private final AtomicInteger outstandingCount = new AtomicInteger();
+  private final AtomicInteger responseCount = new AtomicInteger();
+  private final AtomicBoolean recoveryProbePending = new AtomicBoolean();
+  private volatile boolean suspected;
+  private volatile long nextRecoveryProbeNanos;
+  private volatile long reportedDelayNanos;
+  private volatile long reportExpiryNanos;
+  private volatile long overloadExpiryNanos;
+  private volatile long lagExpiryNanos;
+
+  @GuardedBy("this")
+  private List<Long> pendingReleases = new ArrayList<>();
+
+  PeerState(NodeId nodeId, long nowNanos) {
+    this.nodeId = nodeId;
+    nextRecoveryProbeNanos = nowNanos;
+    reportExpiryNanos = nowNanos;
+    overloadExpiryNanos = nowNanos;
+    lagExpiryNanos = nowNanos;
+  }
+
+  NodeId getNodeId() {
+    return nodeId;
+  }
+
+  void addOutstandingReads(int delta) {
+    outstandingCount.addAndGet(delta);
+  }
+
+  /** Records that the node answered something, and is therefore running. */
+  void recordResponse() {
+    responseCount.incrementAndGet();
+    if (suspected) {
+      suspected = false;
+    }
+  }
+
+  int getResponseCount() {
+    return responseCount.get();
+  }
+
+  /** Records that the node is unreachable or silent. It is avoided until it answers again. */
+  void markSuspected() {
+    suspected = true;
+  }
+
+  boolean isSuspected() {
+    return suspected;
+  }
+
+  /** Returns whether the caller should probe this suspected node, and then end the probe. */
+  boolean tryBeginRecoveryProbe(long nowNanos) {
+    return nowNanos - nextRecoveryProbeNanos >= 0
+        && recoveryProbePending.compareAndSet(false, true);
+  }
+
+  void endRecoveryProbe(long nowNanos) {
+    nextRecoveryProbeNanos = nowNanos + RECOVERY_PROBE_INTERVAL_NANOS;
+    recoveryProbePending.set(false);
+  }
+
+  void recordLoad(long queueDelayNanos, boolean overloaded, long nowNanos) {
+    reportedDelayNanos = queueDelayNanos;
+    reportExpiryNanos = nowNanos + REPORT_LIFETIME_NANOS;
+    // An overloaded node has about this much work queued, so it stays busy while it is spared.
+    overloadExpiryNanos = overloaded ? nowNanos + queueDelayNanos / 4 : nowNanos;
+  }
+
+  boolean isOverloaded(long nowNanos) {
+    return nowNanos - overloadExpiryNanos < 0;
+  }
+
+  /** Records that a replica on the node was slow to pass a read barrier. */
+  void markLagging(long nowNanos) {
+    lagExpiryNanos = nowNanos + REPORT_LIFETIME_NANOS;
+  }
+
+  boolean isLagging(long nowNanos) {
+    return nowNanos - lagExpiryNanos < 0;
+  }
+
+  long estimateDelayNanos(long nowNanos) {
+    long knownDelayNanos = nowNanos - reportExpiryNanos < 0 ? reportedDelayNanos : 0;
+    return knownDelayNanos + outstandingCount.get() * DELAY_PER_OUTSTANDING_READ_NANOS;
+  }
+
+  /** Releases the read {@code requestId} with the next request, which saves a message. */
+  synchronized void deferRelease(long requestId) {
+    if (pendingReleases.size() < MAX_PENDING_RELEASE_COUNT) {
+      pendingReleases.add(requestId);
+    }
+  }
+
+  synchronized List<Long> takePendingReleases() {
+    if (pendingReleases.isEmpty()) {
+      return List.of();
+    }
+    List<Long> taken = pendingReleases;
+    pendingReleases = new ArrayList<>();
+    return taken;
+  }
+}

@@ -1,0 +1,207 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the reads that this node coordinates: gives each a {@link ReadScope}, and starts it again if
+ * it was based on an out-of-date definition of an index. Thread-safe.
+ */
+public final class ReadDispatcher {
+  private static final int MAX_ACTIVE_READ_COUNT = 16_384;
+
+  private final Transport transport;
+  private final SerialExecutor executor;
+  private final ClusterMapSource mapSource;
+  private final ReplicaSelector selector;
+  private final Watchdog watchdog;
+  private final FanOutMetrics metrics = new FanOutMetrics();
+  private final AtomicLong nextRequestId;
+  private final AtomicInteger activeReadCount = new AtomicInteger();
+  private final Map<IndexId, CachedPlan> plans = new ConcurrentHashMap<>();
+
+  /** A read, from the resolution of index names to its answer. It may be started several times. */
+  @FunctionalInterface
+  public interface Read<T> {
+    /** Starts the read with the definitions of {@code map}. May throw a {@code KavraException}. */
+    CompletableFuture<T> start(ReadScope scope, ClusterMap map);
+  }
+
+  private record CachedPlan(ClusterMap map, ReadPlan plan) {}
+
+  public ReadDispatcher(
+      Transport transport,
+      SerialExecutor executor,
+      Scheduler scheduler,
+      ClusterMapSource mapSource,
+      RandomGenerator random) {
+    this.transport = transport;
+    this.executor = executor;
+    this.mapSource = mapSource;
+    selector = new ReplicaSelector(transport, executor, scheduler);
+    watchdog = new Watchdog(transport, executor);
+    // Random, so that the ids of a restarted node do not name reads that peers still hold.
+    nextRequestId = new AtomicLong(random.nextLong());
+    mapSource.addListener(
+        map -> {
+          selector.retainNodes(map);
+          plans.clear();
+        });
+  }
+
+  /** Runs {@code read}. Cancelling the returned future cancels the read on every node. */
+  public <T> CompletableFuture<T> runRead(Duration timeout, Read<T> read) {
+    if (activeReadCount.incrementAndGet() > MAX_ACTIVE_READ_COUNT) {
+      activeReadCount.decrementAndGet();
+      return CompletableFuture.failedFuture(
+          ErrorType.BUSY.createException(
+              "the node already coordinates %d reads", MAX_ACTIVE_READ_COUNT));
+    }
+    Execution<T> execution = new Execution<>(read, timeout);
+    execution.result.whenComplete(
+        (_, _) -> {
+          activeReadCount.decrementAndGet();
+          execution.scope.releaseAllRequests();
+        });
+    watchdog.watchScope(execution.scope);
+    execution.start();
+    return execution.result;
+  }
+
+  /** Returns the plan that covers all of {@code index}, computed once for each map. */
+  public ReadPlan getPlan(ClusterMap map, IndexMetadata index) {
+    CachedPlan cached = plans.get(index.id());
+    if (cached == null || cached.map() != map) {
+      cached = new CachedPlan(map, ReadPlan.createForIndex(map, index));
+      plans.put(index.id(), cached);
+    }
+    return cached.plan();
+  }
+
+  /** Returns whether {@code nodeId} has stopped answering this node's reads. */
+  public boolean isSuspected(NodeId nodeId) {
+    return selector.getPeer(nodeId, getNowNanos()).isSuspected();
+  }
+
+  public FanOutMetrics getMetrics() {
+    return metrics;
+  }
+
+  /** Asks for a newer map, and runs {@code task} after {@code delay} whether or not one came. */
+  void scheduleWithFreshMap(Duration delay, Runnable task) {
+    mapSource.refreshMap();
+    executor.schedule(delay, task);
+  }
+
+  long createRequestId() {
+    return nextRequestId.getAndIncrement();
+  }
+
+  long getNowNanos() {
+    return executor.getMonotonicNanos();
+  }
+
+  ClusterMap getMap() {
+    return mapSource.getMap();
+  }
+
+  Transport getTransport() {
+    return transport;
+  }
+
+  ReplicaSelector getSelector() {
+    return selector;
+  }
+
+  /** The successive starts of one read. They never overlap, and futures order them. */
+  private final class Execution<T> {
+    private final Read<T> read;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final ReadScope scope;
+    private boolean mapRefreshed;
+    private @Nullable Backoff backoff;
+
+    Execution(Read<T> read, Duration timeout) {
+      this.read = read;
+      scope = new ReadScope(ReadDispatcher.this, result, timeout);
+    }
+
+    void start() {
+      if (scope.isClosed()) {
+        return;
+      }
+      ClusterMap map = getMap();
+      try {
+        read.start(scope, map)
+            .whenComplete(
+                (value, failure) -> {
+                  if (failure == null) {
+                    result.complete(value);
+                  } else {
+                    handleFailure(KavraException.from(failure), map);
+                  }
+                });
+      } catch (RuntimeException e) {
+        handleFailure(KavraException.from(e), map);
+      }
+    }
+
+    private void handleFailure(KavraException failure, ClusterMap usedMap) {
+      if (failure instanceof StaleSchemaException) {
+        retryAfterSchemaChange(failure);
+      } else if (failure.getType() == ErrorType.INDEX_NOT_FOUND && !mapRefreshed) {
+        // The index may have been created through a node that has a newer map.
+        retryIfMapChanges(mapSource.confirmLatestMap(), usedMap, failure);
+      } else if (failure.getType().getHttpStatus() == 400 && !mapRefreshed) {
+        // So may a field that the request needs.
+        retryIfMapChanges(mapSource.refreshMap(), usedMap, failure);
+      } else {
+        result.completeExceptionally(failure);
+      }
+    }
+
+    private void retryIfMapChanges(
+        CompletableFuture<ClusterMap> refresh, ClusterMap usedMap, KavraException failure) {
+      mapRefreshed = true;
+      refresh.whenComplete(
+          (_, refreshFailure) -> {
+            if (getMap().getVersion() > usedMap.getVersion()) {
+              mapRefreshed = refreshFailure == null;
+              start();
+            } else {
+              result.completeExceptionally(
+                  refreshFailure == null ? failure : KavraException.from(refreshFailure));
+            }
+          });
+    }
+
+    private void retryAfterSchemaChange(KavraException failure) {
+      scope.releaseAllRequests();
+      if (backoff == null) {
+        backoff = new Backoff(getNowNanos());
+      }
+      Duration delay = backoff.computeNextDelay(getNowNanos());
+      if (delay == null) {
+        result.completeExceptionally(failure);
+      } else {
+        scheduleWithFreshMap(delay, this::start);
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.kavra.search.cluster.search.protocol.PartitionSet;
+import com.kavra.search.cluster.search.protocol.ShardTarget;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.Generation;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexRouting;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Where one cluster map places the partitions that a read must cover. Immutable.
+ *
+ * @param newestGeneration the newest generation among the routes; later ones are found by following
+ *     sealed partitions
+ */
+public record ReadPlan(
+    IndexMetadata index, int newestGeneration, int partitionCount, List<Route> routes) {
+
+  /** The partitions of one shard, and the nodes that host it. */
+  public record Route(ShardTarget target, List<NodeId> replicas) {}
+
+  /** Returns the plan that covers all of {@code index}. */
+  static ReadPlan createForIndex(ClusterMap map, IndexMetadata index) {
+    return create(map, index, map.getRouting(index.id()).getPartitionsByShard());
+  }
+
+  /** Returns the plan that covers {@code slots}, which must be distinct, in every generation. */
+  public static ReadPlan createForSlots(
+      ClusterMap map, IndexMetadata index, Collection<Integer> slots) {
+    SortedMap<ShardId, List<PartitionId>> partitionsByShard = new TreeMap<>();
+    for (Generation generation : map.getRouting(index.id()).getGenerations()) {
+      for (int slot : slots) {
+        partitionsByShard
+            .computeIfAbsent(generation.getShard(slot), _ -> new ArrayList<>())
+            .add(new PartitionId(generation.number(), slot));
+      }
+    }
+    return create(map, index, partitionsByShard);
+  }
+
+  private static ReadPlan create(
+      ClusterMap map,
+      IndexMetadata index,
+      SortedMap<ShardId, List<PartitionId>> partitionsByShard) {
+    List<Route> routes = new ArrayList<>();
+    partitionsByShard.forEach(
+        (shardId, partitions) ->
+            routes.add(
+                new Route(
+                    new ShardTarget(shardId, PartitionSet.copyOf(partitions), ShardTarget.NO_FENCE),
+                    map.getShard(shardId).getVoters())));
+    IndexRouting routing = map.getRouting(index.id());
+    int partitionCount = partitionsByShard.values().stream().mapToInt(List::size).sum();
+    return new ReadPlan(
+        index, routing.getNewestGeneration().number(), partitionCount, List.copyOf(routes));
+  }
+}

@@ -1,0 +1,113 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Transport;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the replica that serves a claim: a node that is running, up to date and not overloaded;
+ * of those, one that the read visits anyway; else the least loaded, with a bonus for this node.
+ * Thread-safe.
+ */
+final class ReplicaSelector {
+  /** The queue delay that is worth enduring to save a round trip and its serialization. */
+  private static final long LOCAL_BONUS_NANOS = Duration.ofMillis(8).toNanos();
+
+  private static final long SHARED_NODE_BONUS_NANOS = Duration.ofMillis(16).toNanos();
+  private static final long LAGGING_PENALTY_NANOS = Duration.ofMillis(16).toNanos();
+  private static final long OVERLOADED_PENALTY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long UNREACHABLE_PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Transport transport;
+  private final SerialExecutor clock;
+  private final Scheduler scheduler;
+  private final Map<NodeId, PeerState> peers = new ConcurrentHashMap<>();
+  private final AtomicInteger tieCounter;
+
+  ReplicaSelector(Transport transport, SerialExecutor clock, Scheduler scheduler) {
+    this.transport = transport;
+    this.clock = clock;
+    this.scheduler = scheduler;
+    tieCounter = new AtomicInteger(transport.getLocalNodeId().hashCode());
+  }
+
+  /**
+   * Returns the best replica that {@code claim} may still be sent to, or null if there is none.
+   *
+   * @param chosenPeers the nodes to which other claims of the read are about to be sent
+   */
+  @Nullable PeerState selectPeer(
+      Claim claim, Map<PeerState, ?> chosenPeers, ClusterMap map, long nowNanos) {
+    List<NodeId> replicas = claim.getReplicas();
+    PeerState bestPeer = null;
+    long bestCost = Long.MAX_VALUE;
+    // Scrambled, so that ties do not fall into step with the number of shards.
+    int offset = HashCommon.mix(tieCounter.getAndIncrement()) >>> 1;
+    for (int i = 0; i < replicas.size(); i++) {
+      NodeId nodeId = replicas.get((offset % replicas.size() + i) % replicas.size());
+      PeerState peer = getPeer(nodeId, nowNanos);
+      if (peer.isSuspected()) {
+        probeForRecovery(peer, nowNanos);
+      }
+      if (claim.maySendTo(peer)) {
+        long cost = estimateCost(peer, map, nowNanos);
+        cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
+        if (cost < bestCost) {
+          bestPeer = peer;
+          bestCost = cost;
+        }
+      }
+    }
+    return bestPeer;
+  }
+
+  PeerState getPeer(NodeId nodeId, long nowNanos) {
+    PeerState peer = peers.get(nodeId);
+    return peer != null ? peer : peers.computeIfAbsent(nodeId, id -> new PeerState(id, nowNanos));
+  }
+
+  boolean isLocal(PeerState peer) {
+    return peer.getNodeId().equals(transport.getLocalNodeId());
+  }
+
+  /** Forgets the nodes that have left the cluster. */
+  void retainNodes(ClusterMap map) {
+    peers.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
+  }
+
+  private long estimateCost(PeerState peer, ClusterMap map, long nowNanos) {
+    long cost = peer.isLagging(nowNanos) ? LAGGING_PENALTY_NANOS : 0;
+    cost += peer.isOverloaded(nowNanos) ? OVERLOADED_PENALTY_NANOS : 0;
+    if (isLocal(peer)) {
+      return cost + scheduler.estimateQueueDelayNanos() - LOCAL_BONUS_NANOS;
+    }
+    cost += peer.isSuspected() ? 2 * UNREACHABLE_PENALTY_NANOS : 0;
+    cost += map.isReachable(peer.getNodeId()) ? 0 : UNREACHABLE_PENALTY_NANOS;
+    return cost + peer.estimateDelayNanos(nowNanos);
+  }
+
+  private void probeForRecovery(PeerState peer, long nowNanos) {
+    if (peer.tryBeginRecoveryProbe(nowNanos)) {
+      transport
+          .send(peer.getNodeId(), ReadMessages.PROBE, List.of(), RECOVERY_PROBE_TIMEOUT)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  peer.recordResponse();
+                }
+                peer.endRecoveryProbe(clock.getMonotonicNanos());
+              });
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.kavra.search.model.NodeId;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * One message of a read to one node, from its sending until the node holds nothing for it.
+ *
+ * <pre>
+ * IN_FLIGHT -- reply with pinned snapshots --&gt; PINNED
+ * IN_FLIGHT, PINNED -- other reply, failure or release --&gt; ENDED
+ * </pre>
+ *
+ * <p>Thread-safe.
+ */
+public final class SubRequest {
+  enum State {
+    IN_FLIGHT,
+    PINNED,
+    ENDED
+  }
+
+  private final PeerState peer;
+  private final long requestId;
+  private final Runnable stallListener;
+  private final AtomicReference<State> state = new AtomicReference<>(State.IN_FLIGHT);
+  private volatile boolean stalled;
+  private volatile boolean lost;
+
+  /** The watchdog's notes, confined to its executor. */
+  final Watchdog.Watch watch = new Watchdog.Watch();
+
+  SubRequest(PeerState peer, long requestId, Runnable stallListener) {
+    this.peer = peer;
+    this.requestId = requestId;
+    this.stallListener = stallListener;
+  }
+
+  public NodeId getNodeId() {
+    return peer.getNodeId();
+  }
+
+  public long getRequestId() {
+    return requestId;
+  }
+
+  PeerState getPeer() {
+    return peer;
+  }
+
+  boolean isInFlight() {
+    return state.get() == State.IN_FLIGHT;
+  }
+
+  /** Records the arrival of the outcome. Returns false if the request was released before. */
+  boolean tryFinish(boolean pinned) {
+    return state.compareAndSet(State.IN_FLIGHT, pinned ? State.PINNED : State.ENDED);
+  }
+
+  /** Ends the request and returns the state that it was in. */
+  State markEnded() {
+    return state.getAndSet(State.ENDED);
+  }
+
+  /** Returns whether the node is believed to make no progress. Its reply is still welcome. */
+  boolean isStalled() {
+    return stalled;
+  }
+
+  /**
+   * Returns whether the node answers, but has not worked on the request for so long that it should
+   * be asked anew.
+   */
+  boolean isLost() {
+    return lost;
+  }
+
+  void markLost() {
+    lost = true;
+  }
+
+  /** Called by the watchdog. Notifies the listener when a stall begins. */
+  void setStalled(boolean newStalled) {
+    boolean stallBegins = newStalled && !stalled;
+    stalled = newStalled;
+    if (stallBegins) {
+      stallListener.run();
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package com.kavra.search.cluster.search.get;
+
+import com.kavra.search.cluster.search.fanout.NodeReply;
+import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.fanout.ReadOperation;
+import com.kavra.search.cluster.search.fanout.ReadPlan;
+import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.cluster.search.protocol.ReadRequest;
+import com.kavra.search.cluster.search.protocol.ReadResponse;
+import com.kavra.search.cluster.search.serving.ActiveRead;
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.search.serving.ReadServer;
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.transport.Lane;
+import com.kavra.search.transport.MessageType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads documents by id. A read covers the id's slot in every generation, with the same barrier and
+ * exact cover as a search. At most one of those partitions holds the id (I9). Thread-safe.
+ */
+public final class GetService {
+  private static final MessageType<ReadRequest<List<String>>, ReadResponse<List<DocumentState>>>
+      GET =
+          ReadMessages.createReadType(
+              "document.get",
+              Lane.INTERACTIVE,
+              Codec.of(
+                  (writer, ids) -> writer.writeList(ids, BinaryWriter::writeString),
+                  reader -> reader.readList(BinaryReader::readString)),
+              Codec.of(
+                  (writer, documents) -> writer.writeList(documents, DocumentState.CODEC::write),
+                  reader -> reader.readList(DocumentState.CODEC::read)));
+
+  private final ReadDispatcher dispatcher;
+
+  public GetService(ReadDispatcher dispatcher, ReadServer server) {
+    this.dispatcher = dispatcher;
+    server.register(GET, GetService::serveGet);
+  }
+
+  /** Returns one result for each request, in order. The future does not fail. */
+  public CompletableFuture<List<GetResult>> getDocuments(List<GetRequest> requests) {
+    Map<String, Set<String>> idsByIndex = new LinkedHashMap<>();
+    for (GetRequest request : requests) {
+      idsByIndex.computeIfAbsent(request.index(), _ -> new LinkedHashSet<>()).add(request.id());
+    }
+    List<CompletableFuture<Map<GetRequest, GetResult>>> reads = new ArrayList<>();
+    idsByIndex.forEach((index, ids) -> reads.add(readIndex(index, List.copyOf(ids))));
+    return Futures.collectAll(reads)
+        .thenApply(
+            indexResults -> {
+              Map<GetRequest, GetResult> results = new HashMap<>();
+              indexResults.forEach(results::putAll);
+              return requests.stream().map(results::get).toList();
+            });
+  }
+
+  private CompletableFuture<Map<GetRequest, GetResult>> readIndex(String name, List<String> ids) {
+    return dispatcher
+        .<Map<GetRequest, GetResult>>runRead(
+            ReadMessages.DEFAULT_TIMEOUT, (scope, map) -> readSlots(scope, map, name, ids))
+        .exceptionally(
+            failure -> {
+              Map<GetRequest, GetResult> results = new HashMap<>();
+              KavraException error = KavraException.from(failure);
+              ids.forEach(
+                  id ->
+                      results.put(new GetRequest(name, id), new GetResult.Failed(name, id, error)));
+              return results;
+            });
+  }
+
+  private static CompletableFuture<Map<GetRequest, GetResult>> readSlots(
+      ReadScope scope, ClusterMap map, String name, List<String> ids) {
+    IndexMetadata index = map.getNameResolver().findSingleIndex(name);
+    if (index == null) {
+      throw IndexNameResolver.createNotFoundException(name);
+    }
+    List<Integer> slots = ids.stream().map(index::computeSlot).distinct().toList();
+    return scope
+        .readPartitions(
+            ReadPlan.createForSlots(map, index, slots), new ReadOperation<>(GET, _ -> ids))
+        .thenApply(
+            replies -> {
+              Map<String, DocumentState> documents = new HashMap<>();
+              for (NodeReply<List<DocumentState>> reply : replies) {
+                reply.body().forEach(document -> documents.put(document.id(), document));
+              }
+              Map<GetRequest, GetResult> results = new HashMap<>();
+              for (String id : ids) {
+                results.put(new GetRequest(name, id), createResult(index, id, documents.get(id)));
+              }
+              return results;
+            });
+  }
+
+  private static GetResult createResult(
+      IndexMetadata index, String id, @Nullable DocumentState document) {
+    byte[] source = document == null ? null : document.source();
+    return document == null || source == null
+        ? new GetResult.Missing(index.name(), id)
+        : new GetResult.Found(
+            index.name(), id, document.version(), document.sequenceNumber(), source);
+  }
+
+  private static CompletableFuture<List<DocumentState>> serveGet(
+      ActiveRead read, List<String> ids) {
+    return read.submitTaskForEachView(
+            SearchClass.SIMPLE, viewIndex -> new LookupTask(read.getViews().get(viewIndex), ids))
+        .thenApply(documents -> documents.stream().flatMap(List::stream).toList());
+  }
+}

@@ -1,0 +1,73 @@
+package com.kavra.search.cluster.search.protocol;
+
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+
+/** An immutable set of partitions that is cheap to send and to compare. */
+public final class PartitionSet {
+  /** Writes the differences between successive ordinals, which mostly take one byte. */
+  public static final Codec<PartitionSet> CODEC = Codec.of(PartitionSet::write, PartitionSet::read);
+
+  private final int[] sortedOrdinals;
+
+  private PartitionSet(int[] sortedOrdinals) {
+    this.sortedOrdinals = sortedOrdinals;
+  }
+
+  public static PartitionSet copyOf(Collection<PartitionId> partitions) {
+    return new PartitionSet(
+        partitions.stream().mapToInt(PartitionId::toOrdinal).sorted().distinct().toArray());
+  }
+
+  public int getSize() {
+    return sortedOrdinals.length;
+  }
+
+  public boolean contains(PartitionId partition) {
+    return Arrays.binarySearch(sortedOrdinals, partition.toOrdinal()) >= 0;
+  }
+
+  /** Returns the partitions in order. */
+  public List<PartitionId> toList() {
+    return Arrays.stream(sortedOrdinals).mapToObj(PartitionId::fromOrdinal).toList();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof PartitionSet set && Arrays.equals(sortedOrdinals, set.sortedOrdinals);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(sortedOrdinals);
+  }
+
+  @Override
+  public String toString() {
+    return toList().toString();
+  }
+
+  private static void write(BinaryWriter writer, PartitionSet set) {
+    writer.writeVarInt(set.sortedOrdinals.length);
+    int previousOrdinal = 0;
+    for (int ordinal : set.sortedOrdinals) {
+      writer.writeVarInt(ordinal - previousOrdinal);
+      previousOrdinal = ordinal;
+    }
+  }
+
+  private static PartitionSet read(BinaryReader reader) {
+    int[] ordinals = new int[reader.readVarInt()];
+    int ordinal = 0;
+    for (int i = 0; i < ordinals.length; i++) {
+      ordinal += reader.readVarInt();
+      ordinals[i] = ordinal;
+    }
+    return new PartitionSet(ordinals);
+  }
+}

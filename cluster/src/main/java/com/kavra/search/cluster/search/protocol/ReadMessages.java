@@ -1,0 +1,60 @@
+package com.kavra.search.cluster.search.protocol;
+
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.transport.Lane;
+import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.OneWayMessageType;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/** The message types that all kinds of read share. */
+public final class ReadMessages {
+  /** The deadline of a read that does not set its own. */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** No read lives longer. Tombstones must outlive this by a wide margin (I9). */
+  public static final Duration MAX_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Encodes an array of non-negative counts. */
+  public static final Codec<long[]> COUNTS_CODEC =
+      Codec.of(
+          (writer, counts) -> {
+            writer.writeVarInt(counts.length);
+            for (long count : counts) {
+              writer.writeVarLong(count);
+            }
+          },
+          reader -> {
+            long[] counts = new long[reader.readVarInt()];
+            Arrays.setAll(counts, _ -> reader.readVarLong());
+            return counts;
+          });
+
+  private static final Codec<List<Long>> REQUEST_IDS_CODEC =
+      Codec.of(
+          (writer, ids) -> writer.writeList(ids, BinaryWriter::writeLong),
+          reader -> reader.readList(BinaryReader::readLong));
+
+  /**
+   * Asks which of the sender's reads are not being worked on, because they wait for a barrier or a
+   * message was lost. The I/O thread answers, so silence means that the whole node has stopped.
+   */
+  public static final MessageType<List<Long>, List<Long>> PROBE =
+      new MessageType<>("read.probe", REQUEST_IDS_CODEC, REQUEST_IDS_CODEC);
+
+  /** Cancels reads of the sender and releases their snapshots. */
+  public static final OneWayMessageType<List<Long>> RELEASE =
+      new OneWayMessageType<>("read.release", REQUEST_IDS_CODEC);
+
+  private ReadMessages() {}
+
+  /** Returns the type of a read whose request and result have the given codecs. */
+  public static <Q, R> MessageType<ReadRequest<Q>, ReadResponse<R>> createReadType(
+      String name, Lane lane, Codec<Q> requestCodec, Codec<R> resultCodec) {
+    return new MessageType<>(
+        name, lane, ReadRequest.createCodec(requestCodec), ReadResponse.createCodec(resultCodec));
+  }
+}

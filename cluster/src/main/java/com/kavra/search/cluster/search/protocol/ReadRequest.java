@@ -1,0 +1,51 @@
+package com.kavra.search.cluster.search.protocol;
+
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import java.util.List;
+
+/**
+ * Asks one node to read some partitions of one index.
+ *
+ * @param requestId unique among the sender's requests; names the read in probes and releases
+ * @param newestGeneration the coordinator reads every generation up to this one without being told
+ * @param timeoutMillis the read is cancelled if it has not ended by then
+ * @param releasedIds earlier reads of the sender that are no longer needed
+ */
+public record ReadRequest<Q>(
+    long requestId,
+    IndexId indexId,
+    long schemaEpoch,
+    int newestGeneration,
+    long timeoutMillis,
+    List<ShardTarget> targets,
+    List<Long> releasedIds,
+    Q body) {
+
+  static <Q> Codec<ReadRequest<Q>> createCodec(Codec<Q> bodyCodec) {
+    return Codec.of(
+        (writer, request) -> {
+          writer
+              .writeLong(request.requestId)
+              .writeLong(request.indexId.value())
+              .writeVarLong(request.schemaEpoch)
+              .writeVarInt(request.newestGeneration)
+              .writeVarLong(request.timeoutMillis)
+              .writeList(request.targets, ShardTarget.CODEC::write)
+              .writeList(request.releasedIds, BinaryWriter::writeLong);
+          bodyCodec.write(writer, request.body);
+        },
+        reader ->
+            new ReadRequest<>(
+                reader.readLong(),
+                new IndexId(reader.readLong()),
+                reader.readVarLong(),
+                reader.readVarInt(),
+                reader.readVarLong(),
+                reader.readList(ShardTarget.CODEC::read),
+                reader.readList(BinaryReader::readLong),
+                bodyCodec.read(reader)));
+  }
+}

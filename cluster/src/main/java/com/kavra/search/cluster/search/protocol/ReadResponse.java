@@ -1,0 +1,52 @@
+package com.kavra.search.cluster.search.protocol;
+
+import com.kavra.search.model.codec.Codec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's answer to a {@link ReadRequest}.
+ *
+ * @param queueDelayNanos how long a new simple search would wait on the node
+ * @param pinned whether the node keeps the snapshots until the read is released
+ * @param covers one for each target of the request; empty unless the status is ANSWERED
+ * @param body the result over the covered partitions; null if there are none
+ */
+public record ReadResponse<R>(
+    Status status,
+    long queueDelayNanos,
+    boolean pinned,
+    List<ShardCover> covers,
+    @Nullable R body) {
+
+  private static final Status[] STATUSES = Status.values();
+
+  /** Whether the node looked at the request's targets. */
+  public enum Status {
+    ANSWERED,
+
+    /** The node is shedding load, and did no work. */
+    OVERLOADED,
+
+    /** A shard has a newer schema than the request, so names and fields must be resolved again. */
+    STALE_SCHEMA
+  }
+
+  static <R> Codec<ReadResponse<R>> createCodec(Codec<R> bodyCodec) {
+    return Codec.of(
+        (writer, response) ->
+            writer
+                .writeEnum(response.status)
+                .writeVarLong(response.queueDelayNanos)
+                .writeBoolean(response.pinned)
+                .writeList(response.covers, ShardCover.CODEC::write)
+                .writeNullable(response.body, bodyCodec::write),
+        reader ->
+            new ReadResponse<>(
+                reader.readEnum(STATUSES),
+                reader.readVarLong(),
+                reader.readBoolean(),
+                reader.readList(ShardCover.CODEC::read),
+                reader.readNullable(bodyCodec::read)));
+  }
+}

@@ -1,0 +1,48 @@
+package com.kavra.search.cluster.search.protocol;
+
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which partitions of a {@link ShardTarget} a reply covers. It lists the exceptions: a requested
+ * partition that has no report was read and needs no follow-up.
+ *
+ * @param failure why the replica read none of the partitions, or null
+ */
+public record ShardCover(@Nullable String failure, List<Report> reports) {
+  /** Every requested partition was read. */
+  public static final ShardCover COMPLETE = new ShardCover(null, List.of());
+
+  private static final Codec<Report> REPORT_CODEC = Codec.ofRecord(Report.class);
+
+  static final Codec<ShardCover> CODEC =
+      Codec.of(
+          (writer, cover) ->
+              writer
+                  .writeNullable(cover.failure, BinaryWriter::writeString)
+                  .writeList(cover.reports, REPORT_CODEC::write),
+          reader ->
+              new ShardCover(
+                  reader.readNullable(input -> input.readString()),
+                  reader.readList(REPORT_CODEC::read)));
+
+  /**
+   * The state, in the snapshot that was read, of a partition that needs a follow-up.
+   *
+   * @param covered true if the partition was read but is sealed, and the coordinator does not know
+   *     the next generation; false if the partition must be read elsewhere
+   */
+  public record Report(PartitionId partition, boolean covered, PartitionState state) {}
+
+  public static ShardCover createFailed(String failure) {
+    return new ShardCover(failure, List.of());
+  }
+
+  public boolean isComplete() {
+    return failure == null && reports.isEmpty();
+  }
+}

@@ -1,0 +1,54 @@
+package com.kavra.search.cluster.search.query;
+
+import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.scheduler.SearchClass;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The query phase of a search, for one node.
+ *
+ * @param nowMillis the coordinator's time, which fixes the meaning of {@code now} in date ranges
+ * @param statistics the cluster-wide value of each of the search's statistics keys (I7)
+ * @param sharingPartitionCount the partitions between which the hit count limit is shared; 0 if
+ *     each shard counts up to the whole limit
+ * @param soleRequest whether no other result will be merged with this one, so that the node fetches
+ *     the hits at once
+ * @param leaseMillis how long the node keeps the snapshots for the fetch phase
+ * @param compiled spares the coordinator's own node a second compilation; never serialized
+ */
+record QueryRequest(
+    byte[] json,
+    long nowMillis,
+    long[] statistics,
+    SearchClass searchClass,
+    int sharingPartitionCount,
+    boolean soleRequest,
+    long leaseMillis,
+    @Nullable CompiledSearch compiled) {
+
+  private static final SearchClass[] SEARCH_CLASSES = SearchClass.values();
+
+  static final Codec<QueryRequest> CODEC =
+      Codec.of(
+          (writer, request) -> {
+            writer.writeByteArray(request.json).writeLong(request.nowMillis);
+            ReadMessages.COUNTS_CODEC.write(writer, request.statistics);
+            writer
+                .writeEnum(request.searchClass)
+                .writeVarInt(request.sharingPartitionCount)
+                .writeBoolean(request.soleRequest)
+                .writeVarLong(request.leaseMillis);
+          },
+          reader ->
+              new QueryRequest(
+                  reader.readByteArray(),
+                  reader.readLong(),
+                  ReadMessages.COUNTS_CODEC.read(reader),
+                  reader.readEnum(SEARCH_CLASSES),
+                  reader.readVarInt(),
+                  reader.readBoolean(),
+                  reader.readVarLong(),
+                  null));
+}

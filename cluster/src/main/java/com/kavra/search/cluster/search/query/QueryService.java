@@ -1,0 +1,136 @@
+package com.kavra.search.cluster.search.query;
+
+import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.cluster.search.serving.ActiveRead;
+import com.kavra.search.cluster.search.serving.ReadHandler;
+import com.kavra.search.cluster.search.serving.ReadServer;
+import com.kavra.search.cluster.search.statistics.StatisticsService;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.SearchClass;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the searches that this node coordinates, and serves those of all nodes. Thread-safe. */
+public final class QueryService {
+  private static final int EXPENSIVE_SEARCHES_PER_WORKER = 2;
+  private static final int TYPICAL_COPY_COUNT = 3;
+
+  private final SearchEnvironment environment;
+  private final ReadDispatcher dispatcher;
+  private final StatisticsService statistics;
+  private final ExpensiveAdmission admission;
+  private final QueryMetrics simpleMetrics = new QueryMetrics();
+  private final QueryMetrics expensiveMetrics = new QueryMetrics();
+
+  public QueryService(
+      SearchEnvironment environment,
+      ReadDispatcher dispatcher,
+      ReadServer server,
+      StatisticsService statistics) {
+    this.environment = environment;
+    this.dispatcher = dispatcher;
+    this.statistics = statistics;
+    admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
+    server.register(QueryMessages.QUERY, new QueryHandler());
+    environment
+        .transport()
+        .register(
+            QueryMessages.FETCH,
+            (sender, fetch) ->
+                server.finishPinnedRead(
+                    sender,
+                    fetch.queryRequestId(),
+                    NodeSearch.class,
+                    search -> search.fetchDocuments(fetch.hits())));
+  }
+
+  /** Throws a 429 if this node has more simple searches than it can serve. */
+  public void checkAdmission() {
+    if (environment.scheduler().shouldShedLoad()) {
+      simpleMetrics.rejectedSearches().increment();
+      throw new KavraException(ErrorType.BUSY, "the node has more searches than it can serve");
+    }
+  }
+
+  /** Runs a search. Cancelling the returned future cancels it on every node. */
+  public CompletableFuture<SearchResponse> search(String indexExpression, ParsedSearch search) {
+    long startNanos = environment.executor().getMonotonicNanos();
+    Duration requestedTimeout = search.request().timeout();
+    Duration timeout = requestedTimeout == null ? ReadMessages.DEFAULT_TIMEOUT : requestedTimeout;
+    if (timeout.compareTo(ReadMessages.MAX_TIMEOUT) > 0) {
+      timeout = ReadMessages.MAX_TIMEOUT;
+    }
+    CoordinatedSearch coordinated = new CoordinatedSearch(this, indexExpression, search);
+    CompletableFuture<SearchResponse> response = dispatcher.runRead(timeout, coordinated);
+    response.whenComplete(
+        (_, failure) -> recordOutcome(coordinated.getSearchClass(), startNanos, failure));
+    return response;
+  }
+
+  public QueryMetrics getMetrics(SearchClass searchClass) {
+    return searchClass == SearchClass.SIMPLE ? simpleMetrics : expensiveMetrics;
+  }
+
+  SearchEnvironment getEnvironment() {
+    return environment;
+  }
+
+  ReadDispatcher getDispatcher() {
+    return dispatcher;
+  }
+
+  StatisticsService getStatistics() {
+    return statistics;
+  }
+
+  ExpensiveAdmission getAdmission() {
+    return admission;
+  }
+
+  /**
+   * Returns this coordinator's part of what the cluster can run. Each search occupies one of the
+   * copies of the data, so more nodes mean more coordinators but no more searches at once.
+   */
+  private int computeExpensivePermitCount() {
+    int nodeCount = Math.max(1, environment.mapSource().getMap().getNodes().size());
+    int clusterPermitCount =
+        EXPENSIVE_SEARCHES_PER_WORKER
+            * environment.scheduler().getWorkerCount()
+            * Math.min(TYPICAL_COPY_COUNT, nodeCount);
+    return Math.max(EXPENSIVE_SEARCHES_PER_WORKER, clusterPermitCount / nodeCount);
+  }
+
+  private void recordOutcome(
+      SearchClass searchClass, long startNanos, @Nullable Throwable failure) {
+    QueryMetrics metrics = getMetrics(searchClass);
+    if (failure == null) {
+      metrics.latency().recordDuration(environment.executor().getMonotonicNanos() - startNanos);
+    } else if (!(failure instanceof CancellationException)) {
+      ErrorType type = KavraException.from(failure).getType();
+      if (type == ErrorType.BUSY) {
+        metrics.rejectedSearches().increment();
+      } else if (type.getHttpStatus() >= 500) {
+        metrics.failedSearches().increment();
+      }
+    }
+  }
+
+  private final class QueryHandler implements ReadHandler<QueryRequest, QueryReply> {
+    @Override
+    public CompletableFuture<QueryReply> executeRead(ActiveRead read, QueryRequest request) {
+      return new NodeSearch(environment.searcher(), read, request).runQuery();
+    }
+
+    /** An expensive search has been admitted, and does not use the queue that is too long. */
+    @Override
+    public boolean isSheddable(QueryRequest request) {
+      return request.searchClass() == SearchClass.SIMPLE;
+    }
+  }
+}

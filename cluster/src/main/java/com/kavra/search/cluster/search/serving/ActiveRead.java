@@ -1,0 +1,182 @@
+package com.kavra.search.cluster.search.serving;
+
+import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.scheduler.SearchTask;
+import com.kavra.search.scheduler.TimeSlice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sub-request on the node that serves it, and the snapshots that it holds.
+ *
+ * <p>The read has one reference while it is open and one for each phase in progress. Closing it
+ * cancels its tasks, and the snapshots are released when the last of those has stopped.
+ * Thread-safe.
+ */
+public final class ActiveRead {
+  private final Scheduler scheduler;
+  private final IndexId indexId;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+
+  /** Filled once, by the thread that passed the barriers and before any task is submitted. */
+  private final List<ShardView> views = new ArrayList<>(1);
+
+  private volatile boolean coverComplete;
+  private volatile long expiryNanos;
+  private volatile @Nullable Pin pin;
+
+  /** Keeps the snapshots for {@code lease} after the reply, for a follow-up that needs them. */
+  record Pin(Duration lease, Object context) {}
+
+  ActiveRead(Scheduler scheduler, IndexId indexId, long expiryNanos) {
+    this.scheduler = scheduler;
+    this.indexId = indexId;
+    this.expiryNanos = expiryNanos;
+  }
+
+  public IndexId getIndexId() {
+    return indexId;
+  }
+
+  public List<ShardView> getViews() {
+    return views;
+  }
+
+  /** Returns whether the views cover everything that was requested, with nothing to follow up. */
+  public boolean isCoverComplete() {
+    return coverComplete;
+  }
+
+  /** Returns whether the coordinator no longer waits, or another task of the read has failed. */
+  public boolean isCancelled() {
+    return closed.get() || firstFailure.get() != null;
+  }
+
+  /**
+   * Asks that the snapshots outlive the reply by {@code lease}. The follow-up gets {@code context}.
+   */
+  public void pinSnapshots(Duration lease, Object context) {
+    pin = new Pin(lease, context);
+  }
+
+  /** Runs the task that {@code taskFactory} creates, on the worker that {@code view} prefers. */
+  public <T> CompletableFuture<T> submitTask(
+      ShardView view, SearchClass searchClass, Supplier<ResumableTask<T>> taskFactory) {
+    Task<T> task = new Task<>(taskFactory);
+    scheduler.submit(task, searchClass, view.shardId().value());
+    return task.result;
+  }
+
+  /** Runs a task for each view, by its index. If one fails, the rest are cancelled and awaited. */
+  public <T> CompletableFuture<List<T>> submitTaskForEachView(
+      SearchClass searchClass, IntFunction<ResumableTask<T>> taskFactory) {
+    List<CompletableFuture<T>> results = new ArrayList<>(views.size());
+    for (int i = 0; i < views.size(); i++) {
+      int viewIndex = i;
+      results.add(submitTask(views.get(i), searchClass, () -> taskFactory.apply(viewIndex)));
+    }
+    return Futures.collectAll(results);
+  }
+
+  void addView(ShardView view) {
+    views.add(view);
+  }
+
+  void setCoverComplete(boolean isCoverComplete) {
+    coverComplete = isCoverComplete;
+  }
+
+  /**
+   * Returns whether a phase is in progress, as opposed to the barrier or the wait for a follow-up.
+   */
+  boolean isWorking() {
+    return referenceCount.get() > 1;
+  }
+
+  @Nullable Pin getPin() {
+    return pin;
+  }
+
+  void setExpiryNanos(long newExpiryNanos) {
+    expiryNanos = newExpiryNanos;
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos - expiryNanos >= 0;
+  }
+
+  /** Adds a reference for a phase. Returns false if the snapshots may have been released. */
+  boolean tryRetain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      views.forEach(view -> view.snapshot().release());
+    }
+  }
+
+  void close() {
+    if (closed.compareAndSet(false, true)) {
+      release();
+    }
+  }
+
+  static KavraException createClosedException() {
+    return new KavraException(ErrorType.UNAVAILABLE, "the read was cancelled or has expired");
+  }
+
+  private final class Task<T> implements SearchTask {
+    private final Supplier<ResumableTask<T>> taskFactory;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private @Nullable ResumableTask<T> task;
+
+    Task(Supplier<ResumableTask<T>> taskFactory) {
+      this.taskFactory = taskFactory;
+    }
+
+    @Override
+    public boolean runSlice(TimeSlice slice) {
+      return getTask().run(slice);
+    }
+
+    @Override
+    public void complete() {
+      result.completeAsync(getTask()::getResult, Runnable::run);
+    }
+
+    @Override
+    public void abort(Throwable cause) {
+      // Tasks that were cancelled by a sibling's failure report that failure.
+      firstFailure.compareAndSet(null, closed.get() ? createClosedException() : cause);
+      result.completeExceptionally(firstFailure.get());
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return ActiveRead.this.isCancelled();
+    }
+
+    private ResumableTask<T> getTask() {
+      if (task == null) {
+        task = taskFactory.get();
+      }
+      return task;
+    }
+  }
+}

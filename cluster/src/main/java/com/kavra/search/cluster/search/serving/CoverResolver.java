@@ -1,0 +1,80 @@
+package com.kavra.search.cluster.search.serving;
+
+import com.google.common.collect.MapMaker;
+import com.kavra.search.cluster.search.protocol.PartitionSet;
+import com.kavra.search.cluster.search.protocol.ShardCover;
+import com.kavra.search.cluster.search.protocol.ShardTarget;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.ownership.PartitionTable;
+import com.kavra.search.model.PartitionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Decides which of the requested partitions a snapshot may serve (I6). Thread-safe. */
+final class CoverResolver {
+  /**
+   * The answer for all partitions that a table owns, which is what nearly every search requests.
+   */
+  private final Map<PartitionTable, CachedResolution> cache = new MapMaker().weakKeys().makeMap();
+
+  /**
+   * The answer for one target.
+   *
+   * @param readable the partitions whose documents are to be read
+   * @param wholeShard whether the snapshot holds no document outside {@code readable}
+   */
+  record Resolution(PartitionSet readable, boolean wholeShard, ShardCover cover) {}
+
+  private record CachedResolution(
+      ShardTarget target, int newestGeneration, Resolution resolution) {}
+
+  Resolution resolve(PartitionTable table, ShardTarget target, int newestGeneration) {
+    CachedResolution cached = cache.get(table);
+    if (cached != null
+        && cached.newestGeneration() == newestGeneration
+        && cached.target().equals(target)) {
+      return cached.resolution();
+    }
+    Resolution resolution = computeResolution(table, target, newestGeneration);
+    if (resolution.readable().getSize() >= table.getOwnedPartitions().size()) {
+      cache.put(table, new CachedResolution(target, newestGeneration, resolution));
+    }
+    return resolution;
+  }
+
+  private static Resolution computeResolution(
+      PartitionTable table, ShardTarget target, int newestGeneration) {
+    List<PartitionId> readable = new ArrayList<>();
+    List<ShardCover.Report> reports = new ArrayList<>();
+    for (PartitionId partition : target.partitions().toList()) {
+      PartitionState state = table.getState(partition);
+      boolean isReadable =
+          state.phase().isOwned()
+              || state.isInPhase(PartitionPhase.FENCED, target.permittedFenceEpoch());
+      boolean covered = isReadable || state.phase() == PartitionPhase.RETIRED;
+      if (isReadable) {
+        readable.add(partition);
+      }
+      if (!covered || (state.isSealed() && partition.generation() >= newestGeneration)) {
+        reports.add(new ShardCover.Report(partition, covered, state));
+      }
+    }
+    boolean wholeShard =
+        readable.size() >= table.getOwnedPartitions().size()
+            && readable.size()
+                == table.getStates().values().stream().filter(CoverResolver::hasDocuments).count();
+    return new Resolution(
+        PartitionSet.copyOf(readable),
+        wholeShard,
+        reports.isEmpty() ? ShardCover.COMPLETE : new ShardCover(null, List.copyOf(reports)));
+  }
+
+  private static boolean hasDocuments(PartitionState state) {
+    return switch (state.phase()) {
+      case ACTIVE, EXPORTING, FENCED, IMPORTING -> true;
+      case ABSENT, MOVED, RETIRED -> false;
+    };
+  }
+}

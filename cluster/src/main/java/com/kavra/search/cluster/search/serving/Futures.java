@@ -1,0 +1,35 @@
+package com.kavra.search.cluster.search.serving;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Combines futures. */
+public final class Futures {
+  private Futures() {}
+
+  /** Completes when all of {@code futures} have, with their values in order or with a failure. */
+  public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
+    if (futures.size() == 1) {
+      return futures.getFirst().thenApply(List::of);
+    }
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  /** Like {@link #collectAll}, but fails as soon as one of {@code futures} does. */
+  public static <T> CompletableFuture<List<T>> collectUntilFailure(
+      List<CompletableFuture<T>> futures) {
+    CompletableFuture<List<T>> result = collectAll(futures);
+    if (futures.size() > 1) {
+      for (CompletableFuture<T> future : futures) {
+        future.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              }
+            });
+      }
+    }
+    return result;
+  }
+}

@@ -1,0 +1,18 @@
+package com.kavra.search.cluster.search.serving;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Computes one kind of result over the snapshots of a read. Must not block. */
+@FunctionalInterface
+public interface ReadHandler<Q, R> {
+  /**
+   * Returns the result over the views of {@code read}, of which there is at least one. The future
+   * must not complete while any task still uses a snapshot.
+   */
+  CompletableFuture<R> executeRead(ActiveRead read, Q body);
+
+  /** Returns whether the read is refused while the node has too many simple searches. */
+  default boolean isSheddable(Q body) {
+    return true;
+  }
+}

@@ -1,0 +1,278 @@
+package com.kavra.search.cluster.search.serving;
+
+import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.cluster.search.protocol.ReadRequest;
+import com.kavra.search.cluster.search.protocol.ReadResponse;
+import com.kavra.search.cluster.search.protocol.ReadResponse.Status;
+import com.kavra.search.cluster.search.protocol.ShardCover;
+import com.kavra.search.cluster.search.protocol.ShardTarget;
+import com.kavra.search.cluster.shard.ReadableReplica;
+import com.kavra.search.cluster.shard.state.ShardSnapshot;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.ReadBarrierException;
+import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves read sub-requests from this node's replicas. For each target it passes the read barrier,
+ * takes one snapshot (I5) and works out which partitions that snapshot covers (I6); a {@link
+ * ReadHandler} then computes the result.
+ *
+ * <p>Thread-safe, with no thread of its own: the work up to the handler is done by whichever thread
+ * completes the barrier.
+ */
+public final class ReadServer {
+  private static final int MAX_READ_COUNT = 131_072;
+  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
+
+  private final Transport transport;
+  private final SerialExecutor executor;
+  private final Scheduler scheduler;
+  private final ReadableReplica.Directory replicas;
+  private final CoverResolver coverResolver = new CoverResolver();
+  private final Map<ReadKey, ActiveRead> reads = new ConcurrentHashMap<>();
+  private final AtomicBoolean sweepScheduled = new AtomicBoolean();
+
+  private record ReadKey(NodeId coordinator, long requestId) {}
+
+  /** A replica that has passed its barrier, or else the reason why there is none. */
+  private record BarrierOutcome(@Nullable ReadableReplica replica, String failure) {}
+
+  public ReadServer(
+      Transport transport,
+      SerialExecutor executor,
+      Scheduler scheduler,
+      ReadableReplica.Directory replicas) {
+    this.transport = transport;
+    this.executor = executor;
+    this.scheduler = scheduler;
+    this.replicas = replicas;
+    transport.register(ReadMessages.PROBE, this::handleProbe);
+    transport.registerOneWay(ReadMessages.RELEASE, this::releaseReads);
+  }
+
+  /** Serves the reads of {@code type} with {@code handler}. */
+  public <Q, R> void register(
+      MessageType<ReadRequest<Q>, ReadResponse<R>> type, ReadHandler<Q, R> handler) {
+    transport.register(type, (sender, request) -> handleRead(sender, request, handler));
+  }
+
+  /**
+   * Runs the last phase of a read that pinned its snapshots with a context of {@code contextType},
+   * and then releases them. Fails with a 503 if the lease has expired.
+   */
+  public <C, R> CompletableFuture<R> finishPinnedRead(
+      NodeId coordinator,
+      long requestId,
+      Class<C> contextType,
+      Function<C, CompletableFuture<R>> phase) {
+    ReadKey key = new ReadKey(coordinator, requestId);
+    ActiveRead read = reads.get(key);
+    ActiveRead.Pin pin = read == null ? null : read.getPin();
+    if (read == null || pin == null) {
+      return CompletableFuture.failedFuture(ActiveRead.createClosedException());
+    }
+    read.setExpiryNanos(executor.getMonotonicNanos() + ReadMessages.MAX_TIMEOUT.toNanos());
+    return runPhase(read, () -> phase.apply(contextType.cast(pin.context())))
+        .whenComplete((_, _) -> closeRead(key));
+  }
+
+  /** Returns the number of reads that are in progress or have pinned snapshots. */
+  public int getOpenReadCount() {
+    return reads.size();
+  }
+
+  private <Q, R> CompletableFuture<ReadResponse<R>> handleRead(
+      NodeId sender, ReadRequest<Q> request, ReadHandler<Q, R> handler) {
+    releaseReads(sender, request.releasedIds());
+    if (reads.size() >= MAX_READ_COUNT
+        || (handler.isSheddable(request.body()) && scheduler.shouldShedLoad())) {
+      return CompletableFuture.completedFuture(createEmptyResponse(Status.OVERLOADED, List.of()));
+    }
+    long expiryNanos =
+        executor.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis());
+    ActiveRead read = new ActiveRead(scheduler, request.indexId(), expiryNanos);
+    ReadKey key = new ReadKey(sender, request.requestId());
+    if (reads.putIfAbsent(key, read) != null) {
+      return CompletableFuture.failedFuture(ActiveRead.createClosedException());
+    }
+    scheduleSweep();
+    List<CompletableFuture<BarrierOutcome>> barriers = new ArrayList<>(request.targets().size());
+    for (ShardTarget target : request.targets()) {
+      barriers.add(passBarrier(target));
+    }
+    return Futures.collectAll(barriers)
+        .thenCompose(outcomes -> runPhase(read, () -> serveRead(read, request, outcomes, handler)))
+        .whenComplete(
+            (response, _) -> {
+              if (response == null || !response.pinned()) {
+                closeRead(key);
+              }
+            });
+  }
+
+  private CompletableFuture<BarrierOutcome> passBarrier(ShardTarget target) {
+    ReadableReplica replica = replicas.findReplica(target.shardId());
+    if (replica == null) {
+      return CompletableFuture.completedFuture(new BarrierOutcome(null, "no replica is open"));
+    }
+    return replica
+        .awaitReadBarrier()
+        .handle(
+            (_, failure) ->
+                failure == null
+                    ? new BarrierOutcome(replica, "")
+                    : new BarrierOutcome(
+                        null, String.valueOf(KavraException.unwrap(failure).getMessage())));
+  }
+
+  private <Q, R> CompletableFuture<ReadResponse<R>> serveRead(
+      ActiveRead read,
+      ReadRequest<Q> request,
+      List<BarrierOutcome> outcomes,
+      ReadHandler<Q, R> handler) {
+    List<ShardCover> covers = new ArrayList<>(outcomes.size());
+    boolean coverComplete = true;
+    for (int i = 0; i < outcomes.size(); i++) {
+      ShardCover cover = openView(read, request, request.targets().get(i), outcomes.get(i));
+      if (cover == null) {
+        return CompletableFuture.completedFuture(
+            createEmptyResponse(Status.STALE_SCHEMA, List.of()));
+      }
+      covers.add(cover);
+      coverComplete &= cover.isComplete();
+    }
+    read.setCoverComplete(coverComplete);
+    if (read.getViews().isEmpty()) {
+      return CompletableFuture.completedFuture(createEmptyResponse(Status.ANSWERED, covers));
+    }
+    return handler
+        .executeRead(read, request.body())
+        .thenApply(body -> createResponse(read, covers, body));
+  }
+
+  /** Adds a view of the target to {@code read}. Returns null if the request's schema is stale. */
+  private @Nullable ShardCover openView(
+      ActiveRead read, ReadRequest<?> request, ShardTarget target, BarrierOutcome outcome) {
+    ReadableReplica replica = outcome.replica();
+    if (replica == null) {
+      return createFailedCover(target, outcome.failure());
+    }
+    ShardSnapshot snapshot;
+    try {
+      snapshot = replica.acquireSnapshot();
+    } catch (ReadBarrierException e) {
+      return createFailedCover(target, String.valueOf(e.getMessage()));
+    }
+    long schemaEpoch = snapshot.schema().epoch();
+    if (snapshot.isIndexDeleted() || schemaEpoch > request.schemaEpoch()) {
+      snapshot.release();
+      return null;
+    }
+    CoverResolver.Resolution resolution =
+        coverResolver.resolve(snapshot.partitions(), target, request.newestGeneration());
+    if (resolution.readable().getSize() == 0) {
+      snapshot.release();
+    } else if (schemaEpoch < request.schemaEpoch()) {
+      snapshot.release();
+      return createFailedCover(target, "schema epoch " + request.schemaEpoch() + " is not applied");
+    } else {
+      read.addView(
+          new ShardView(
+              target.shardId(), snapshot, resolution.readable(), resolution.wholeShard()));
+    }
+    return resolution.cover();
+  }
+
+  private ShardCover createFailedCover(ShardTarget target, String reason) {
+    return ShardCover.createFailed(
+        "shard " + target.shardId() + " on node " + transport.getLocalNodeId() + ": " + reason);
+  }
+
+  private <R> ReadResponse<R> createResponse(ActiveRead read, List<ShardCover> covers, R body) {
+    ActiveRead.Pin pin = read.getPin();
+    if (pin != null) {
+      read.setExpiryNanos(executor.getMonotonicNanos() + pin.lease().toNanos());
+    }
+    return new ReadResponse<>(
+        Status.ANSWERED, scheduler.estimateQueueDelayNanos(), pin != null, covers, body);
+  }
+
+  private <R> ReadResponse<R> createEmptyResponse(Status status, List<ShardCover> covers) {
+    return new ReadResponse<>(status, scheduler.estimateQueueDelayNanos(), false, covers, null);
+  }
+
+  /** Keeps the snapshots of {@code read} until the future of {@code phase} has completed. */
+  private static <T> CompletableFuture<T> runPhase(
+      ActiveRead read, Supplier<CompletableFuture<T>> phase) {
+    if (!read.tryRetain()) {
+      return CompletableFuture.failedFuture(ActiveRead.createClosedException());
+    }
+    CompletableFuture<T> result;
+    try {
+      result = phase.get();
+    } catch (RuntimeException e) {
+      result = CompletableFuture.failedFuture(e);
+    }
+    return result.whenComplete((_, _) -> read.release());
+  }
+
+  private CompletableFuture<List<Long>> handleProbe(NodeId sender, List<Long> requestIds) {
+    List<Long> waitingIds = new ArrayList<>();
+    for (Long requestId : requestIds) {
+      ActiveRead read = reads.get(new ReadKey(sender, requestId));
+      if (read == null || !read.isWorking()) {
+        waitingIds.add(requestId);
+      }
+    }
+    return CompletableFuture.completedFuture(waitingIds);
+  }
+
+  private void releaseReads(NodeId sender, List<Long> requestIds) {
+    for (long requestId : requestIds) {
+      closeRead(new ReadKey(sender, requestId));
+    }
+  }
+
+  private void closeRead(ReadKey key) {
+    ActiveRead read = reads.remove(key);
+    if (read != null) {
+      read.close();
+    }
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled.get() && sweepScheduled.compareAndSet(false, true)) {
+      executor.schedule(SWEEP_INTERVAL, this::closeExpiredReads);
+    }
+  }
+
+  /** Ends the reads whose coordinator has died, or never came back for its pinned snapshots. */
+  private void closeExpiredReads() {
+    sweepScheduled.set(false);
+    long nowNanos = executor.getMonotonicNanos();
+    reads.forEach(
+        (key, read) -> {
+          if (read.isExpired(nowNanos)) {
+            closeRead(key);
+          }
+        });
+    if (!reads.isEmpty()) {
+      scheduleSweep();
+    }
+  }
+}

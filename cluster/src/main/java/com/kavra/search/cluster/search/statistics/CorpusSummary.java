@@ -1,0 +1,108 @@
+package com.kavra.search.cluster.search.statistics;
+
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The statistics of all live documents in some partitions. Immutable.
+ *
+ * @param textChangeCounts {@link ShardProgress#textChangeCount} of each shard when it was read
+ */
+record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, CountTable counts) {
+  static final CorpusSummary EMPTY = new CorpusSummary(0, Map.of(), CountTable.EMPTY);
+  static final Codec<CorpusSummary> CODEC = Codec.of(CorpusSummary::write, CorpusSummary::read);
+
+  /** Below this size a summary is rebuilt in milliseconds, and exact statistics are as cheap. */
+  static final long SMALL_INDEX_DOCUMENT_COUNT = 50_000;
+
+  private static final double NOTICEABLE_FRACTION = 0.01;
+  private static final double MISLEADING_GROWTH_FRACTION = 0.1;
+
+  /** Edits that leave the size alone shift frequencies far less than growth does. */
+  private static final double NOTICEABLE_CHURN_FRACTION = 0.5;
+
+  /** How well a summary describes the corpus as it is now. */
+  enum Freshness {
+    CURRENT,
+
+    /** A new version should be built, and this one serves until it arrives. */
+    DUE,
+
+    /** Scores would be visibly off, so searches collect exact statistics until a new version. */
+    MISLEADING
+  }
+
+  /** Returns the summary of this one's partitions and the disjoint ones of {@code other}. */
+  CorpusSummary add(CorpusSummary other) {
+    Map<ShardId, Long> sumChangeCounts = new HashMap<>(textChangeCounts);
+    other.textChangeCounts.forEach(
+        (shard, count) -> sumChangeCounts.merge(shard, count, Math::max));
+    return new CorpusSummary(
+        documentCount + other.documentCount,
+        sumChangeCounts,
+        counts.add(other.counts).dropRareTerms(1, CountTable.MAX_TERM_COUNT));
+  }
+
+  /** Drops the terms that occur once, since that is what a missing term counts as. */
+  CorpusSummary dropSingletons() {
+    return new CorpusSummary(
+        documentCount, textChangeCounts, counts.dropRareTerms(2, CountTable.MAX_TERM_COUNT));
+  }
+
+  /**
+   * Compares this summary of a whole index with the progress of all its shards. The inputs are the
+   * same on every coordinator, and moving partitions does not change them, so all reach one
+   * verdict.
+   */
+  Freshness assessFreshness(List<ShardProgress> shards) {
+    long changeCount = 0;
+    long currentDocumentCount = 0;
+    boolean documentCountKnown = true;
+    for (ShardProgress shard : shards) {
+      if (shard.wholeShard()) {
+        long baseline = textChangeCounts.getOrDefault(shard.shardId(), 0L);
+        changeCount += Math.max(0, shard.textChangeCount() - baseline);
+        currentDocumentCount += shard.documentCount();
+      } else {
+        documentCountKnown = false;
+      }
+    }
+    if (documentCount < SMALL_INDEX_DOCUMENT_COUNT) {
+      return changeCount > NOTICEABLE_FRACTION * documentCount
+          ? Freshness.MISLEADING
+          : Freshness.CURRENT;
+    }
+    long growth =
+        documentCountKnown
+            ? Math.min(changeCount, Math.abs(currentDocumentCount - documentCount))
+            : 0;
+    if (growth > MISLEADING_GROWTH_FRACTION * documentCount) {
+      return Freshness.MISLEADING;
+    }
+    return growth > NOTICEABLE_FRACTION * documentCount
+            || changeCount > NOTICEABLE_CHURN_FRACTION * documentCount
+        ? Freshness.DUE
+        : Freshness.CURRENT;
+  }
+
+  private static void write(BinaryWriter writer, CorpusSummary summary) {
+    writer.writeVarLong(summary.documentCount).writeVarInt(summary.textChangeCounts.size());
+    summary.textChangeCounts.forEach(
+        (shard, count) -> writer.writeVarInt(shard.value()).writeVarLong(count));
+    CountTable.CODEC.write(writer, summary.counts);
+  }
+
+  private static CorpusSummary read(BinaryReader reader) {
+    long documentCount = reader.readVarLong();
+    Map<ShardId, Long> textChangeCounts = new HashMap<>();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      textChangeCounts.put(new ShardId(reader.readVarInt()), reader.readVarLong());
+    }
+    return new CorpusSummary(documentCount, textChangeCounts, CountTable.CODEC.read(reader));
+  }
+}

@@ -1,0 +1,97 @@
+package com.kavra.search.cluster.search.statistics;
+
+import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.fanout.ReadPlan;
+import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.cluster.search.serving.ReadServer;
+import com.kavra.search.engine.search.StatisticsKey;
+import com.kavra.search.model.IndexId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Supplies searches with cluster-wide term statistics (I7).
+ *
+ * <p>Normally they come from a {@link StatisticsVersion} in this node's memory, at the cost of a
+ * lookup. While an index has no version that describes it, such as right after a load, each search
+ * counts its own terms in an extra round, and a version is requested. Both give the same numbers
+ * for the same corpus, so a search never waits for a version or for the node that builds it. See
+ * journal/statistics.md. Thread-safe.
+ */
+public final class StatisticsService {
+  private final StatisticsReads reads;
+  private final VersionStore store = new VersionStore();
+  private final VersionExchange exchange;
+  private final LongAdder exactRoundCount = new LongAdder();
+
+  public StatisticsService(
+      SearchEnvironment environment, ReadDispatcher dispatcher, ReadServer server) {
+    reads =
+        new StatisticsReads(
+            server,
+            environment.searcher(),
+            environment.scheduler().getBackgroundExecutor(),
+            environment.executor());
+    exchange = new VersionExchange(environment, dispatcher, reads, store);
+    environment.mapSource().addListener(store::retainIndices);
+  }
+
+  /** Returns the version to search with. If there is none, requests one and returns null. */
+  public @Nullable StatisticsVersion findVersion(IndexId indexId) {
+    StatisticsVersion version = store.findUsableVersion(indexId);
+    if (version == null) {
+      exchange.requestBuild(indexId);
+    }
+    return version;
+  }
+
+  /** Counts {@code keys} exactly over the partitions of {@code plan}. */
+  public CompletableFuture<long[]> countKeys(
+      ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
+    exactRoundCount.increment();
+    return reads.countKeys(scope, plan, keys);
+  }
+
+  /**
+   * Returns whether scores that were computed with {@code version} may be returned, given the
+   * progress of all shards that the search read. Requests a new version if one is due.
+   */
+  public boolean confirmVersion(StatisticsVersion version, List<ShardProgress> shards) {
+    CorpusSummary.Freshness freshness = version.getSummary().assessFreshness(shards);
+    if (freshness == CorpusSummary.Freshness.MISLEADING) {
+      store.markUnusable(version);
+    }
+    if (freshness != CorpusSummary.Freshness.CURRENT
+        && store.getVersionNumber(version.getIndexId()) == version.getNumber()) {
+      exchange.requestBuild(version.getIndexId());
+    }
+    return freshness != CorpusSummary.Freshness.MISLEADING;
+  }
+
+  /** Remembers the size of an index, for the cost estimates of later searches. */
+  public void recordDocumentCount(IndexId indexId, List<ShardProgress> shards) {
+    long documentCount = 0;
+    for (ShardProgress shard : shards) {
+      documentCount += shard.documentCount();
+    }
+    store.setDocumentCount(indexId, documentCount);
+  }
+
+  /** Returns the size of an index when this node last searched it, or 0. */
+  public long estimateDocumentCount(IndexId indexId) {
+    return store.getDocumentCount(indexId);
+  }
+
+  /** Returns how many searches have needed the extra round. */
+  public long getExactRoundCount() {
+    return exactRoundCount.sum();
+  }
+
+  /** Returns how many versions this node has received or built. */
+  public long getInstalledVersionCount() {
+    return store.getInstalledCount();
+  }
+}

@@ -1,0 +1,242 @@
+package com.kavra.search.cluster.search.statistics;
+
+import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Lane;
+import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.OneWayMessageType;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds statistics versions and spreads them to every node.
+ *
+ * <p>The builder of an index is the first responsive replica of its first shard. That is a
+ * convention to save work, not an election: two builders produce two versions, and the higher
+ * number wins everywhere. The builder sends a new version to all nodes. A node that missed it, or
+ * has just started, gets it by comparing numbers with one of those replicas every few seconds.
+ *
+ * <p>Confined to the executor, except for {@link #requestBuild}.
+ */
+final class VersionExchange {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VersionExchange.class);
+
+  private static final OneWayMessageType<Announcement> ANNOUNCE =
+      new OneWayMessageType<>("statistics.announce", Codec.ofRecord(Announcement.class));
+
+  private static final MessageType<StatisticsVersion, Boolean> INSTALL =
+      new MessageType<>(
+          "statistics.install",
+          Lane.BULK,
+          StatisticsVersion.CODEC,
+          Codec.of((writer, known) -> writer.writeBoolean(known), reader -> reader.readBoolean()));
+
+  private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration BUILD_REQUEST_INTERVAL = Duration.ofMillis(250);
+  private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_CONCURRENT_INSTALL_COUNT = 4;
+
+  /** A build is followed by a pause this many times as long, which bounds its share of the CPU. */
+  private static final int PAUSE_MULTIPLE_OF_BUILD = 4;
+
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(20);
+
+  private final Transport transport;
+  private final SerialExecutor executor;
+  private final SearchEnvironment environment;
+  private final ReadDispatcher dispatcher;
+  private final StatisticsReads reads;
+  private final VersionStore store;
+  private final RandomGenerator random;
+
+  /** The indices for which a build is running, or the pause after one. */
+  private final Set<IndexId> busyIndices = new HashSet<>();
+
+  private final Set<Installation> queuedInstallations = new LinkedHashSet<>();
+  private final Set<Installation> runningInstallations = new HashSet<>();
+  private boolean comparisonsStarted;
+
+  /**
+   * Tells a node which version the sender has.
+   *
+   * @param buildRequested whether the sender has found that version out of date
+   */
+  record Announcement(IndexId indexId, long versionNumber, boolean buildRequested) {}
+
+  private record Installation(IndexId indexId, NodeId nodeId) {}
+
+  VersionExchange(
+      SearchEnvironment environment,
+      ReadDispatcher dispatcher,
+      StatisticsReads reads,
+      VersionStore store) {
+    this.environment = environment;
+    this.dispatcher = dispatcher;
+    this.reads = reads;
+    this.store = store;
+    transport = environment.transport();
+    executor = environment.executor();
+    random = environment.random();
+    transport.registerOneWay(
+        ANNOUNCE, (sender, message) -> executor.execute(() -> handleAnnouncement(sender, message)));
+    transport.register(INSTALL, (_, version) -> handleInstall(version));
+    environment.mapSource().addListener(_ -> executor.execute(this::startComparisons));
+  }
+
+  /** Asks the builder for a version newer than this node's. Cheap to repeat, and thread-safe. */
+  void requestBuild(IndexId indexId) {
+    if (!store.tryBeginBuildRequest(indexId)) {
+      return;
+    }
+    executor.schedule(BUILD_REQUEST_INTERVAL, () -> store.endBuildRequest(indexId));
+    Announcement request = new Announcement(indexId, store.getVersionNumber(indexId), true);
+    NodeId builder =
+        getBuilderCandidates(indexId).stream().findFirst().orElse(transport.getLocalNodeId());
+    transport.sendOneWay(builder, ANNOUNCE, request);
+  }
+
+  private List<NodeId> getBuilderCandidates(IndexId indexId) {
+    ClusterMap map = getMap();
+    return map.getRouting(indexId).getPartitionsByShard().keySet().stream()
+        .limit(1)
+        .flatMap(shardId -> map.getShard(shardId).getVoters().stream())
+        .filter(nodeId -> map.isReachable(nodeId) && !dispatcher.isSuspected(nodeId))
+        .toList();
+  }
+
+  private void startComparisons() {
+    if (!comparisonsStarted && !getMap().getIndices().isEmpty()) {
+      comparisonsStarted = true;
+      compareVersions();
+    }
+  }
+
+  private void compareVersions() {
+    executor.schedule(COMPARISON_INTERVAL, this::compareVersions);
+    for (IndexMetadata index : getMap().getIndices()) {
+      List<NodeId> peers =
+          getBuilderCandidates(index.id()).stream()
+              .filter(nodeId -> !nodeId.equals(transport.getLocalNodeId()))
+              .toList();
+      if (!peers.isEmpty()) {
+        announceVersion(index.id(), peers.get(random.nextInt(peers.size())));
+      }
+    }
+  }
+
+  private void announceVersion(IndexId indexId, NodeId peer) {
+    transport.sendOneWay(
+        peer, ANNOUNCE, new Announcement(indexId, store.getVersionNumber(indexId), false));
+  }
+
+  private void handleAnnouncement(NodeId sender, Announcement announcement) {
+    IndexId indexId = announcement.indexId();
+    if (getMap().findIndex(indexId) == null) {
+      return;
+    }
+    long localNumber = store.getVersionNumber(indexId);
+    if (announcement.versionNumber() < localNumber) {
+      queueInstallation(new Installation(indexId, sender));
+    } else if (announcement.buildRequested()) {
+      buildVersion(indexId, announcement.versionNumber());
+    } else if (announcement.versionNumber() > localNumber) {
+      announceVersion(indexId, sender);
+    }
+  }
+
+  private CompletableFuture<Boolean> handleInstall(StatisticsVersion version) {
+    boolean indexKnown = getMap().findIndex(version.getIndexId()) != null;
+    if (indexKnown) {
+      store.installVersion(version);
+    }
+    return CompletableFuture.completedFuture(indexKnown);
+  }
+
+  private void buildVersion(IndexId indexId, long supersededNumber) {
+    if (!busyIndices.add(indexId)) {
+      return;
+    }
+    long startNanos = executor.getMonotonicNanos();
+    // The clock only helps a cluster that has lost all versions; the lower bound gives the order.
+    long number = Math.max(supersededNumber + 1, executor.getEpochMillis() << 16);
+    long tieBreaker = random.nextInt(1 << 16);
+    dispatcher
+        .runRead(
+            ReadMessages.MAX_TIMEOUT,
+            (scope, map) -> {
+              IndexMetadata index = map.findIndex(indexId);
+              if (index == null || !index.open()) {
+                throw IndexNameResolver.createNotFoundException(indexId.toString());
+              }
+              return reads.summarize(scope, dispatcher.getPlan(map, index));
+            })
+        .whenCompleteAsync(
+            (summary, failure) -> {
+              if (failure == null) {
+                publishVersion(new StatisticsVersion(indexId, number + tieBreaker, summary));
+              } else {
+                LOGGER.debug("Cannot build statistics for index {}", indexId, failure);
+              }
+              long pauseNanos =
+                  PAUSE_MULTIPLE_OF_BUILD * (executor.getMonotonicNanos() - startNanos);
+              executor.schedule(
+                  Duration.ofNanos(Math.min(pauseNanos, MAX_PAUSE.toNanos())),
+                  () -> busyIndices.remove(indexId));
+            },
+            executor);
+  }
+
+  private void publishVersion(StatisticsVersion version) {
+    store.installVersion(version);
+    getMap().getNodes().stream()
+        .filter(node -> node.reachable() && !node.id().equals(transport.getLocalNodeId()))
+        .forEach(node -> queueInstallation(new Installation(version.getIndexId(), node.id())));
+  }
+
+  private void queueInstallation(Installation installation) {
+    if (!runningInstallations.contains(installation)) {
+      queuedInstallations.add(installation);
+    }
+    sendInstallations();
+  }
+
+  private void sendInstallations() {
+    while (runningInstallations.size() < MAX_CONCURRENT_INSTALL_COUNT
+        && !queuedInstallations.isEmpty()) {
+      Installation installation = queuedInstallations.iterator().next();
+      queuedInstallations.remove(installation);
+      StatisticsVersion version = store.findVersion(installation.indexId());
+      if (version != null) {
+        runningInstallations.add(installation);
+        transport
+            .send(installation.nodeId(), INSTALL, version, INSTALL_TIMEOUT)
+            .whenCompleteAsync(
+                (_, _) -> {
+                  runningInstallations.remove(installation);
+                  sendInstallations();
+                },
+                executor);
+      }
+    }
+  }
+
+  private ClusterMap getMap() {
+    return environment.mapSource().getMap();
+  }
+}

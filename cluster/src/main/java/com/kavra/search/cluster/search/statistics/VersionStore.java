@@ -1,0 +1,93 @@
+package com.kavra.search.cluster.search.statistics;
+
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.ClusterMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's newest statistics version of each index. Versions can be recomputed, so they are kept
+ * in memory only. Thread-safe.
+ */
+final class VersionStore {
+  private final Map<IndexId, Entry> entries = new ConcurrentHashMap<>();
+  private final LongAdder installedCount = new LongAdder();
+
+  private static final class Entry {
+    final AtomicBoolean buildRequested = new AtomicBoolean();
+    volatile @Nullable StatisticsVersion version;
+    volatile long highestUnusableNumber;
+    volatile long documentCount;
+  }
+
+  @Nullable StatisticsVersion findVersion(IndexId indexId) {
+    return getEntry(indexId).version;
+  }
+
+  /** Returns the newest version, unless a search has found it misleading. */
+  @Nullable StatisticsVersion findUsableVersion(IndexId indexId) {
+    Entry entry = getEntry(indexId);
+    StatisticsVersion version = entry.version;
+    return version != null && version.getNumber() > entry.highestUnusableNumber ? version : null;
+  }
+
+  /** Returns the number of the newest version, or 0. */
+  long getVersionNumber(IndexId indexId) {
+    StatisticsVersion version = findVersion(indexId);
+    return version == null ? 0 : version.getNumber();
+  }
+
+  /** Keeps {@code version} unless the store has a newer one. */
+  synchronized void installVersion(StatisticsVersion version) {
+    if (version.getNumber() > getVersionNumber(version.getIndexId())) {
+      Entry entry = getEntry(version.getIndexId());
+      entry.version = version;
+      entry.documentCount = version.getSummary().documentCount();
+      installedCount.increment();
+    }
+  }
+
+  synchronized void markUnusable(StatisticsVersion version) {
+    Entry entry = getEntry(version.getIndexId());
+    entry.highestUnusableNumber = Math.max(entry.highestUnusableNumber, version.getNumber());
+  }
+
+  /** Returns whether no request for a new version of the index is pending, and makes one so. */
+  boolean tryBeginBuildRequest(IndexId indexId) {
+    AtomicBoolean buildRequested = getEntry(indexId).buildRequested;
+    return !buildRequested.get() && buildRequested.compareAndSet(false, true);
+  }
+
+  void endBuildRequest(IndexId indexId) {
+    getEntry(indexId).buildRequested.set(false);
+  }
+
+  long getDocumentCount(IndexId indexId) {
+    return getEntry(indexId).documentCount;
+  }
+
+  void setDocumentCount(IndexId indexId, long documentCount) {
+    Entry entry = getEntry(indexId);
+    // Every search calls this, and a store would take the cache line from all other cores.
+    if (Math.abs(entry.documentCount - documentCount) > documentCount / 64) {
+      entry.documentCount = documentCount;
+    }
+  }
+
+  long getInstalledCount() {
+    return installedCount.sum();
+  }
+
+  /** Forgets the indices that have been deleted. */
+  void retainIndices(ClusterMap map) {
+    entries.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
+  }
+
+  private Entry getEntry(IndexId indexId) {
+    Entry entry = entries.get(indexId);
+    return entry != null ? entry : entries.computeIfAbsent(indexId, _ -> new Entry());
+  }
+}

@@ -1,0 +1,101 @@
+package com.kavra.search.cluster.search.fanout;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.ownership.PartitionTable;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.state.ShardSnapshot;
+import com.kavra.search.engine.DocumentAddress;
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.FieldStatistics;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * The state that all replicas of a shard have after a read barrier. A partition's only content is
+ * the number of writes that this shard has for it.
+ */
+final class FakeShard {
+  final ShardLocation location;
+  final Map<PartitionId, Long> writeCounts = new TreeMap<>();
+  PartitionTable table = PartitionTable.EMPTY;
+  IndexSchema schema;
+  int openSnapshotCount;
+
+  FakeShard(ShardLocation location, IndexSchema schema) {
+    this.location = location;
+    this.schema = schema;
+  }
+
+  void updateState(PartitionId partition, UnaryOperator<PartitionState> change) {
+    table = table.withStates(Map.of(partition, change.apply(table.getState(partition))));
+  }
+
+  ShardSnapshot acquireSnapshot() {
+    openSnapshotCount++;
+    return new ShardSnapshot(0, schema, false, table, new Content());
+  }
+
+  /**
+   * Stands in for the engine's snapshot, and checks that it is released once and not used after.
+   */
+  final class Content implements EngineSnapshot {
+    private final Map<PartitionId, Long> frozenWriteCounts = new TreeMap<>(writeCounts);
+    private boolean released;
+
+    long getWriteCount(PartitionId partition) {
+      checkState(!released, "the snapshot was read after its release");
+      return frozenWriteCounts.getOrDefault(partition, 0L);
+    }
+
+    @Override
+    public void release() {
+      checkState(!released, "the snapshot was released twice");
+      released = true;
+      openSnapshotCount--;
+    }
+
+    @Override
+    public boolean tryRetain() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<Leaf> getLeaves() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public DocumentAddress find(String id, Predicate<PartitionId> partitions) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public DocumentState getDocument(String id, Predicate<PartitionId> partitions) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getLiveDocumentCount() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getTextChangeCount() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public FieldStatistics getFieldStatistics(String fieldName) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

@@ -1,0 +1,269 @@
+package com.kavra.search.cluster.search.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.search.fanout.ReadNode.Finding;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MapChange;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FanOutTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration LATENCY_TARGET = Duration.ofMillis(50);
+  private static final PartitionId FIRST_PARTITION = new PartitionId(0, 0);
+
+  private ReadCluster cluster = new ReadCluster(1);
+  private final ReadNode coordinator = cluster.nodes.get(6);
+
+  @Test
+  void visitsTheFewestNodes() {
+    readAndCheck(coordinator);
+
+    assertThat(coordinator.dispatcher.getMetrics().subRequests().sum()).isEqualTo(2);
+  }
+
+  @Test
+  void prefersTheLocalReplica() {
+    readAndCheck(cluster.nodes.get(1));
+
+    assertThat(cluster.nodes.get(1).sliceCount).isEqualTo(2);
+  }
+
+  @Test
+  void coversAPartitionAtEveryStepOfAMoveWithAStaleMap() {
+    for (int target : new int[] {3, 2, 0}) {
+      // The first owner forgets where the partition went when it imports it again.
+      cluster.controllerRunning = target == 0;
+      for (Runnable step : cluster.startMove(FIRST_PARTITION, cluster.shards.get(target))) {
+        step.run();
+        assertThat(readAndCheck(coordinator)).isLessThan(LATENCY_TARGET);
+      }
+    }
+  }
+
+  @Test
+  void followsSealedPartitionsThroughGenerationsThatTheMapLacks() {
+    cluster.controllerRunning = false;
+    for (int generation = 1; generation <= 3; generation++) {
+      for (Runnable step : cluster.startRollover()) {
+        step.run();
+        readAndCheck(coordinator);
+      }
+    }
+  }
+
+  @Test
+  void followsARetiredPartitionToItsSuccessor() {
+    cluster.controllerRunning = false;
+    cluster.startRollover().forEach(Runnable::run);
+    cluster.writeEverywhere();
+    cluster.writeCounts.remove(FIRST_PARTITION);
+    cluster
+        .findOwner(FIRST_PARTITION)
+        .updateState(FIRST_PARTITION, state -> state.withPhase(PartitionPhase.RETIRED, null));
+
+    readAndCheck(coordinator);
+  }
+
+  @Test
+  void startsAgainWithTheNewSchema() {
+    IndexMetadata index = cluster.map.getIndex(ReadCluster.INDEX_ID);
+    IndexMetadata changed =
+        index.createSuccessor(index.settings(), index.schema().mapping(), List.of());
+    cluster.shards.forEach(shard -> shard.schema = changed.schema());
+    CompletableFuture<?> read = startCheckedRead(coordinator, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(read).isNotDone();
+
+    cluster.changeMap(new MapChange.PutIndex(changed));
+    cluster.simulator.waitFor(read);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void meetsTheLatencyTargetWhenANodeStops(boolean crash) {
+    for (int victim = 0; victim < 6; victim++) {
+      cluster = new ReadCluster(victim);
+      ReadNode node = cluster.nodes.get(6);
+      if (crash) {
+        cluster.nodes.get(victim).process.crash();
+      } else {
+        cluster.nodes.get(victim).process.pause();
+      }
+      for (int i = 0; i < 20; i++) {
+        assertThat(readAndCheck(node)).isLessThan(LATENCY_TARGET);
+      }
+      assertThat(node.dispatcher.getMetrics().hedgedSubRequests().sum()).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  void usesANodeAgainAfterItResumes() {
+    ReadNode victim = cluster.nodes.get(0);
+    victim.process.pause();
+    for (int i = 0; i < 20; i++) {
+      readAndCheck(coordinator);
+    }
+    assertThat(coordinator.dispatcher.isSuspected(victim.id)).isTrue();
+
+    victim.process.resume();
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    int slicesBefore = victim.sliceCount;
+    for (int i = 0; i < 20; i++) {
+      readAndCheck(coordinator);
+    }
+    assertThat(victim.sliceCount).isGreaterThan(slicesBefore);
+  }
+
+  @Test
+  void hedgesALocalReplicaThatIsBehind() {
+    cluster.nodes.get(0).barrierDelay = Duration.ofSeconds(1);
+
+    assertThat(readAndCheck(cluster.nodes.get(0))).isLessThan(LATENCY_TARGET);
+  }
+
+  @Test
+  void doesNotHedgeASearchThatIsMerelyLong() {
+    cluster.simulator.waitFor(startCheckedRead(coordinator, 500));
+
+    assertThat(cluster.countSlices()).isEqualTo(3 * 500);
+  }
+
+  @Test
+  void failsRetryablyWhenNoReplicaOfAShardAnswers() {
+    cluster.nodes.get(3).process.crash();
+    cluster.nodes.get(4).process.crash();
+    cluster.nodes.get(5).process.pause();
+
+    assertThat(waitForFailure(coordinator.read(1, TIMEOUT))).isEqualTo(ErrorType.UNAVAILABLE);
+    assertThat(cluster.simulator.getNowNanos()).isLessThan(Duration.ofSeconds(6).toNanos());
+  }
+
+  @Test
+  void rejectsBeforeTheFanOutOnceAllReplicasAreKnownToBeOverloaded() {
+    cluster.nodes.subList(3, 6).forEach(node -> node.overloaded = true);
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      reads.add(coordinator.read(1, TIMEOUT));
+    }
+    reads.forEach(read -> assertThat(waitForFailure(read)).isEqualTo(ErrorType.BUSY));
+    long subRequestCount = coordinator.dispatcher.getMetrics().subRequests().sum();
+
+    assertThat(waitForFailure(coordinator.read(1, TIMEOUT))).isEqualTo(ErrorType.BUSY);
+    assertThat(coordinator.dispatcher.getMetrics().subRequests().sum()).isEqualTo(subRequestCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsWorkOnEveryNodeAtADisconnectOrDeadline(boolean disconnect) {
+    CompletableFuture<?> read = coordinator.read(10_000, disconnect ? TIMEOUT : LATENCY_TARGET);
+    cluster.simulator.runFor(LATENCY_TARGET);
+    if (disconnect) {
+      read.cancel(false);
+    }
+    cluster.simulator.runFor(Duration.ofMillis(20));
+
+    assertThat(read).isCompletedExceptionally();
+    assertThat(cluster.countOpenSnapshots()).isZero();
+  }
+
+  @Test
+  void releasesPinnedSnapshotsWhenTheCoordinatorDies() {
+    readAndCheck(coordinator);
+    assertThat(cluster.countOpenSnapshots()).isEqualTo(3);
+
+    coordinator.process.crash();
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.countOpenSnapshots()).isZero();
+  }
+
+  static LongStream getSeeds() {
+    return LongStream.range(0, 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void coversEachPartitionOnceUnderMovesRolloversPausesAndLostMessages(long seed) {
+    cluster = new ReadCluster(seed);
+    cluster.network.setLossProbability(0.01);
+    cluster.network.setLateMessages(0.02, Duration.ofMillis(100));
+    SplittableRandom random = new SplittableRandom(seed);
+    Queue<Runnable> steps = new ArrayDeque<>();
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      if (steps.isEmpty()) {
+        steps.addAll(i % 7 == 6 ? cluster.startRollover() : startRandomMove(random));
+      }
+      steps.remove().run();
+      ReadNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
+      if (random.nextInt(20) == 0) {
+        node.process.pause();
+        cluster.simulator.schedule(Duration.ofMillis(random.nextInt(100)), node.process::resume);
+      } else if (node.process.isRunning()) {
+        node.map = random.nextInt(8) == 0 ? cluster.map : node.map;
+        reads.add(startCheckedRead(node, 1 + random.nextInt(4)));
+      }
+      cluster.simulator.runFor(Duration.ofMillis(random.nextInt(6)));
+    }
+
+    reads.forEach(cluster.simulator::waitFor);
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.countOpenSnapshots()).isZero();
+    assertThat(cluster.nodes).allMatch(node -> node.server.getOpenReadCount() == 0);
+  }
+
+  private List<Runnable> startRandomMove(SplittableRandom random) {
+    int generation = cluster.map.getRouting(ReadCluster.INDEX_ID).getNewestGeneration().number();
+    PartitionId partition =
+        new PartitionId(random.nextInt(generation + 1), random.nextInt(ReadCluster.SLOT_COUNT));
+    int sourceIndex = cluster.shards.indexOf(cluster.findOwner(partition));
+    return cluster.startMove(
+        partition, cluster.shards.get((sourceIndex + 1 + random.nextInt(3)) % 4));
+  }
+
+  /** Writes, and then starts a read whose future fails unless it is fresh (I5) and exact (I6). */
+  private CompletableFuture<?> startCheckedRead(ReadNode node, int slicesPerShard) {
+    cluster.writeEverywhere();
+    Map<PartitionId, Long> acknowledged = new TreeMap<>(cluster.writeCounts);
+    return node.read(slicesPerShard, TIMEOUT)
+        .thenAccept(
+            findings -> {
+              assertThat(findings)
+                  .extracting(Finding::partition)
+                  .doesNotHaveDuplicates()
+                  .containsAll(acknowledged.keySet());
+              assertThat(findings)
+                  .allMatch(
+                      seen -> seen.writeCount() >= acknowledged.getOrDefault(seen.partition(), 0L));
+            });
+  }
+
+  /** Returns the latency of a checked read. */
+  private Duration readAndCheck(ReadNode node) {
+    long startNanos = cluster.simulator.getNowNanos();
+    cluster.simulator.waitFor(startCheckedRead(node, 1));
+    return Duration.ofNanos(cluster.simulator.getNowNanos() - startNanos);
+  }
+
+  private ErrorType waitForFailure(CompletableFuture<?> read) {
+    cluster.simulator.waitUntil(read::isDone);
+    return KavraException.from(read.exceptionNow()).getType();
+  }
+}

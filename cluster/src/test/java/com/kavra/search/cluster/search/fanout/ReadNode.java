@@ -1,0 +1,211 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.cluster.search.protocol.ReadRequest;
+import com.kavra.search.cluster.search.protocol.ReadResponse;
+import com.kavra.search.cluster.search.serving.ActiveRead;
+import com.kavra.search.cluster.search.serving.ReadServer;
+import com.kavra.search.cluster.search.serving.ShardView;
+import com.kavra.search.cluster.shard.ReadableReplica;
+import com.kavra.search.cluster.shard.state.ShardSnapshot;
+import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.simulated.SimulatedProcess;
+import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.scheduler.SearchTask;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.TimeSlice;
+import com.kavra.search.transport.Lane;
+import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** One simulated node that coordinates and serves reads of {@link FakeShard}s. */
+final class ReadNode implements ClusterMapSource, Scheduler {
+  private static final Codec<Finding> FINDING_CODEC = Codec.ofRecord(Finding.class);
+
+  /** The request is the number of one-millisecond slices that each shard works for. */
+  private static final MessageType<ReadRequest<Integer>, ReadResponse<List<Finding>>> READ =
+      ReadMessages.createReadType(
+          "test.read",
+          Lane.INTERACTIVE,
+          Codec.of((writer, count) -> writer.writeVarInt(count), reader -> reader.readVarInt()),
+          Codec.of(
+              (writer, findings) -> writer.writeList(findings, FINDING_CODEC::write),
+              reader -> reader.readList(FINDING_CODEC::read)));
+
+  final NodeId id;
+  final SimulatedProcess process;
+  final Transport transport;
+  final ReadDispatcher dispatcher;
+  final ReadServer server;
+  ClusterMap map;
+  Duration barrierDelay = Duration.ofMillis(1);
+  boolean overloaded;
+  int sliceCount;
+
+  private final ReadCluster cluster;
+  private final SerialExecutor executor;
+
+  /** What a read saw of one partition. */
+  record Finding(PartitionId partition, long writeCount) {}
+
+  ReadNode(ReadCluster cluster, NodeId id) {
+    this.cluster = cluster;
+    this.id = id;
+    map = cluster.map;
+    process = cluster.simulator.startProcess(id.toString());
+    executor = process.createSerialExecutor();
+    transport = cluster.network.startTransport(process, id, id.toString());
+    dispatcher = new ReadDispatcher(transport, executor, this, this, cluster.simulator.getRandom());
+    server = new ReadServer(transport, executor, this, this::findReplica);
+    server.register(READ, ReadNode::serveRead);
+  }
+
+  /** Reads the whole index. Every result is pinned, as that of a search would be. */
+  CompletableFuture<List<Finding>> read(int slicesPerShard, Duration timeout) {
+    return dispatcher.runRead(
+        timeout,
+        (scope, currentMap) ->
+            scope
+                .readPartitions(
+                    dispatcher.getPlan(currentMap, currentMap.getIndex(ReadCluster.INDEX_ID)),
+                    new ReadOperation<>(READ, _ -> slicesPerShard))
+                .thenApply(
+                    replies -> replies.stream().flatMap(reply -> reply.body().stream()).toList()));
+  }
+
+  private static CompletableFuture<List<Finding>> serveRead(ActiveRead read, int slicesPerShard) {
+    read.pinSnapshots(Duration.ofSeconds(1), "context");
+    return read.submitTaskForEachView(
+            SearchClass.SIMPLE, index -> new ScanTask(read.getViews().get(index), slicesPerShard))
+        .thenApply(findings -> findings.stream().flatMap(List::stream).toList());
+  }
+
+  private ReadableReplica findReplica(ShardId shardId) {
+    FakeShard shard = cluster.shards.get(shardId.value());
+    if (!shard.location.replicas().contains(id)) {
+      return null;
+    }
+    return new ReadableReplica() {
+      @Override
+      public CompletableFuture<Void> awaitReadBarrier() {
+        CompletableFuture<Void> barrier = new CompletableFuture<>();
+        executor.schedule(barrierDelay, () -> barrier.complete(null));
+        return barrier;
+      }
+
+      @Override
+      public ShardSnapshot acquireSnapshot() {
+        return shard.acquireSnapshot();
+      }
+    };
+  }
+
+  @Override
+  public void submit(SearchTask task, SearchClass searchClass, int affinityKey) {
+    executor.schedule(
+        Duration.ofMillis(1),
+        () -> {
+          if (task.isCancelled()) {
+            task.abort(new CancellationException());
+            return;
+          }
+          sliceCount++;
+          if (task.runSlice(() -> true)) {
+            task.complete();
+          } else {
+            submit(task, searchClass, affinityKey);
+          }
+        });
+  }
+
+  @Override
+  public boolean shouldShedLoad() {
+    return overloaded;
+  }
+
+  @Override
+  public long estimateQueueDelayNanos() {
+    return overloaded ? Duration.ofMillis(40).toNanos() : 0;
+  }
+
+  @Override
+  public Executor getIndexingExecutor() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void setIndexingPaused(boolean paused) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public ClusterMap getMap() {
+    return map;
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> refreshMap() {
+    if (cluster.controllerRunning) {
+      map = cluster.map;
+    }
+    return CompletableFuture.completedFuture(map);
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> confirmLatestMap() {
+    return refreshMap();
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> awaitNewerMap(long version, Duration timeout) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void addListener(Consumer<ClusterMap> listener) {}
+
+  private static final class ScanTask implements ResumableTask<List<Finding>> {
+    private final ShardView view;
+    private final List<Finding> findings = new ArrayList<>();
+    private int remainingSlices;
+
+    ScanTask(ShardView view, int sliceCount) {
+      this.view = view;
+      remainingSlices = sliceCount;
+    }
+
+    @Override
+    public boolean run(TimeSlice slice) {
+      FakeShard.Content content = (FakeShard.Content) view.snapshot().engine();
+      findings.clear();
+      for (PartitionId partition : view.partitions().toList()) {
+        findings.add(new Finding(partition, content.getWriteCount(partition)));
+      }
+      return --remainingSlices == 0;
+    }
+
+    @Override
+    public List<Finding> getResult() {
+      return findings;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package com.kavra.search.server.metrics;
+
+import com.kavra.search.cluster.search.IndexingControl;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Route;
+import com.kavra.search.server.http.Router;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The endpoints that report a node's statistics, and those that pause and resume indexing. */
+public final class MonitoringApi {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  /** {@code acknowledged} is false if any node is in {@code unconfirmedNodes}. */
+  record PauseResponse(boolean acknowledged, boolean paused, List<String> unconfirmedNodes) {}
+
+  private MonitoringApi() {}
+
+  public static void register(Router router, StatisticsCollector collector) {
+    router.register(
+        Route.of(Role.SEARCH, "GET", "/metrics"),
+        _ -> {
+          byte[] text = PrometheusRenderer.render(collector.collectStatistics());
+          return RestResponse.ofBytes(200, PrometheusRenderer.CONTENT_TYPE, text).toFuture();
+        });
+    router.register(
+        Route.of(Role.SEARCH, "GET", "/_kavra/stats"),
+        _ -> createResponse(collector.collectStatistics()).toFuture());
+    IndexingControl indexing = collector.searches().getIndexingControl();
+    router.register(
+        Route.of(Role.ADMIN, "POST", "/_kavra/indexing/pause"), _ -> setPaused(indexing, true));
+    router.register(
+        Route.of(Role.ADMIN, "POST", "/_kavra/indexing/resume"), _ -> setPaused(indexing, false));
+  }
+
+  private static CompletableFuture<RestResponse> setPaused(
+      IndexingControl indexing, boolean paused) {
+    return indexing
+        .setPaused(paused)
+        .thenApply(nodes -> createResponse(new PauseResponse(nodes.isEmpty(), paused, nodes)));
+  }
+
+  private static RestResponse createResponse(Object value) {
+    return RestResponse.ofValue(MAPPER.valueToTree(value));
+  }
+}

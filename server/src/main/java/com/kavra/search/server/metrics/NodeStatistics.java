@@ -1,0 +1,89 @@
+package com.kavra.search.server.metrics;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One node's counters and gauges at one moment. Counters are totals since the node started. The
+ * component names, in snake case, are the keys of {@code GET /_kavra/stats}.
+ */
+record NodeStatistics(
+    String node,
+    ProcessUsage process,
+    Search search,
+    Writes writes,
+    Indexing indexing,
+    Cluster cluster,
+    List<Replica> replicas) {
+
+  /** {@code residentBytes} is 0 where the operating system does not report it. */
+  record ProcessUsage(
+      long uptimeMillis,
+      int coreCount,
+      long cpuNanos,
+      long residentBytes,
+      long heapUsedBytes,
+      long heapMaxBytes,
+      int threadCount,
+      long gcMillis) {}
+
+  /**
+   * Reads.
+   *
+   * @param shardCpuNanos the CPU time of query and fetch tasks on this node's replicas
+   * @param classes by the names {@code simple} and {@code expensive}
+   */
+  record Search(
+      long shardCpuNanos,
+      Map<String, SearchClassUsage> classes,
+      long subRequests,
+      long hedgedSubRequests,
+      long failovers,
+      long redirects,
+      int openSubRequests,
+      long exactStatisticsRounds,
+      long statisticsVersions,
+      Cache cache) {}
+
+  /** The first four components count searches that this node coordinated, the rest its tasks. */
+  record SearchClassUsage(
+      Histogram latency,
+      long rejected,
+      long failed,
+      long repeated,
+      Histogram queueDelay,
+      long cpuNanos,
+      int queuedTasks,
+      long completedTasks,
+      long rejectedTasks,
+      long cancelledTasks,
+      long demotedTasks) {}
+
+  /** {@code buckets} is not cumulative; bucket {@code i} ends at 2<sup>14+i</sup> nanoseconds. */
+  record Histogram(long count, long totalNanos, long[] buckets) {}
+
+  record Cache(long hits, long misses, long evictions, long usedBytes, long capacityBytes) {}
+
+  record Writes(long pendingBytes, long rejected) {}
+
+  /** Sums over this node's replicas, except that {@code lagMillis} is their maximum. */
+  record Indexing(boolean paused, long bufferedDocuments, long bufferBytes, long lagMillis) {}
+
+  /** What this node's copy of the cluster map says. */
+  record Cluster(long mapVersion, int nodeCount, long unreachableNodeCount, int moveCount) {}
+
+  /** {@code replicationLagEntries} is how far the slowest follower trails, and 0 on a follower. */
+  record Replica(
+      String index,
+      int shard,
+      boolean leader,
+      long term,
+      long appliedIndex,
+      long replicationLagEntries,
+      long documents,
+      long bufferedDocuments,
+      long bufferBytes,
+      long indexingLagMillis,
+      int segments,
+      long diskBytes) {}
+}

@@ -1,0 +1,202 @@
+package com.kavra.search.server.metrics;
+
+import com.kavra.search.scheduler.DurationHistogram;
+import com.kavra.search.server.metrics.NodeStatistics.Cache;
+import com.kavra.search.server.metrics.NodeStatistics.Histogram;
+import com.kavra.search.server.metrics.NodeStatistics.Replica;
+import com.kavra.search.server.metrics.NodeStatistics.SearchClassUsage;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/** Writes {@link NodeStatistics} in the Prometheus text format. An instance renders once. */
+final class PrometheusRenderer {
+  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private static final double[] BUCKET_BOUNDS_SECONDS =
+      IntStream.range(0, DurationHistogram.BUCKET_COUNT)
+          .mapToDouble(DurationHistogram::getUpperBoundSeconds)
+          .toArray();
+
+  private final List<MetricSnapshot> metrics = new ArrayList<>();
+
+  private PrometheusRenderer() {}
+
+  static byte[] render(NodeStatistics statistics) {
+    PrometheusRenderer renderer = new PrometheusRenderer();
+    renderer.addProcess(statistics.process());
+    renderer.addSearchClasses(statistics.search().classes());
+    renderer.addReads(statistics.search());
+    renderer.addNode(statistics);
+    renderer.addReplicas(statistics.replicas());
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(renderer.metrics));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  private void addProcess(NodeStatistics.ProcessUsage process) {
+    new Family<>("process_", Map.of(Labels.EMPTY, process))
+        .addCounter("cpu_seconds", "CPU time used", usage -> usage.cpuNanos() / 1e9)
+        .addGauge("resident_memory_bytes", "Resident memory", usage -> usage.residentBytes());
+    new Family<>("kavra_jvm_", Map.of(Labels.EMPTY, process))
+        .addGauge("uptime_seconds", "Time since the start", usage -> usage.uptimeMillis() / 1e3)
+        .addGauge("heap_used_bytes", "Heap in use", usage -> usage.heapUsedBytes())
+        .addGauge("heap_max_bytes", "Heap limit", usage -> usage.heapMaxBytes())
+        .addGauge("threads", "Live Java threads", usage -> usage.threadCount())
+        .addCounter("gc_seconds", "Time in garbage collection", usage -> usage.gcMillis() / 1e3);
+  }
+
+  private void addSearchClasses(Map<String, SearchClassUsage> classes) {
+    new Family<>("kavra_search_", labelValues("class", classes))
+        .addHistogram("duration_seconds", "Latency of answered searches", usage -> usage.latency())
+        .addCounter("rejected", "Searches answered with 429", usage -> usage.rejected())
+        .addCounter("failed", "Searches answered with 5xx", usage -> usage.failed())
+        .addCounter("repeated", "Searches run again internally", usage -> usage.repeated())
+        .addHistogram("queue_delay_seconds", "Wait for a worker", usage -> usage.queueDelay())
+        .addCounter("cpu_seconds", "CPU time of shard tasks", usage -> usage.cpuNanos() / 1e9)
+        .addGauge("tasks_queued", "Shard tasks that wait", usage -> usage.queuedTasks())
+        .addCounter("tasks_completed", "Shard tasks finished", usage -> usage.completedTasks())
+        .addCounter("tasks_rejected", "Shard tasks without room", usage -> usage.rejectedTasks())
+        .addCounter("tasks_cancelled", "Shard tasks cancelled", usage -> usage.cancelledTasks())
+        .addCounter("tasks_demoted", "Shard tasks that overran", usage -> usage.demotedTasks());
+  }
+
+  private void addReads(NodeStatistics.Search search) {
+    new Family<>("kavra_read_", Map.of(Labels.EMPTY, search))
+        .addCounter("sub_requests", "Sub-requests sent", reads -> reads.subRequests())
+        .addCounter("hedges", "Sub-requests sent as a hedge", reads -> reads.hedgedSubRequests())
+        .addCounter("failovers", "Shards that a replica did not serve", reads -> reads.failovers())
+        .addCounter("redirects", "Replies that named another shard", reads -> reads.redirects())
+        .addGauge(
+            "open_sub_requests", "Sub-requests being served", reads -> reads.openSubRequests());
+    new Family<>("kavra_statistics_", Map.of(Labels.EMPTY, search))
+        .addCounter(
+            "exact_rounds", "Searches without a version", reads -> reads.exactStatisticsRounds())
+        .addCounter(
+            "versions", "Statistics versions installed", reads -> reads.statisticsVersions());
+    new Family<>("kavra_search_cache_", Map.of(Labels.EMPTY, search.cache()))
+        .addCounter("hits", "Lookups that found an entry", Cache::hits)
+        .addCounter("misses", "Lookups that found none", Cache::misses)
+        .addCounter("evictions", "Entries removed for room", Cache::evictions)
+        .addGauge("used_bytes", "Size of the entries", Cache::usedBytes);
+  }
+
+  private void addNode(NodeStatistics statistics) {
+    new Family<>("kavra_write_", Map.of(Labels.EMPTY, statistics.writes()))
+        .addGauge("pending_bytes", "Size of unanswered writes", writes -> writes.pendingBytes())
+        .addCounter("rejected", "Writes refused at admission", writes -> writes.rejected());
+    new Family<>("kavra_indexing_", Map.of(Labels.EMPTY, statistics.indexing()))
+        .addGauge("paused", "1 while indexing is paused", indexing -> indexing.paused() ? 1 : 0);
+    new Family<>("kavra_cluster_", Map.of(Labels.EMPTY, statistics.cluster()))
+        .addGauge("map_version", "Version of this node's map", cluster -> cluster.mapVersion())
+        .addGauge("nodes", "Members", cluster -> cluster.nodeCount())
+        .addGauge("unreachable_nodes", "Silent members", cluster -> cluster.unreachableNodeCount())
+        .addGauge("moves", "Partition moves in progress", cluster -> cluster.moveCount());
+  }
+
+  private void addReplicas(List<Replica> replicas) {
+    Map<Labels, Replica> series = new LinkedHashMap<>();
+    for (Replica replica : replicas) {
+      series.put(Labels.of("index", replica.index(), "shard", "" + replica.shard()), replica);
+    }
+    new Family<>("kavra_replica_", series)
+        .addGauge("leader", "1 on the leader", replica -> replica.leader() ? 1 : 0)
+        .addGauge("term", "Election term", Replica::term)
+        .addGauge("applied_index", "Last log entry applied", Replica::appliedIndex)
+        .addGauge(
+            "replication_lag_entries",
+            "Lag of the slowest follower",
+            Replica::replicationLagEntries)
+        .addGauge("documents", "Live documents", Replica::documents)
+        .addGauge("buffer_documents", "Documents in the write buffer", Replica::bufferedDocuments)
+        .addGauge("buffer_bytes", "Size of the write buffer", Replica::bufferBytes)
+        .addGauge(
+            "indexing_lag_seconds",
+            "Wait of the oldest full chunk",
+            replica -> replica.indexingLagMillis() / 1e3)
+        .addGauge("segments", "Segments", Replica::segments)
+        .addGauge("disk_bytes", "Size of the segments", Replica::diskBytes);
+  }
+
+  private static <T> Map<Labels, T> labelValues(String labelName, Map<String, T> values) {
+    Map<Labels, T> series = new LinkedHashMap<>();
+    values.forEach((labelValue, value) -> series.put(Labels.of(labelName, labelValue), value));
+    return series;
+  }
+
+  /** Metrics that share a name prefix, and have one series for each of the same label sets. */
+  private final class Family<T> {
+    private final String prefix;
+    private final Map<Labels, T> series;
+
+    Family(String prefix, Map<Labels, T> series) {
+      this.prefix = prefix;
+      this.series = series;
+    }
+
+    Family<T> addCounter(String name, String help, ToDoubleFunction<T> getValue) {
+      CounterSnapshot.Builder metric = CounterSnapshot.builder().name(prefix + name).help(help);
+      series.forEach(
+          (labels, source) ->
+              metric.dataPoint(
+                  CounterDataPointSnapshot.builder()
+                      .labels(labels)
+                      .value(getValue.applyAsDouble(source))
+                      .build()));
+      metrics.add(metric.build());
+      return this;
+    }
+
+    Family<T> addGauge(String name, String help, ToDoubleFunction<T> getValue) {
+      GaugeSnapshot.Builder metric = GaugeSnapshot.builder().name(prefix + name).help(help);
+      series.forEach(
+          (labels, source) ->
+              metric.dataPoint(
+                  GaugeDataPointSnapshot.builder()
+                      .labels(labels)
+                      .value(getValue.applyAsDouble(source))
+                      .build()));
+      metrics.add(metric.build());
+      return this;
+    }
+
+    Family<T> addHistogram(String name, String help, Function<T, Histogram> getHistogram) {
+      HistogramSnapshot.Builder metric = HistogramSnapshot.builder().name(prefix + name).help(help);
+      series.forEach(
+          (labels, source) -> {
+            Histogram histogram = getHistogram.apply(source);
+            metric.dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .labels(labels)
+                    .classicHistogramBuckets(
+                        ClassicHistogramBuckets.of(BUCKET_BOUNDS_SECONDS, histogram.buckets()))
+                    .sum(histogram.totalNanos() / 1e9)
+                    .build());
+          });
+      metrics.add(metric.build());
+      return this;
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package com.kavra.search.server.metrics;
+
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.SearchService;
+import com.kavra.search.cluster.search.fanout.FanOutMetrics;
+import com.kavra.search.cluster.search.query.QueryMetrics;
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.ShardReport;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.engine.EngineStatistics;
+import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.scheduler.ClassMetrics;
+import com.kavra.search.scheduler.CoreScheduler;
+import com.kavra.search.scheduler.DurationHistogram;
+import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.server.metrics.NodeStatistics.Replica;
+import com.kavra.search.server.metrics.NodeStatistics.SearchClassUsage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** Reads the counters of a node's components. Nothing is computed between calls. Thread-safe. */
+public record StatisticsCollector(
+    String nodeName,
+    ClusterMapSource mapSource,
+    CoreScheduler scheduler,
+    SearchService searches,
+    SearchCache cache,
+    WriteCoordinator writes,
+    ShardService shards) {
+
+  NodeStatistics collectStatistics() {
+    ClusterMap map = mapSource.getMap();
+    List<Replica> replicas =
+        shards.getReplicas().stream().map(replica -> describeReplica(replica, map)).toList();
+    return new NodeStatistics(
+        nodeName,
+        ProcessMonitor.readUsage(),
+        describeSearches(),
+        new NodeStatistics.Writes(writes.getPendingBytes(), writes.getRejectedWriteCount()),
+        new NodeStatistics.Indexing(
+            scheduler.isIndexingPaused(),
+            replicas.stream().mapToLong(Replica::bufferedDocuments).sum(),
+            replicas.stream().mapToLong(Replica::bufferBytes).sum(),
+            replicas.stream().mapToLong(Replica::indexingLagMillis).max().orElse(0)),
+        new NodeStatistics.Cluster(
+            map.getVersion(),
+            map.getNodes().size(),
+            map.getNodes().stream().filter(node -> !node.reachable()).count(),
+            map.getMoves().size()),
+        replicas);
+  }
+
+  private NodeStatistics.Search describeSearches() {
+    Map<String, SearchClassUsage> classes = new LinkedHashMap<>();
+    for (SearchClass searchClass : SearchClass.values()) {
+      classes.put(searchClass.name().toLowerCase(Locale.ROOT), describeClass(searchClass));
+    }
+    SearchCache.Statistics cacheUsage = cache.getStatistics();
+    FanOutMetrics fanOut = searches.getFanOutMetrics();
+    return new NodeStatistics.Search(
+        classes.values().stream().mapToLong(SearchClassUsage::cpuNanos).sum(),
+        classes,
+        fanOut.subRequests().sum(),
+        fanOut.hedgedSubRequests().sum(),
+        fanOut.failovers().sum(),
+        fanOut.redirects().sum(),
+        searches.getOpenReadCount(),
+        searches.getStatistics().getExactRoundCount(),
+        searches.getStatistics().getInstalledVersionCount(),
+        new NodeStatistics.Cache(
+            cacheUsage.hitCount(),
+            cacheUsage.missCount(),
+            cacheUsage.evictionCount(),
+            cacheUsage.usedBytes(),
+            cacheUsage.capacityBytes()));
+  }
+
+  private SearchClassUsage describeClass(SearchClass searchClass) {
+    QueryMetrics queries = searches.getQueryMetrics(searchClass);
+    ClassMetrics tasks = scheduler.getMetrics(searchClass);
+    return new SearchClassUsage(
+        describeHistogram(queries.latency()),
+        queries.rejectedSearches().sum(),
+        queries.failedSearches().sum(),
+        queries.repeatedSearches().sum(),
+        describeHistogram(tasks.queueDelay()),
+        tasks.cpuNanos().sum(),
+        scheduler.getQueuedCount(searchClass),
+        tasks.completedTasks().sum(),
+        tasks.rejectedTasks().sum(),
+        tasks.cancelledTasks().sum(),
+        tasks.demotedTasks().sum());
+  }
+
+  private static NodeStatistics.Histogram describeHistogram(DurationHistogram histogram) {
+    long[] buckets = histogram.getBucketCounts();
+    return new NodeStatistics.Histogram(
+        LongStream.of(buckets).sum(), histogram.getTotalNanos(), buckets);
+  }
+
+  private static Replica describeReplica(ShardReplica replica, ClusterMap map) {
+    ShardReport report = replica.getReport();
+    ShardInfo shard = map.findShard(report.shardId());
+    EngineStatistics engine = report.engine();
+    long slowestAppliedIndex =
+        replica.getGroup().getFollowerProgress().stream()
+            .mapToLong(follower -> follower.appliedIndex())
+            .reduce(report.appliedIndex(), Math::min);
+    return new Replica(
+        shard == null ? "" : map.getIndex(shard.indexId()).name(),
+        report.shardId().value(),
+        report.group().isLeader(),
+        report.group().term(),
+        report.appliedIndex(),
+        report.appliedIndex() - slowestAppliedIndex,
+        report.partitions().values().stream().mapToLong(PartitionStatistics::documentCount).sum(),
+        engine.bufferDocumentCount(),
+        engine.bufferBytes(),
+        engine.indexingLagMillis(),
+        engine.segmentCount(),
+        engine.diskBytes());
+  }
+}
