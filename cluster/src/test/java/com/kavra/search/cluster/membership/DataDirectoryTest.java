@@ -1,0 +1,99 @@
+package com.kavra.search.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.replication.GroupId;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  private static final NodeDescription NODE = new NodeDescription("node-0", "a", "localhost", 1, 2);
+  private static final GroupId GROUP_ID = new GroupId("shard-3");
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  @TempDir private Path root;
+
+  @Test
+  void foundsAClusterOnlyWhenAskedAndEmpty() throws IOException {
+    assertThat(open(false).getInitialMap().getVersion()).isZero();
+    assertThat(open(true).getInitialMap().getVersion()).isZero();
+  }
+
+  @Test
+  void keepsItsIdentityAndMap() throws IOException {
+    DataDirectory founder = open(true);
+    DataDirectory reopened = open(true);
+
+    assertThat(reopened.getNodeId()).isEqualTo(founder.getNodeId());
+    assertThat(reopened.getInitialMap().getMetadataGroup().voters())
+        .containsExactly(founder.getNodeId());
+    assertThat(reopened.getInitialMap().getClusterId())
+        .isEqualTo(founder.getInitialMap().getClusterId());
+  }
+
+  @Test
+  void corruptMemberIsQuarantinedAndNeverFoundsAnotherCluster() throws IOException {
+    DataDirectory founder = open(true);
+    flipByte(root.resolve("member/membership"));
+
+    DataDirectory reopened = open(true);
+
+    assertThat(reopened.getNodeId()).isNotEqualTo(founder.getNodeId());
+    assertThat(reopened.getInitialMap().getVersion()).isZero();
+    assertThat(root.resolve("quarantine")).isDirectoryRecursivelyContaining("glob:**/membership");
+  }
+
+  @Test
+  void invalidMemberSuppliesSeedsToItsSuccessor() throws IOException {
+    DataDirectory founder = open(true);
+    founder.markInvalid("rolled back");
+
+    DataDirectory reopened = open(false);
+
+    assertThat(reopened.getNodeId()).isNotEqualTo(founder.getNodeId());
+    assertThat(reopened.readFormerPeerAddresses())
+        .containsExactly(InetSocketAddress.createUnresolved("localhost", 2));
+  }
+
+  @Test
+  void missingReplicaCostsTheIdentity() throws IOException {
+    DataDirectory directory = open(true);
+    Files.createDirectories(directory.getGroupDirectory(GROUP_ID).resolve("log"));
+    directory.writeMembership(directory.getInitialMap(), List.of(GROUP_ID));
+    assertThat(open(false).getNodeId()).isEqualTo(directory.getNodeId());
+
+    directory.deleteGroup(GROUP_ID);
+
+    assertThat(open(false).getNodeId()).isNotEqualTo(directory.getNodeId());
+  }
+
+  @Test
+  void tornEpochWriteFallsBackToThePreviousEpoch() throws IOException {
+    DataDirectory directory = open(true);
+    DiskHistory previous = DiskHistory.INITIAL.startBoot(5);
+    directory.writeEpochs(new StoredEpochs(previous, List.of()));
+    directory.writeEpochs(new StoredEpochs(previous.advanceCounter(), List.of()));
+    assertThat(open(false).getInitialEpochs().history()).isEqualTo(previous.advanceCounter());
+
+    flipByte(root.resolve("member/disk-epoch-0"));
+
+    assertThat(open(false).getInitialEpochs().history()).isEqualTo(previous);
+  }
+
+  private DataDirectory open(boolean bootstrap) throws IOException {
+    return DataDirectory.open(root, NODE, bootstrap, random);
+  }
+
+  private static void flipByte(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[20] ^= 1;
+    Files.write(file, content);
+  }
+}
