@@ -20,6 +20,7 @@ public record ClusterStatus(
     Health health,
     boolean rebalancing,
     List<ShardStatus> shards,
+    List<GenerationStatus> generations,
     List<MoveProgress> moves) {
 
   /**
@@ -38,6 +39,9 @@ public record ClusterStatus(
       int expectedReplicaCount,
       long documentCount,
       long sizeBytes) {}
+
+  /** The size of one generation. A partition that is moving may count twice or not at all. */
+  public record GenerationStatus(IndexId indexId, int number, long documentCount, long sizeBytes) {}
 
   /** The last known progress of one of {@link ClusterMap#getMoves}. */
   public record MoveProgress(long moveId, MoveStatus status) {}

@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Grows a cluster, rolls its index over and shrinks it again while traffic runs. The steps run on a
@@ -38,18 +39,24 @@ public final class ScalingScenario {
   private final NodeResizer resizer;
   private final Consumer<String> progress;
   private final ClusterTimeline timeline;
+  private final PlacementMeter placementMeter;
   private final List<ScalingResult.Event> events = new CopyOnWriteArrayList<>();
   private final List<String> missedLimits = new CopyOnWriteArrayList<>();
   private final long startNanos = System.nanoTime();
 
   public ScalingScenario(
-      ScalingPlan plan, RestClient client, String index, NodeResizer resizer, Consumer<String> progress) {
+      ScalingPlan plan,
+      RestClient client,
+      String index,
+      NodeResizer resizer,
+      Consumer<String> progress) {
     this.plan = plan;
     this.client = client;
     this.index = index;
     this.resizer = resizer;
     this.progress = progress;
     this.timeline = new ClusterTimeline(index);
+    this.placementMeter = new PlacementMeter(index);
   }
 
   /** {@code traffic} sends requests until its argument becomes true, and returns their results. */
@@ -66,7 +73,9 @@ public final class ScalingScenario {
     for (RunResult.Window window : run.windows()) {
       double p99 = window.getLatency(RequestClass.SIMPLE_SEARCH).p99();
       if (p99 > RateLimits.MAX_P99_MILLIS) {
-        missedLimits.add("simple search p99 %.0f ms in the window at %.0f s".formatted(p99, window.startSeconds()));
+        missedLimits.add(
+            "simple search p99 %.0f ms in the window at %.0f s"
+                .formatted(p99, window.startSeconds()));
       }
     }
     return new ScalingResult(List.copyOf(events), timeline.getSamples(), List.copyOf(missedLimits));
@@ -92,12 +101,16 @@ public final class ScalingScenario {
     }
     recordEvent("Resizing from %d to %d nodes".formatted(currentNodeCount, targetNodeCount));
     CompletableFuture<Void> resize =
-        CompletableFuture.runAsync(() -> resizer.resizeCluster(currentNodeCount, targetNodeCount), NEW_THREAD);
+        CompletableFuture.runAsync(
+            () -> resizer.resizeCluster(currentNodeCount, targetNodeCount), NEW_THREAD);
     Predicate<Sample> isResized =
-        sample -> resize.isCompletedExceptionally() || (resize.isDone() && sample.nodeCount() == targetNodeCount);
+        sample ->
+            resize.isCompletedExceptionally()
+                || (resize.isDone() && sample.nodeCount() == targetNodeCount);
     if (!waitUntil(isResized, MAX_RESIZE_DURATION)) {
       throw new IllegalStateException(
-          "the cluster did not reach %d nodes in %d s".formatted(targetNodeCount, MAX_RESIZE_DURATION.toSeconds()));
+          "the cluster did not reach %d nodes in %d s"
+              .formatted(targetNodeCount, MAX_RESIZE_DURATION.toSeconds()));
     }
     resize.join();
     recordEvent("Reached %d nodes".formatted(targetNodeCount));
@@ -115,14 +128,17 @@ public final class ScalingScenario {
     double deadlineSeconds = getSeconds() + MAX_REBALANCE_DURATION.toSeconds();
     while (waitUntil(Sample::isRebalancing, IDLE_DURATION)) {
       if (getSeconds() > deadlineSeconds) {
-        missedLimits.add("rebalancing took more than %d s".formatted(MAX_REBALANCE_DURATION.toSeconds()));
+        missedLimits.add(
+            "rebalancing took more than %d s".formatted(MAX_REBALANCE_DURATION.toSeconds()));
         return;
       }
     }
     Sample last = timeline.getSamples().getLast();
     recordEvent("Balanced, after %d partition moves in all".formatted(last.movedPartitionCount()));
+    progress.accept("  " + placementMeter.finishRebalancing());
     if (last.nodesWithDataCount() < last.nodeCount()) {
-      missedLimits.add("%d of %d nodes hold data".formatted(last.nodesWithDataCount(), last.nodeCount()));
+      missedLimits.add(
+          "%d of %d nodes hold data".formatted(last.nodesWithDataCount(), last.nodeCount()));
     }
   }
 
@@ -140,7 +156,9 @@ public final class ScalingScenario {
 
   private Optional<Sample> takeSample() {
     try {
-      return Optional.of(timeline.addSample(getSeconds(), client.fetchJson("GET", "/_kavra/cluster", "")));
+      JsonNode cluster = client.fetchJson("GET", "/_kavra/cluster", "");
+      placementMeter.addSample(cluster);
+      return Optional.of(timeline.addSample(getSeconds(), cluster));
     } catch (UncheckedIOException e) {
       return Optional.empty(); // The node was killed in mid-request; the next sample asks another.
     }

@@ -3,22 +3,15 @@ package com.kavra.search.cluster.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.ClusterStatus;
-import com.kavra.search.cluster.ClusterStatus.MoveProgress;
-import com.kavra.search.cluster.ClusterStatus.ShardStatus;
-import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.NodeEnvironment;
-import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
-import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -219,43 +212,6 @@ final class Controller {
     return poller
         .awaitRound()
         .thenCompose(_ -> context.committer().commitChanges(nodeRegistry::planObservations))
-        .thenApply(
-            map -> {
-              List<ShardStatus> shards =
-                  map.getShards().stream().map(shard -> describeShard(map, shard)).toList();
-              return new ClusterStatus(
-                  map.getVersion(),
-                  context.environment().getLocalNodeId(),
-                  shards.stream().map(ShardStatus::health).reduce(Health.GREEN, Health::getWorse),
-                  rebalancer.isRebalancing(map),
-                  shards,
-                  map.getMoves().stream()
-                      .map(move -> new MoveProgress(move.id(), moves.getStatus(move)))
-                      .toList());
-            });
-  }
-
-  private ShardStatus describeShard(ClusterMap map, ShardInfo shard) {
-    NodeId leader = context.reports().findLeader(shard);
-    List<NodeId> activeReplicas = context.reports().getActiveReplicas(shard);
-    int copyCount = map.getIndex(shard.indexId()).getCopyCount();
-    Health health;
-    if (!map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id())) {
-      health = Health.GREEN;
-    } else if (leader == null || activeReplicas.size() <= shard.getVoters().size() / 2) {
-      health = Health.RED;
-    } else {
-      health = activeReplicas.size() < copyCount ? Health.YELLOW : Health.GREEN;
-    }
-    List<GenerationLoad> loads = context.reports().getShardLoads(shard);
-    return new ShardStatus(
-        shard.id(),
-        shard.indexId(),
-        health,
-        leader,
-        activeReplicas,
-        copyCount,
-        loads.stream().mapToLong(GenerationLoad::documentCount).sum(),
-        loads.stream().mapToLong(GenerationLoad::sizeBytes).sum());
+        .thenApply(new StatusBuilder(context, moves, rebalancer)::buildStatus);
   }
 }

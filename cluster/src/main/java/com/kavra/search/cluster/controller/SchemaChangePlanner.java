@@ -3,6 +3,7 @@ package com.kavra.search.cluster.controller;
 import com.google.common.base.Splitter;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.planner.LayoutPlanner;
+import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
@@ -12,6 +13,8 @@ import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.cluster.IndexNames;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.SchemaChange;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
@@ -234,7 +237,20 @@ final class SchemaChangePlanner {
         || !mapping.equals(index.schema().mapping())
         || !aliases.equals(getPlannedAliases(index))) {
       affectedNames.addAll(index.aliases());
+      checkShardsReachable(index);
       putIndex(index.createSuccessor(settings, mapping, aliases));
+    }
+  }
+
+  /** A change that reaches only some shards makes those refuse requests until the rest return. */
+  private void checkShardsReachable(IndexMetadata index) {
+    for (ShardInfo shard : map.getShards(index.id())) {
+      if (shard.state() != ShardState.CREATING
+          && !VoterPlanner.hasReachableMajority(map, shard.getVoters())) {
+        throw ErrorType.UNAVAILABLE.createException(
+            "index [%s] cannot change while shard %s has no reachable majority",
+            index.name(), shard.id());
+      }
     }
   }
 

@@ -2,10 +2,12 @@ package com.kavra.search.server.admin;
 
 import com.google.common.net.HostAndPort;
 import com.kavra.search.cluster.ClusterStatus;
+import com.kavra.search.cluster.ClusterStatus.GenerationStatus;
 import com.kavra.search.cluster.ClusterStatus.ShardStatus;
 import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.MoveStatus;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -115,17 +117,29 @@ final class ClusterRenderer {
     index.aliases().forEach(json.putArray("aliases")::add);
     putSizes(json, shards);
     ArrayNode generations = json.putArray("generations");
-    for (Generation generation : map.getRouting(index.id()).getAllGenerations()) {
-      ArrayNode owners =
-          generations
-              .addObject()
-              .put("number", generation.number())
-              .put("state", formatEnum(generation.state()))
-              .putArray("shards_by_slot");
-      generation.shardsBySlot().forEach(shardId -> owners.add(shardId.value()));
-    }
+    map.getRouting(index.id())
+        .getAllGenerations()
+        .forEach(generation -> renderGeneration(generations.addObject(), index.id(), generation));
     ArrayNode shardArray = json.putArray("shards");
     shards.forEach(shard -> renderShard(shardArray.addObject(), shard));
+  }
+
+  private void renderGeneration(ObjectNode json, IndexId indexId, Generation generation) {
+    GenerationStatus size =
+        status.generations().stream()
+            .filter(
+                candidate ->
+                    candidate.indexId().equals(indexId)
+                        && candidate.number() == generation.number())
+            .findFirst()
+            .orElseGet(() -> new GenerationStatus(indexId, generation.number(), 0, 0));
+    json.put("number", generation.number())
+        .put("state", formatEnum(generation.state()))
+        .put("document_count", size.documentCount())
+        .put("size_bytes", size.sizeBytes());
+    generation.shardsBySlot().stream()
+        .map(ShardId::value)
+        .forEach(json.putArray("shards_by_slot")::add);
   }
 
   private void renderShard(ObjectNode json, ShardInfo shard) {

@@ -1,0 +1,69 @@
+package com.kavra.search.cluster.controller;
+
+import com.kavra.search.cluster.ClusterStatus;
+import com.kavra.search.cluster.ClusterStatus.GenerationStatus;
+import com.kavra.search.cluster.ClusterStatus.MoveProgress;
+import com.kavra.search.cluster.ClusterStatus.ShardStatus;
+import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.ShardInfo;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Combines the map with the latest reports into a {@link ClusterStatus}, on the control executor.
+ */
+record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalancer rebalancer) {
+  ClusterStatus buildStatus(ClusterMap map) {
+    List<ShardStatus> shards =
+        map.getShards().stream().map(shard -> describeShard(map, shard)).toList();
+    List<GenerationStatus> generations = new ArrayList<>();
+    for (IndexMetadata index : map.getIndices()) {
+      context
+          .reports()
+          .getGenerationLoads(map, index.id())
+          .forEach(
+              (number, load) ->
+                  generations.add(
+                      new GenerationStatus(
+                          index.id(), number, load.documentCount(), load.sizeBytes())));
+    }
+    return new ClusterStatus(
+        map.getVersion(),
+        context.environment().getLocalNodeId(),
+        shards.stream().map(ShardStatus::health).reduce(Health.GREEN, Health::getWorse),
+        rebalancer.isRebalancing(map),
+        shards,
+        generations,
+        map.getMoves().stream()
+            .map(move -> new MoveProgress(move.id(), moves.getStatus(move)))
+            .toList());
+  }
+
+  private ShardStatus describeShard(ClusterMap map, ShardInfo shard) {
+    NodeId leader = context.reports().findLeader(shard);
+    List<NodeId> activeReplicas = context.reports().getActiveReplicas(shard);
+    int copyCount = map.getIndex(shard.indexId()).getCopyCount();
+    Health health;
+    if (!map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id())) {
+      health = Health.GREEN;
+    } else if (leader == null || activeReplicas.size() <= shard.getVoters().size() / 2) {
+      health = Health.RED;
+    } else {
+      health = activeReplicas.size() < copyCount ? Health.YELLOW : Health.GREEN;
+    }
+    List<GenerationLoad> loads = context.reports().getShardLoads(shard);
+    return new ShardStatus(
+        shard.id(),
+        shard.indexId(),
+        health,
+        leader,
+        activeReplicas,
+        copyCount,
+        loads.stream().mapToLong(GenerationLoad::documentCount).sum(),
+        loads.stream().mapToLong(GenerationLoad::sizeBytes).sum());
+  }
+}
