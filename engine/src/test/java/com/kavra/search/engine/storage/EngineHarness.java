@@ -22,7 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** An engine whose background and writer tasks run only when the test says so. */
-final class EngineHarness implements AutoCloseable {
+public final class EngineHarness implements AutoCloseable {
   static final PartitionId PARTITION = new PartitionId(0, 0);
   static final IndexSchema SCHEMA =
       parseSchema(
@@ -43,7 +43,7 @@ final class EngineHarness implements AutoCloseable {
   private ShardEngine engine;
   private int directoryCount;
 
-  EngineHarness(Path directory, EngineSettings settings) throws IOException {
+  public EngineHarness(Path directory, EngineSettings settings) throws IOException {
     this.directory = directory;
     this.factory = new LuceneEngineFactory(indexingTasks::add, backgroundTasks::add, settings);
     this.engine = factory.open(getWorkingDirectory(), null, schema, writerTasks::add, () -> {});
@@ -54,12 +54,12 @@ final class EngineHarness implements AutoCloseable {
     return new EngineSettings(chunkDocumentCount, 1 << 24, 1 << 28, 16, 3, 1_000_000);
   }
 
-  static IndexSchema parseSchema(String mappingJson) {
+  public static IndexSchema parseSchema(String mappingJson) {
     return new IndexSchema(
         1, MappingParser.parse(Json.MAPPER.readTree(mappingJson)), AnalysisSettings.EMPTY);
   }
 
-  static WriteOperation createUpdate(IndexSchema schema, String id, String patch) {
+  public static WriteOperation createUpdate(IndexSchema schema, String id, String patch) {
     byte[] bytes = patch.getBytes(UTF_8);
     return WriteOperation.createUpdate(
         id,
@@ -68,16 +68,16 @@ final class EngineHarness implements AutoCloseable {
         DocumentParser.parse(schema.mapping(), bytes));
   }
 
-  static WriteOperation createIndex(String id, String source) {
+  public static WriteOperation createIndex(String id, String source) {
     return WriteOperation.create(
         id, new WriteAction.Index(source.getBytes(UTF_8)), WriteCondition.NONE);
   }
 
-  static WriteOperation createDelete(String id) {
+  public static WriteOperation createDelete(String id) {
     return WriteOperation.create(id, new WriteAction.Delete(), WriteCondition.NONE);
   }
 
-  ShardEngine getEngine() {
+  public ShardEngine getEngine() {
     return engine;
   }
 
@@ -89,13 +89,14 @@ final class EngineHarness implements AutoCloseable {
     return directory.resolve("working");
   }
 
-  void setSchema(IndexSchema newSchema) {
+  public void setSchema(IndexSchema newSchema) {
     schema = newSchema;
     engine.setSchema(newSchema);
   }
 
   /** Applies {@code operation} after a round trip through its codec. */
-  OperationOutcome apply(PartitionId partition, WriteOperation operation, long timestampMillis) {
+  public OperationOutcome apply(
+      PartitionId partition, WriteOperation operation, long timestampMillis) {
     WriteOperation decoded = WriteOperation.CODEC.decode(WriteOperation.CODEC.encode(operation));
     return engine.apply(partition, decoded, timestampMillis);
   }
@@ -118,7 +119,7 @@ final class EngineHarness implements AutoCloseable {
   }
 
   /** Runs tasks until none is left. */
-  void runAllTasks() {
+  public void runAllTasks() {
     while (runTask(indexingTasks) || runTask(writerTasks) || runTask(backgroundTasks)) {}
   }
 
@@ -140,7 +141,7 @@ final class EngineHarness implements AutoCloseable {
     return directory.resolve("copy-" + directoryCount++);
   }
 
-  Path writeCheckpoint() {
+  public Path writeCheckpoint() {
     Path checkpoint = createDirectoryName();
     await(engine.writeCheckpoint(checkpoint, new byte[] {1, 2, 3}));
     return checkpoint;
@@ -157,7 +158,7 @@ final class EngineHarness implements AutoCloseable {
     engine.attachPartition(prepared);
   }
 
-  void reopen(Path checkpoint) throws IOException {
+  public void reopen(Path checkpoint) throws IOException {
     engine.close();
     engine = factory.open(getWorkingDirectory(), checkpoint, schema, writerTasks::add, () -> {});
   }
