@@ -32,6 +32,7 @@ final class PeerState {
   private volatile long nextRecoveryProbeNanos;
   private volatile long reportedDelayNanos;
   private volatile long reportExpiryNanos;
+  private volatile boolean reportedOverloaded;
   private volatile long overloadExpiryNanos;
   private volatile long lagExpiryNanos;
 
@@ -90,11 +91,13 @@ final class PeerState {
     reportedDelayNanos = queueDelayNanos;
     reportExpiryNanos = nowNanos + REPORT_LIFETIME_NANOS;
     // An overloaded node has about this much work queued, so it stays busy while it is spared.
-    overloadExpiryNanos = overloaded ? nowNanos + queueDelayNanos / 4 : nowNanos;
+    overloadExpiryNanos = nowNanos + queueDelayNanos / 4;
+    reportedOverloaded = overloaded;
   }
 
   boolean isOverloaded(long nowNanos) {
-    return nowNanos - overloadExpiryNanos < 0;
+    // The flag is needed because the caller may have read the clock before the last report.
+    return reportedOverloaded && nowNanos - overloadExpiryNanos < 0;
   }
 
   /** Records that a replica on the node was slow to pass a read barrier. */

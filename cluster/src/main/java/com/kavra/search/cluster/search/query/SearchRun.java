@@ -38,6 +38,7 @@ final class SearchRun {
   private static final long EXPENSIVE_COST_PER_SHARD = 1_000_000;
 
   private static final Duration SHORT_LEASE = Duration.ofSeconds(2);
+  private static final int MAX_HEDGED_RUN_COUNT = 4;
   private static final int MAX_RUN_COUNT = 8;
 
   /** The low bits of a source ordinal name a node's shard, and the others name the node's reply. */
@@ -212,8 +213,15 @@ final class SearchRun {
             reply.request(),
             QueryMessages.FETCH,
             new QueryMessages.FetchRequest(reply.request().getRequestId(), nodeHits),
-            () -> startSuccessor(false, false))
+            this::hedgeFetch)
         .whenComplete((_, failure) -> handleFetchFailure(failure));
+  }
+
+  /** Only the stalled node has the snapshots, so the hedge is a whole run. */
+  private void hedgeFetch() {
+    if (options.runNumber() < MAX_HEDGED_RUN_COUNT) {
+      startSuccessor(false, false);
+    }
   }
 
   private void handleFetchFailure(@Nullable Throwable failure) {
