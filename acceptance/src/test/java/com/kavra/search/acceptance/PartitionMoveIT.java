@@ -1,0 +1,113 @@
+package com.kavra.search.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.kavra.search.cli.client.RestClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Manual moves and rollovers on node processes, while clients write and count. */
+final class PartitionMoveIT {
+  private static final int NODE_COUNT = 4;
+  private static final int SLOT_COUNT = 2;
+  private static final int STATIC_DOCUMENT_COUNT = 100;
+
+  @Test
+  void clientsSeeNoErrorAndNoWrongCountDuringMovesAndRollovers(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, NODE_COUNT)) {
+      List<RestClient> clients =
+          IntStream.range(0, NODE_COUNT).mapToObj(cluster::getClient).toList();
+      RestClient client = clients.getFirst();
+      createIndex(client);
+      cluster.waitUntilGreen();
+
+      CounterWorkload workload = new CounterWorkload("listings", clients, 8);
+      try (workload) {
+        for (int round = 0; round < 6; round++) {
+          workload.waitForAcknowledgements(50);
+          if (round % 3 == 0) {
+            client.post("/_kavra/listings/rollover", "").requireSuccess();
+          }
+          moveWhileCounting(clients, round % SLOT_COUNT);
+        }
+      }
+
+      assertThat(workload.getErrors()).isEmpty();
+      client
+          .post(
+              "/_bulk",
+              createBulk("{\"delete\":{\"_index\":\"listings\",\"_id\":\"static-%d\"}}\n"))
+          .requireSuccess();
+      clients.forEach(workload::assertStoredDocumentsMatch);
+    }
+  }
+
+  private static void createIndex(RestClient client) {
+    client
+        .put(
+            "/listings",
+            """
+        {"settings": {"number_of_shards": 2, "partitions_per_generation": %d},
+         "mappings": {"properties": {"title": {"type": "text"}, "counter": {"type": "long"}}}}
+        """
+                .formatted(SLOT_COUNT))
+        .requireSuccess();
+    client
+        .post(
+            "/_bulk",
+            createBulk(
+                "{\"index\":{\"_index\":\"listings\",\"_id\":\"static-%d\"}}\n{\"title\":\"static\"}\n"))
+        .requireSuccess();
+  }
+
+  private static String createBulk(String itemTemplate) {
+    return IntStream.range(0, STATIC_DOCUMENT_COUNT)
+        .mapToObj(itemTemplate::formatted)
+        .collect(Collectors.joining());
+  }
+
+  /** Moves the oldest partition of {@code slot} to another shard. */
+  private static void moveWhileCounting(List<RestClient> clients, int slot) {
+    RestClient client = clients.getFirst();
+    String ownerPath = "/indices/0/generations/0/shards_by_slot/" + slot;
+    JsonNode status = client.get("/_kavra/cluster").requireSuccess();
+    int target =
+        status
+            .at("/indices/0/shards")
+            .valueStream()
+            .mapToInt(shard -> shard.get("id").asInt())
+            .filter(id -> id != status.at(ownerPath).asInt())
+            .findFirst()
+            .orElseThrow();
+
+    client
+        .post(
+            "/_kavra/listings/move",
+            "{\"generation\":0,\"slot\":%d,\"target_shard\":%d}".formatted(slot, target))
+        .requireSuccess();
+
+    await()
+        .pollInterval(Duration.ofMillis(1))
+        .atMost(Duration.ofSeconds(30))
+        .until(
+            () -> {
+              for (RestClient reader : clients) {
+                JsonNode count =
+                    reader
+                        .post("/listings/_count", "{\"query\":{\"match\":{\"title\":\"static\"}}}")
+                        .requireSuccess();
+                assertThat(count.get("count").asInt()).isEqualTo(STATIC_DOCUMENT_COUNT);
+              }
+              return client.get("/_kavra/cluster").requireSuccess().at(ownerPath).asInt() == target;
+            });
+  }
+}
