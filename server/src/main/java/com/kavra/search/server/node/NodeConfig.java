@@ -26,6 +26,7 @@ public record NodeConfig(
     boolean bootstrap,
     SecurityConfig security,
     SchedulerConfig scheduler,
+    LogLibrary logLibrary,
     NodeSettings settings) {
   private static final int DEFAULT_HTTP_PORT = 9200;
   private static final int TRANSPORT_PORT_OFFSET = 1000;
@@ -81,8 +82,10 @@ public record NodeConfig(
                 reader.getDuration(
                     "shard.tombstone_retention", ShardSettings.DEFAULT.tombstoneRetention())),
             WriteSettings.DEFAULT);
+    LogLibrary logLibrary = reader.getEnum("replication.log", LogLibrary.DEFAULT);
     reader.rejectUnreadKeys();
-    return new NodeConfig(dataDirectory, bindHost, bootstrap, security, scheduler, settings);
+    return new NodeConfig(
+        dataDirectory, bindHost, bootstrap, security, scheduler, logLibrary, settings);
   }
 
   public NodeDescription getNode() {

@@ -9,8 +9,6 @@ import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.EngineSettings;
 import com.kavra.search.engine.storage.LuceneEngineFactory;
-import com.kavra.search.replication.raft.RaftLogFactory;
-import com.kavra.search.replication.raft.RaftSettings;
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.server.admin.ClusterEndpoints;
 import com.kavra.search.server.console.ConsoleRoutes;
@@ -51,6 +49,7 @@ final class NodeInstance implements Closeable {
             .security()
             .loadHttpConfig(new InetSocketAddress(config.bindHost(), node.httpPort()), node.host());
     SecureRandom random = new SecureRandom();
+    config.logLibrary().claimDirectory(config.dataDirectory());
     DataDirectory directory =
         DataDirectory.open(config.dataDirectory(), node, config.bootstrap(), random);
     if (directory.getInitialMap().getVersion() == 0
@@ -84,12 +83,7 @@ final class NodeInstance implements Closeable {
             executors,
             fileExecutor,
             scheduler,
-            new RaftLogFactory(
-                transport,
-                executors.createExecutor("raft-timer"),
-                fileExecutor,
-                random.nextLong(),
-                RaftSettings.DEFAULT),
+            config.logLibrary().createLogFactory(transport, executors, fileExecutor, random),
             new LuceneEngineFactory(
                 scheduler.getIndexingExecutor(),
                 scheduler.getBackgroundExecutor(),
