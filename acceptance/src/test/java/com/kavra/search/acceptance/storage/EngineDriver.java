@@ -25,6 +25,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -51,6 +52,7 @@ final class EngineDriver implements AutoCloseable {
   }
 
   private final Queue<Runnable> indexingTasks = new ArrayDeque<>();
+  private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
   private final Queue<Runnable> writerTasks = new ArrayDeque<>();
   private final LuceneEngineFactory factory;
   private final Path directory;
@@ -60,7 +62,7 @@ final class EngineDriver implements AutoCloseable {
 
   EngineDriver(Path directory, EngineSettings settings) throws IOException {
     this.directory = directory;
-    factory = new LuceneEngineFactory(indexingTasks::add, Runnable::run, settings);
+    factory = new LuceneEngineFactory(indexingTasks::add, backgroundTasks::add, settings);
     engine = factory.open(directory.resolve("working"), null, SCHEMA, writerTasks::add, () -> {});
   }
 
@@ -94,8 +96,15 @@ final class EngineDriver implements AutoCloseable {
         applyNanos / 1e3 / count, indexingNanos / 1e3 / count, longestInstallNanos / 1e6);
   }
 
+  void writeCheckpoint(Path checkpoint) {
+    CompletableFuture<Void> written = engine.writeCheckpoint(checkpoint, new byte[0]);
+    runBackgroundTasks();
+    written.join();
+  }
+
   void reopen(Path checkpoint) throws IOException {
     engine.close();
+    runBackgroundTasks();
     engine =
         factory.open(directory.resolve("working"), checkpoint, SCHEMA, writerTasks::add, () -> {});
   }
@@ -103,6 +112,7 @@ final class EngineDriver implements AutoCloseable {
   @Override
   public void close() {
     engine.close();
+    runBackgroundTasks();
   }
 
   private void applyBatch(BinaryReader batch) {
@@ -116,6 +126,12 @@ final class EngineDriver implements AutoCloseable {
     engine.createSnapshot().release();
   }
 
+  private void runBackgroundTasks() {
+    while (!backgroundTasks.isEmpty()) {
+      backgroundTasks.remove().run();
+    }
+  }
+
   private void runIndexingTasks() {
     while (!isIndexingPaused && !indexingTasks.isEmpty()) {
       indexingTasks.remove().run();
@@ -124,6 +140,7 @@ final class EngineDriver implements AutoCloseable {
         writerTasks.remove().run();
         longestInstallNanos = Math.max(longestInstallNanos, System.nanoTime() - startNanos);
       }
+      runBackgroundTasks();
     }
   }
 

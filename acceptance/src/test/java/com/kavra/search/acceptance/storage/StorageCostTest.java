@@ -41,10 +41,13 @@ final class StorageCostTest {
           driver);
       UpdateGenerator numeric =
           new UpdateGenerator(listings, UpdateMix.PRICE_AND_STOCK, seed, rows);
-      report("price and stock", driver.applyUpdates(3_000_000, numeric::generateUpdate), driver);
+      report(
+          "price and stock",
+          driver.applyUpdates(LISTING_COUNT * 2, numeric::generateUpdate),
+          driver);
       UpdateGenerator mixed = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, seed, rows);
       for (int round = 0; round < MIXED_ROUND_COUNT; round++) {
-        report("mixed", driver.applyUpdates(2_000_000, mixed::generateUpdate), driver);
+        report("mixed", driver.applyUpdates(LISTING_COUNT, mixed::generateUpdate), driver);
         driver.getEngine().expireTombstones(_ -> true, Long.MAX_VALUE);
       }
       System.out.printf("fetch: %.2f us a hit%n", measureFetchMicros(driver));
@@ -87,7 +90,7 @@ final class StorageCostTest {
 
   private static void measureCheckpoint(EngineDriver driver, Path checkpoint) throws IOException {
     long startNanos = EngineDriver.getThreadCpuNanos();
-    driver.getEngine().writeCheckpoint(checkpoint, new byte[0]).join();
+    driver.writeCheckpoint(checkpoint);
     long writtenNanos = EngineDriver.getThreadCpuNanos();
     driver.reopen(checkpoint);
     System.out.printf(

@@ -3,6 +3,7 @@ package com.kavra.search.engine.analysis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import org.apache.lucene.util.BitUtil;
 
 /**
  * The {@code standard} analyzer for ASCII text: the word boundary rules of Unicode Standard Annex
@@ -11,6 +12,8 @@ import java.util.Arrays;
  */
 final class AsciiStandardAnalyzer {
   private static final int MAX_TOKEN_LENGTH = 255;
+
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   private static final int LETTER = 1;
   private static final int DIGIT = 2;
@@ -38,7 +41,14 @@ final class AsciiStandardAnalyzer {
     int position = 0;
     while (position < bytes.length) {
       int start = position;
-      int seenClasses = 0;
+      int letterCount = countLeadingLetters(bytes, start);
+      position += letterCount;
+      if (letterCount > 0 && bytes[position] == ' ') {
+        sink.addToken(bytes, start, letterCount, 1);
+        position++;
+        continue;
+      }
+      int seenClasses = letterCount > 0 ? LETTER : 0;
       while (position < bytes.length) {
         int characterClass = CLASSES[bytes[position] & 0x7F];
         if ((characterClass & WORD_CHARACTER) == 0
@@ -54,6 +64,22 @@ final class AsciiStandardAnalyzer {
       position++;
     }
     return true;
+  }
+
+  /** Counts up to 16 lowercase letters with no branch on the text. Returns 0 near the end. */
+  private static int countLeadingLetters(byte[] bytes, int start) {
+    if (start + 2 * Long.BYTES >= bytes.length) {
+      return 0;
+    }
+    int firstCount = countLeadingLetters((long) BitUtil.VH_LE_LONG.get(bytes, start));
+    int secondCount = countLeadingLetters((long) BitUtil.VH_LE_LONG.get(bytes, start + Long.BYTES));
+    return firstCount + (secondCount & -(firstCount / Long.BYTES));
+  }
+
+  /** Each addition sets a byte's high bit if the byte is at least 'a', or above 'z'. */
+  private static int countLeadingLetters(long word) {
+    long letters = (word + (0x80 - 'a') * EACH_BYTE) & ~(word + (0x7F - 'z') * EACH_BYTE);
+    return Long.numberOfTrailingZeros(~letters & 0x80 * EACH_BYTE) / Byte.SIZE;
   }
 
   private static boolean joinsNeighbors(byte[] bytes, int position) {

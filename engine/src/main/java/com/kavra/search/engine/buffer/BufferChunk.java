@@ -38,6 +38,7 @@ public final class BufferChunk implements LeafContent {
   private final int maxTailTokenCount;
   private final BufferedDocuments documents = new BufferedDocuments();
   private final SlicePool pool = new SlicePool();
+  private final TokenBatch batch = new TokenBatch();
   private final List<BufferField> startedFields = new ArrayList<>();
   private volatile @Nullable BufferField[] fieldsByOrdinal = new BufferField[0];
   private volatile int[] fieldOrdinals = new int[0];
@@ -67,7 +68,7 @@ public final class BufferChunk implements LeafContent {
     return chunk;
   }
 
-  /** Returns the field that takes the tokens of a value of the next document. */
+  /** Returns the field that takes the tokens of the next value, until its {@code finishValue}. */
   public BufferField startFieldValue(int fieldOrdinal, boolean hasPositions) {
     BufferField field = getField(fieldOrdinal);
     if (field == null) {
@@ -86,6 +87,15 @@ public final class BufferChunk implements LeafContent {
     }
     startedFields.clear();
     documents.add(key, partitionOrdinal, sourceRecord, 0);
+  }
+
+  /** Indexes the tails, once no document will be added. */
+  public void freeze() {
+    for (BufferField field : fieldsByOrdinal) {
+      if (field != null) {
+        field.invertTail(0);
+      }
+    }
   }
 
   /** Adds a tombstone as the next document. */
@@ -218,7 +228,7 @@ public final class BufferChunk implements LeafContent {
   }
 
   private BufferField addField(int fieldOrdinal, boolean hasPositions) {
-    BufferField field = new BufferField(hasPositions, maxTailTokenCount, pool);
+    BufferField field = new BufferField(hasPositions, maxTailTokenCount, pool, batch);
     @Nullable BufferField[] fields =
         Arrays.copyOf(fieldsByOrdinal, Math.max(fieldsByOrdinal.length, fieldOrdinal + 1));
     fields[fieldOrdinal] = field;

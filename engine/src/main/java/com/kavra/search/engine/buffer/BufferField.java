@@ -24,6 +24,7 @@ public final class BufferField implements FieldLengths, TokenSink {
   private final ByteStringTable terms = new ByteStringTable();
   private final SortedTermIds sortedTermIds = new SortedTermIds(terms);
   private final PostingsLists lists;
+  private final TokenBatch batch;
   private volatile UnindexedTail tail = new UnindexedTail(0, 0);
 
   /** Each document's token count plus 1, and 0 if it lacks the field. */
@@ -33,7 +34,8 @@ public final class BufferField implements FieldLengths, TokenSink {
   private int position;
   private int tokenCount;
 
-  BufferField(boolean hasPositions, int maxTailTokenCount, SlicePool pool) {
+  BufferField(boolean hasPositions, int maxTailTokenCount, SlicePool pool, TokenBatch batch) {
+    this.batch = batch;
     this.hasPositions = hasPositions;
     this.maxTailTokenCount = maxTailTokenCount;
     this.lists = new PostingsLists(pool);
@@ -45,19 +47,18 @@ public final class BufferField implements FieldLengths, TokenSink {
     if (length > IndexWriter.MAX_TERM_LENGTH) {
       return;
     }
-    int termId = terms.add(utf8, offset, length);
-    int storedPosition = hasPositions ? Math.max(0, position) : 0;
-    UnindexedTail currentTail = tail;
-    currentTail.append(termId, Occurrences.createEntry(currentDocument, storedPosition));
-    if (storedPosition >= Occurrences.ESCAPED_POSITION) {
-      currentTail.append(termId, ~storedPosition);
-    }
+    batch.positions()[batch.terms().add(utf8, offset, length)] =
+        hasPositions ? Math.max(0, position) : 0;
     tokenCount += positionIncrement > 0 ? 1 : 0;
+    if (batch.terms().isFull()) {
+      appendBatch();
+    }
   }
 
-  /** Leaves {@code positionCount} positions unused, as between the values of an array. */
-  public void skipPositions(int positionCount) {
-    position += positionCount;
+  /** Ends a value, and leaves {@code positionGap} positions unused before the next one. */
+  public void finishValue(int positionGap) {
+    appendBatch();
+    position += positionGap;
   }
 
   @Override
@@ -79,12 +80,25 @@ public final class BufferField implements FieldLengths, TokenSink {
 
   void finishDocument() {
     setLength(currentDocument, Math.min(tokenCount, MAX_LENGTH));
-    UnindexedTail currentTail = tail;
-    currentTail.publish();
-    if (currentTail.getTokenCount() >= maxTailTokenCount) {
-      currentTail.invertInto(lists);
-      tail = new UnindexedTail(currentDocument + 1, maxTailTokenCount + maxTailTokenCount / 2);
+    tail.publish();
+    if (tail.getTokenCount() >= maxTailTokenCount) {
+      invertTail(maxTailTokenCount + maxTailTokenCount / 2);
     }
+  }
+
+  /** Gives the tail's tokens postings, and starts a tail with room for {@code newCapacity}. */
+  void invertTail(int newCapacity) {
+    tail.invertInto(lists);
+    tail = new UnindexedTail(currentDocument + 1, newCapacity);
+  }
+
+  /** Loads what reading a range of {@code termIds} will need, with the cache misses overlapped. */
+  int prefetchTerms(int[] termIds, int from, int to) {
+    int sum = lists.prefetchLists(termIds, from, to);
+    for (int i = from; i < to; i++) {
+      sum += (int) terms.getSortPrefix(termIds[i]);
+    }
+    return sum;
   }
 
   boolean hasPositions() {
@@ -153,6 +167,20 @@ public final class BufferField implements FieldLengths, TokenSink {
       }
     }
     tail = new UnindexedTail(documentCount, 0);
+  }
+
+  private void appendBatch() {
+    terms.addAll(batch.terms());
+    UnindexedTail currentTail = tail;
+    for (int i = 0; i < batch.terms().getCount(); i++) {
+      int termId = batch.terms().getId(i);
+      int tokenPosition = batch.positions()[i];
+      currentTail.append(termId, Occurrences.createEntry(currentDocument, tokenPosition));
+      if (tokenPosition >= Occurrences.ESCAPED_POSITION) {
+        currentTail.append(termId, ~tokenPosition);
+      }
+    }
+    batch.terms().clear();
   }
 
   private void setLength(int document, int length) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BufferTermsEnum extends BaseTermsEnum {
   private static final int[] NOT_SORTED = {};
+  private static final int PREFETCH_DISTANCE = 64;
 
   private final BufferField field;
   private final int documentCount;
@@ -26,6 +27,10 @@ final class BufferTermsEnum extends BaseTermsEnum {
   private int sortedIndex = -1;
 
   private boolean isAfterExactSeek;
+
+  /** Keeps the compiler from removing the loads that warm the cache. */
+  @SuppressWarnings("unused")
+  private int prefetchSink;
 
   BufferTermsEnum(BufferField field, int documentCount) {
     this.field = field;
@@ -56,7 +61,12 @@ final class BufferTermsEnum extends BaseTermsEnum {
     } else if (sortedIds == NOT_SORTED) {
       sortedIds = field.getSortedTermIds().getSortedIds();
     }
-    return moveTo(sortedIndex + 1) ? term() : null;
+    int nextIndex = sortedIndex + 1;
+    if (nextIndex % PREFETCH_DISTANCE == 0) {
+      int limit = Math.min(sortedIds.length, nextIndex + PREFETCH_DISTANCE);
+      prefetchSink = field.prefetchTerms(sortedIds, nextIndex, limit);
+    }
+    return moveTo(nextIndex) ? term() : null;
   }
 
   @Override

@@ -12,8 +12,10 @@ import org.apache.lucene.util.IntsRefBuilder;
  */
 final class PostingsLists {
   private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(int[].class);
-  private static final int MIN_SLICE_LENGTH = 3;
+  private static final int MIN_SLICE_LENGTH = 5;
   private static final int MAX_SLICE_LENGTH = 255;
+
+  private static final int PREFETCH_DISTANCE = 128;
 
   private static final int FIRST_ADDRESS = 0;
   private static final int WRITE_ADDRESS = 1;
@@ -24,8 +26,30 @@ final class PostingsLists {
   private final SlicePool pool;
   private volatile int[] headers = new int[0];
 
+  /** Keeps the compiler from removing the loads that warm the cache. */
+  @SuppressWarnings("unused")
+  private int prefetchSink;
+
   PostingsLists(SlicePool pool) {
     this.pool = pool;
+  }
+
+  /** Appends the pairs of a term id and an entry in the first {@code length} of {@code tokens}. */
+  void appendAll(int[] tokens, int length) {
+    for (int start = 0; start < length; start += 2 * PREFETCH_DISTANCE) {
+      int end = Math.min(length, start + 2 * PREFETCH_DISTANCE);
+      prefetchSink = prefetchHeaders(tokens, start, end, 2);
+      prefetchSink = prefetchSlices(tokens, start, end, 2, WRITE_ADDRESS);
+      for (int i = start; i < end; i += 2) {
+        append(tokens[i], tokens[i + 1]);
+      }
+    }
+  }
+
+  /** Loads the start of the lists of a range of {@code termIds}. The result has no meaning. */
+  int prefetchLists(int[] termIds, int from, int to) {
+    return prefetchHeaders(termIds, from, to, 1)
+        + prefetchSlices(termIds, from, to, 1, FIRST_ADDRESS);
   }
 
   void append(int termId, int entry) {
@@ -69,6 +93,26 @@ final class PostingsLists {
     return (long) headers.length * Integer.BYTES;
   }
 
+  private int prefetchHeaders(int[] termIds, int from, int to, int stride) {
+    int[] current = headers;
+    int sum = 0;
+    for (int i = from; i < to; i += stride) {
+      int header = termIds[i] * HEADER_LENGTH;
+      sum += header < current.length ? current[header] : 0;
+    }
+    return sum;
+  }
+
+  private int prefetchSlices(int[] termIds, int from, int to, int stride, int addressField) {
+    int[] current = headers;
+    int sum = 0;
+    for (int i = from; i < to; i += stride) {
+      int header = termIds[i] * HEADER_LENGTH;
+      sum += header < current.length ? pool.peek(current[header + addressField]) : 0;
+    }
+    return sum;
+  }
+
   private int addSlice(int[] current, int header, int entryCount) {
     int length = getSliceLength(entryCount);
     int address = pool.allocate(length + 1);
@@ -82,6 +126,6 @@ final class PostingsLists {
   }
 
   private static int getSliceLength(int precedingEntryCount) {
-    return Math.clamp(precedingEntryCount, MIN_SLICE_LENGTH, MAX_SLICE_LENGTH);
+    return Math.min(MIN_SLICE_LENGTH + precedingEntryCount, MAX_SLICE_LENGTH);
   }
 }

@@ -31,6 +31,13 @@ final class SlicePool {
     return pages[address >>> PAGE_SHIFT][address & (PAGE_SIZE - 1)];
   }
 
+  /** Like {@link #get}, but returns 0 for an address whose page this thread does not see yet. */
+  int peek(int address) {
+    int[][] current = pages;
+    int[] page = current[(address >>> PAGE_SHIFT) & (current.length - 1)];
+    return page == null ? 0 : page[address & (PAGE_SIZE - 1)];
+  }
+
   void set(int address, int value) {
     pages[address >>> PAGE_SHIFT][address & (PAGE_SIZE - 1)] = value;
   }

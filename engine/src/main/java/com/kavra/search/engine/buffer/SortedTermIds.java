@@ -3,9 +3,8 @@ package com.kavra.search.engine.buffer;
 import com.kavra.search.engine.leaf.ByteStringTable;
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.BytesRefComparator;
-import org.apache.lucene.util.StringSorter;
+import org.apache.lucene.util.IntroSorter;
+import org.apache.lucene.util.Sorter;
 
 /**
  * Keeps the terms of a growing table in byte order, sorting only those added since the last call.
@@ -22,7 +21,8 @@ final class SortedTermIds {
   synchronized int[] getSortedIds() {
     int termCount = terms.getCount();
     if (termCount > sortedIds.length) {
-      sortedIds = merge(sortedIds, sortRange(sortedIds.length, termCount));
+      int[] newIds = sortRange(sortedIds.length, termCount);
+      sortedIds = sortedIds.length == 0 ? newIds : merge(sortedIds, newIds);
     }
     return sortedIds;
   }
@@ -47,13 +47,42 @@ final class SortedTermIds {
     return -low - 1;
   }
 
+  /** Sorts by a packed prefix, which needs no access to the terms, then orders equal prefixes. */
   private int[] sortRange(int firstId, int idLimit) {
-    int[] ids = new int[idLimit - firstId];
-    Arrays.setAll(ids, i -> firstId + i);
-    new StringSorter(BytesRefComparator.NATURAL) {
+    long idMask = -1L >>> Long.numberOfLeadingZeros(idLimit);
+    long[] keys = new long[idLimit - firstId];
+    for (int id = firstId; id < idLimit; id++) {
+      keys[id - firstId] = ((terms.getSortPrefix(id) ^ Long.MIN_VALUE) & ~idMask) | id;
+    }
+    Arrays.sort(keys);
+    int[] ids = new int[keys.length];
+    Arrays.setAll(ids, i -> (int) (keys[i] & idMask));
+    Sorter sorter = createSorter(ids);
+    for (int start = 0, end; start < keys.length; start = end) {
+      end = start + 1;
+      while (end < keys.length && ((keys[start] ^ keys[end]) & ~idMask) == 0) {
+        end++;
+      }
+      if (end - start > 1) {
+        sorter.sort(start, end);
+      }
+    }
+    return ids;
+  }
+
+  private Sorter createSorter(int[] ids) {
+    return new IntroSorter() {
+      private final BytesRef pivot = new BytesRef();
+      private final BytesRef term = new BytesRef();
+
       @Override
-      protected void get(BytesRefBuilder builder, BytesRef result, int index) {
-        terms.get(ids[index], result);
+      protected void setPivot(int index) {
+        terms.get(ids[index], pivot);
+      }
+
+      @Override
+      protected int comparePivot(int index) {
+        return pivot.compareTo(terms.get(ids[index], term));
       }
 
       @Override
@@ -62,8 +91,7 @@ final class SortedTermIds {
         ids[first] = ids[second];
         ids[second] = id;
       }
-    }.sort(0, ids.length);
-    return ids;
+    };
   }
 
   private int[] merge(int[] oldIds, int[] newIds) {

@@ -57,12 +57,9 @@ final class UnindexedTail {
     }
   }
 
-  /** Appends every token to its term's list. In a batch, the cache misses overlap. */
+  /** Appends every token to its term's list. */
   void invertInto(PostingsLists lists) {
-    int[] current = tokens;
-    for (int i = 0; i < length; i += 2) {
-      lists.append(current[i], current[i + 1]);
-    }
+    lists.appendAll(tokens, length);
   }
 
   long getMemoryBytes() {

@@ -1,38 +1,41 @@
 package com.kavra.search.engine.leaf;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
 /**
  * Numbers byte strings from 0 in the order of their first appearance. One thread adds, and any
  * thread may look up at the same time, which Lucene's {@code BytesRefHash} does not allow.
  *
- * <p>A slot holds a string's first 8 bytes, so a typical word costs one cache line to find.
+ * <p>A slot is two words. The head is the string's first 8 bytes. The other word has the tag above
+ * the id plus 1, is stored last, and is 0 in an empty slot. The tag is the length and the next 4
+ * bytes, so a string of up to 12 bytes costs one cache line to find; for a longer one it is a hash.
  */
 public final class ByteStringTable {
-  /** Returned by {@link #find} for a string that was not added. */
+  /** The id of a string that was not added. */
   public static final int NOT_FOUND = -1;
+
+  static final int MAX_INLINE_LENGTH = 12;
 
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final int MAX_TAG_LENGTH = 255;
+  private static final int ID_BITS = 28;
+  private static final long ID_MASK = (1L << ID_BITS) - 1;
 
-  /** Random, so that a document cannot be written to collide. It affects no result. */
-  private static final long SEED = ThreadLocalRandom.current().nextLong();
+  /** Random, so that a document cannot be written to collide. They affect no result. */
+  private static final long HEAD_SEED = ThreadLocalRandom.current().nextLong();
 
-  /**
-   * Two words a slot: the string's first 8 bytes, then its tag (24 bits of hash and 8 of length)
-   * above its id plus 1. The second word is stored last, and is 0 in an empty slot.
-   */
+  private static final long TAG_SEED = ThreadLocalRandom.current().nextLong();
+
   private volatile long[] slots = new long[2 * 8];
-
   private volatile byte[] bytes = new byte[32];
 
   /** String i spans from {@code offsets[i]} to {@code offsets[i + 1]}. */
@@ -46,29 +49,40 @@ public final class ByteStringTable {
 
   /** Returns the id of a string, or {@link #NOT_FOUND}. */
   public int find(byte[] source, int offset, int length) {
-    long prefix = readWord(source, offset, length);
-    int hash = computeHash(prefix, source, offset, length);
-    int tag = createTag(hash, length);
-    long[] table = slots;
-    int mask = table.length - 2;
-    for (int index = getFirstIndex(hash, table); ; index = (index + 2) & mask) {
-      long entry = (long) SLOT.getAcquire(table, index + 1);
-      if (entry == 0) {
-        return NOT_FOUND;
-      }
-      int id = (int) entry - 1;
-      if ((int) (entry >>> 32) == tag
-          && table[index] == prefix
-          && (length <= Long.BYTES || matches(id, source, offset, length))) {
-        return id;
-      }
-    }
+    long head = readWord(source, offset, length);
+    long tag = computeTag(source, offset, length);
+    return find(head, tag, computeHash(head, tag), source, offset, length);
   }
 
   /** Returns the id of a string, which is added if it is new. */
   public int add(byte[] source, int offset, int length) {
     int id = find(source, offset, length);
-    return id != NOT_FOUND ? id : addNew(source, offset, length);
+    if (id != NOT_FOUND) {
+      return id;
+    }
+    long head = readWord(source, offset, length);
+    return addNew(head, computeTag(source, offset, length), source, offset, length);
+  }
+
+  /** Sets the ids of {@code batch}, which are {@link #NOT_FOUND} for unknown strings. */
+  public void findAll(ByteStringBatch batch) {
+    prefetch(batch);
+    for (int i = 0; i < batch.count; i++) {
+      batch.ids[i] = find(batch, i);
+    }
+  }
+
+  /** Sets the ids of {@code batch}, and adds its new strings. */
+  public void addAll(ByteStringBatch batch) {
+    prefetch(batch);
+    for (int i = 0; i < batch.count; i++) {
+      int id = find(batch, i);
+      batch.ids[i] =
+          id != NOT_FOUND
+              ? id
+              : addNew(
+                  batch.heads[i], batch.tags[i], batch.bytes, batch.offsets[i], batch.lengths[i]);
+    }
   }
 
   /** Points {@code result} at the string with {@code id}, and returns it. */
@@ -80,44 +94,74 @@ public final class ByteStringTable {
     return result;
   }
 
+  /** Returns the first 8 bytes of a string, padded with zeros, as an unsigned big-endian number. */
+  public long getSortPrefix(int id) {
+    int[] currentOffsets = offsets;
+    int start = currentOffsets[id];
+    return Long.reverseBytes(readWord(bytes, start, currentOffsets[id + 1] - start));
+  }
+
   public long getMemoryBytes() {
     return (long) slots.length * Long.BYTES + bytes.length + (long) offsets.length * Integer.BYTES;
   }
 
-  private int addNew(byte[] source, int offset, int length) {
+  /** No load here depends on another or on a branch, so the processor runs many at once. */
+  private void prefetch(ByteStringBatch batch) {
+    long[] table = slots;
+    long sum = 0;
+    for (int i = 0; i < batch.count; i++) {
+      sum += table[getFirstIndex(batch.hashes[i], table) + 1];
+    }
+    batch.prefetchSink = sum;
+  }
+
+  private int find(ByteStringBatch batch, int i) {
+    return find(
+        batch.heads[i],
+        batch.tags[i],
+        batch.hashes[i],
+        batch.bytes,
+        batch.offsets[i],
+        batch.lengths[i]);
+  }
+
+  /** Reads {@code source} only for a string that does not fit a slot. */
+  private int find(long head, long tag, int hash, byte[] source, int offset, int length) {
+    long[] table = slots;
+    for (int index = getFirstIndex(hash, table); ; index = (index + 2) & (table.length - 2)) {
+      long entry = (long) SLOT.getAcquire(table, index + 1);
+      int id = (int) (entry & ID_MASK) - 1;
+      if (entry == 0
+          || (((entry & ~ID_MASK ^ tag) | (table[index] ^ head)) == 0
+              && (length <= MAX_INLINE_LENGTH || matches(id, source, offset, length)))) {
+        return id;
+      }
+    }
+  }
+
+  private int addNew(long head, long tag, byte[] source, int offset, int length) {
     int id = count;
+    checkState(id < ID_MASK, "the table is full");
     int start = offsets[id];
-    if (start + length > bytes.length) {
-      bytes = Arrays.copyOf(bytes, ArrayUtil.oversize(start + length + start / 2, 1));
+    if (start + length + 2 * Long.BYTES > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.multiplyExact(start + length + 2 * Long.BYTES, 2));
     }
     if (id + 2 > offsets.length) {
       offsets = Arrays.copyOf(offsets, offsets.length * 2);
     }
-    System.arraycopy(source, offset, bytes, start, length);
-    offsets[id + 1] = start + length;
-    if (id * 3L >= slots.length) {
-      long[] grown = new long[slots.length * 2];
-      for (int oldId = 0; oldId < id; oldId++) {
-        insert(grown, oldId);
-      }
-      slots = grown;
+    if (length <= MAX_INLINE_LENGTH) {
+      WORD.set(bytes, start, head);
+      WORD.set(bytes, start + Long.BYTES, tag >>> Integer.SIZE);
+    } else {
+      System.arraycopy(source, offset, bytes, start, length);
     }
-    insert(slots, id);
+    offsets[id + 1] = start + length;
+    if (id * 4L >= slots.length) {
+      slots = createLargerTable(slots);
+    }
+    insert(slots, head, tag | (id + 1));
     count = id + 1;
     return id;
-  }
-
-  private void insert(long[] table, int id) {
-    int start = offsets[id];
-    int length = offsets[id + 1] - start;
-    long prefix = readWord(bytes, start, length);
-    int hash = computeHash(prefix, bytes, start, length);
-    int index = getFirstIndex(hash, table);
-    while (table[index + 1] != 0) {
-      index = (index + 2) & (table.length - 2);
-    }
-    table[index] = prefix;
-    SLOT.setRelease(table, index + 1, (long) createTag(hash, length) << 32 | (id + 1));
   }
 
   private boolean matches(int id, byte[] source, int offset, int length) {
@@ -126,31 +170,56 @@ public final class ByteStringTable {
         bytes, currentOffsets[id], currentOffsets[id + 1], source, offset, offset + length);
   }
 
+  private static long[] createLargerTable(long[] table) {
+    long[] larger = new long[table.length * 2];
+    for (int index = 0; index < table.length; index += 2) {
+      if (table[index + 1] != 0) {
+        insert(larger, table[index], table[index + 1]);
+      }
+    }
+    return larger;
+  }
+
+  private static void insert(long[] table, long head, long entry) {
+    int index = getFirstIndex(computeHash(head, entry & ~ID_MASK), table);
+    while (table[index + 1] != 0) {
+      index = (index + 2) & (table.length - 2);
+    }
+    table[index] = head;
+    SLOT.setRelease(table, index + 1, entry);
+  }
+
   private static int getFirstIndex(int hash, long[] table) {
     return (hash << 1) & (table.length - 2);
   }
 
-  private static int createTag(int hash, int length) {
-    return (hash & ~MAX_TAG_LENGTH) | Math.min(length, MAX_TAG_LENGTH);
-  }
-
-  private static int computeHash(long prefix, byte[] source, int offset, int length) {
-    long hash = mix(prefix ^ SEED);
-    for (int i = Long.BYTES; i < length; i += Long.BYTES) {
+  static long computeTag(byte[] source, int offset, int length) {
+    long rest = readWord(source, offset + Long.BYTES, length - Long.BYTES);
+    if (length <= MAX_INLINE_LENGTH) {
+      return rest << Integer.SIZE | (long) length << ID_BITS;
+    }
+    long hash = mix(rest ^ TAG_SEED);
+    for (int i = 2 * Long.BYTES; i < length; i += Long.BYTES) {
       hash = mix(hash ^ readWord(source, offset + i, length - i));
     }
-    return (int) (hash ^ hash >>> 32);
+    return hash << Integer.SIZE | (MAX_INLINE_LENGTH + 1L) << ID_BITS;
+  }
+
+  static int computeHash(long head, long tag) {
+    return (int) mix(mix(head ^ HEAD_SEED) ^ tag);
   }
 
   private static long mix(long value) {
     return (value * MULTIPLIER) ^ Math.unsignedMultiplyHigh(value, MULTIPLIER);
   }
 
-  /** Returns the first {@code min(length, 8)} bytes at {@code offset}, padded with zeros. */
-  private static long readWord(byte[] source, int offset, int length) {
-    int byteCount = Math.min(length, Long.BYTES);
-    if (byteCount > 0 && offset + Long.BYTES <= source.length) {
-      return (long) WORD.get(source, offset) & -1L >>> (Long.SIZE - byteCount * Byte.SIZE);
+  /** Returns the first {@code clamp(length, 0, 8)} bytes at {@code offset}, padded with zeros. */
+  static long readWord(byte[] source, int offset, int length) {
+    int byteCount = Math.max(0, Math.min(length, Long.BYTES));
+    if (offset + Long.BYTES <= source.length) {
+      // Two shifts, because a shift by 64 would do nothing.
+      int halfBitCount = byteCount * (Byte.SIZE / 2);
+      return (long) WORD.get(source, offset) & ~(-1L << halfBitCount << halfBitCount);
     }
     long word = 0;
     for (int i = 0; i < byteCount; i++) {

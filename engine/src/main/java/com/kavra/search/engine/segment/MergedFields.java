@@ -23,11 +23,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class MergedFields extends Fields {
   private final List<Input> inputs;
+  private final DocumentMap[] documentMaps;
   private final List<String> sortedNames;
   private final Runnable cancellationCheck;
 
-  MergedFields(List<Input> inputs, List<SegmentMetadata.Field> fields, Runnable cancellationCheck) {
-    this.inputs = inputs;
+  MergedFields(
+      DocumentSelection selection, List<SegmentMetadata.Field> fields, Runnable cancellationCheck) {
+    this.inputs = selection.getInputs();
+    this.documentMaps =
+        inputs.stream()
+            .map(input -> new DocumentMap(input.documentMap(), selection.getLiveDocumentLimit()))
+            .toArray(DocumentMap[]::new);
     this.sortedNames = fields.stream().map(SegmentMetadata.Field::getLuceneName).sorted().toList();
     this.cancellationCheck = cancellationCheck;
   }
@@ -88,7 +94,7 @@ final class MergedFields extends Fields {
     private int partCount;
     private int partIndex;
     private PostingsEnum postings = this;
-    private int[] documentMap = {};
+    private DocumentMap documentMap = documentMaps[0];
     private int document;
 
     void reset(MultiPostingsEnum newParts) {
@@ -104,7 +110,7 @@ final class MergedFields extends Fields {
       while (true) {
         int oldDocument = postings.nextDoc();
         if (oldDocument != NO_MORE_DOCS) {
-          document = documentMap[oldDocument];
+          document = documentMap.get(oldDocument);
           if (document != DocumentSelection.SKIPPED) {
             return document;
           }
@@ -120,7 +126,7 @@ final class MergedFields extends Fields {
     private void selectPart(int index) {
       partIndex = index;
       postings = partArray[index].postingsEnum;
-      documentMap = inputs.get(partArray[index].slice.readerIndex()).documentMap();
+      documentMap = documentMaps[partArray[index].slice.readerIndex()];
     }
 
     @Override

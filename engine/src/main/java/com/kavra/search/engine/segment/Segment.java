@@ -196,12 +196,13 @@ public final class Segment implements LeafContent {
     workingDirectory.delete(files);
   }
 
+  /** Returns the record followed by padding, which for the last one is the file's footer. */
   byte[] readCompressedRecord(int document) {
     long location = documents.readLong(document * rowWidth);
     int idLength = getIdLength(location);
     long start = (location >>> ID_LENGTH_BITS) + (idLength > metadata.idWidth() ? idLength : 0);
     long end = documents.readLong((document + 1) * rowWidth) >>> ID_LENGTH_BITS;
-    return source.readBytes(start, (int) (end - start));
+    return source.readBytes(start, (int) (end - start) + SourceDictionary.PADDING_BYTES);
   }
 
   private static int getIdLength(long location) {

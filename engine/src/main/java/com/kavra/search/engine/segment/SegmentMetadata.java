@@ -51,7 +51,7 @@ record SegmentMetadata(
   static final String METADATA_EXTENSION = "metadata";
   static final String DOCUMENTS_EXTENSION = "documents";
   static final String SOURCE_EXTENSION = "source";
-  static final FileFormat METADATA_FORMAT = new FileFormat("KavraSegmentMetadata", 1);
+  static final FileFormat METADATA_FORMAT = new FileFormat("KavraSegment", 1);
   static final FileFormat DOCUMENTS_FORMAT = new FileFormat("KavraSegmentDocuments", 1);
   static final FileFormat SOURCE_FORMAT = new FileFormat("KavraSegmentSource", 1);
 

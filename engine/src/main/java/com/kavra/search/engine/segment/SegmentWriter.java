@@ -187,7 +187,7 @@ public final class SegmentWriter {
           if (content instanceof Segment segment
               && segment.getDictionary() == metadata.dictionary()) {
             byte[] compressed = segment.readCompressedRecord(document);
-            source.writeBytes(compressed, compressed.length);
+            source.writeBytes(compressed, compressed.length - SourceDictionary.PADDING_BYTES);
           } else {
             compressor.compress(content.readSourceRecord(document), source);
           }
@@ -237,8 +237,7 @@ public final class SegmentWriter {
             IOContext.DEFAULT);
     try (FieldsConsumer consumer = metadata.getPostingsFormat().fieldsConsumer(state)) {
       consumer.write(
-          new MergedFields(selection.getInputs(), metadata.fields(), cancellationCheck),
-          /* norms= */ null);
+          new MergedFields(selection, metadata.fields(), cancellationCheck), /* norms= */ null);
     }
   }
 

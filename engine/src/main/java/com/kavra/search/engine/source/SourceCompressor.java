@@ -1,52 +1,70 @@
 package com.kavra.search.engine.source;
 
+import static com.kavra.search.engine.source.SourceDictionary.FIRST_PIECE_CODE;
+import static com.kavra.search.engine.source.SourceDictionary.MAX_PIECE_LENGTH;
+
+import com.kavra.search.engine.leaf.ByteStringBatch;
 import com.kavra.search.engine.leaf.ByteStringTable;
 import java.io.IOException;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 
 /** Encodes records with one {@link SourceDictionary}. Not thread-safe. */
 public final class SourceCompressor {
-  /** A 1-byte literal and a 1-byte piece, alternating, take 5 bytes for every 2. */
-  private static final int MAX_EXPANSION = 3;
+  private final ByteStringTable pieces;
+  private final ByteStringBatch batch = new ByteStringBatch();
+  private byte[] codes = new byte[0];
+  private byte[] literals = new byte[0];
+  private int codesLength;
+  private int literalsLength;
 
-  private final ByteStringTable codes;
-  private byte[] buffer = new byte[0];
-  private int size;
+  /** The length of the literal that the last code stands for, or 0 if it stands for a piece. */
+  private int openLiteralLength;
 
-  SourceCompressor(ByteStringTable codes) {
-    this.codes = codes;
+  SourceCompressor(ByteStringTable pieces) {
+    this.pieces = pieces;
   }
 
-  /** Writes the compressed form of {@code sourceRecord}. */
+  /** Writes the number of code bytes, the codes, then the literal bytes. */
   public void compress(byte[] sourceRecord, DataOutput output) throws IOException {
-    buffer = ArrayUtil.growNoCopy(buffer, sourceRecord.length * MAX_EXPANSION);
-    size = 0;
-    int runStart = 0;
-    for (int start = 0, end; start < sourceRecord.length; start = end) {
-      end = SourceDictionary.findPieceEnd(sourceRecord, start);
-      int code = codes.find(sourceRecord, start, end - start);
-      if (code != ByteStringTable.NOT_FOUND) {
-        appendRuns(sourceRecord, runStart, start);
-        appendCode(code);
-        runStart = end;
+    codes = ArrayUtil.growNoCopy(codes, sourceRecord.length * Short.BYTES);
+    literals = ArrayUtil.growNoCopy(literals, sourceRecord.length);
+    codesLength = 0;
+    literalsLength = 0;
+    openLiteralLength = 0;
+    for (int start = 0; start < sourceRecord.length; ) {
+      SourceDictionary.splitPieces(sourceRecord, start, batch);
+      pieces.findAll(batch);
+      for (int i = 0; i < batch.getCount(); i++) {
+        if (batch.getId(i) == ByteStringTable.NOT_FOUND) {
+          appendLiteral(sourceRecord, start, batch.getLength(i));
+        } else {
+          appendCode(FIRST_PIECE_CODE + batch.getId(i));
+          openLiteralLength = 0;
+        }
+        start += batch.getLength(i);
       }
     }
-    appendRuns(sourceRecord, runStart, sourceRecord.length);
-    output.writeBytes(buffer, size);
+    output.writeInt(codesLength);
+    output.writeBytes(codes, codesLength);
+    output.writeBytes(literals, literalsLength);
   }
 
-  private void appendRuns(byte[] sourceRecord, int start, int end) {
-    for (int offset = start; offset < end; offset += SourceDictionary.MAX_RUN_LENGTH) {
-      int length = Math.min(end - offset, SourceDictionary.MAX_RUN_LENGTH);
-      appendCode(SourceDictionary.FIRST_RUN_CODE + length - 1);
-      System.arraycopy(sourceRecord, offset, buffer, size, length);
-      size += length;
+  private void appendLiteral(byte[] sourceRecord, int start, int length) {
+    System.arraycopy(sourceRecord, start, literals, literalsLength, length);
+    literalsLength += length;
+    if (openLiteralLength > 0 && openLiteralLength + length <= MAX_PIECE_LENGTH) {
+      codesLength -= Short.BYTES;
+      openLiteralLength += length;
+    } else {
+      openLiteralLength = length;
     }
+    appendCode(openLiteralLength);
   }
 
   private void appendCode(int code) {
-    SourceDictionary.CODE.set(buffer, size, (char) code);
-    size += Character.BYTES;
+    BitUtil.VH_LE_SHORT.set(codes, codesLength, (short) code);
+    codesLength += Short.BYTES;
   }
 }

@@ -1,16 +1,20 @@
 package com.kavra.search.engine.source;
 
+import static org.apache.lucene.util.BitUtil.VH_LE_INT;
+import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
+import static org.apache.lucene.util.BitUtil.VH_LE_SHORT;
+
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.kavra.search.engine.leaf.ByteStringBatch;
 import com.kavra.search.engine.leaf.ByteStringTable;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -18,88 +22,80 @@ import org.jspecify.annotations.Nullable;
  * Compresses each source record by itself, so that a hit costs one short decode and not a block.
  *
  * <p>A record is cut into pieces: punctuation followed by a word, at most 15 bytes in all. A piece
- * in the dictionary becomes a 16-bit code, and other bytes are copied in runs. Decoding a code is
- * one 16-byte copy. See journal/source-store.md. Immutable.
+ * in the dictionary becomes a 16-bit code. A code n below 16 stands for the next n of the literal
+ * bytes that follow the codes. Decoding a code is one 16-byte copy with no unpredictable branch.
+ * See journal/source-store.md. Immutable.
  */
 public final class SourceDictionary {
   /** The sample size past which training no longer improves the dictionary. */
   public static final int MAX_SAMPLE_BYTES = 16 << 20;
 
-  /** A code from here on starts a run of {@code code - FIRST_RUN_CODE + 1} literal bytes. */
-  static final int FIRST_RUN_CODE = 0xFF00;
+  /** The bytes that {@link #decompress} may read past the end of a compressed record. */
+  public static final int PADDING_BYTES = 16;
 
-  static final int MAX_RUN_LENGTH = 256;
-  static final VarHandle CODE =
-      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+  static final int MAX_PIECE_LENGTH = 15;
+  static final int FIRST_PIECE_CODE = MAX_PIECE_LENGTH + 1;
 
-  private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int ENTRY_BYTES = 16;
-  private static final int MAX_PIECE_LENGTH = ENTRY_BYTES - 1;
+  private static final int MAX_CODE_COUNT = 1 << Short.SIZE;
+  private static final long HIGH_BITS = 0x8080808080808080L;
 
   /** Segments share a dictionary, and so its lines in the processor's cache. */
   private static final Interner<SourceDictionary> INSTANCES = Interners.newWeakInterner();
 
-  /** For each code, the piece padded to 15 bytes, then its length. */
+  /** For each code, its piece padded with zeros to 15 bytes, then its length. */
   private final byte[] entries;
 
   private final int sampleBytes;
 
-  private SourceDictionary(byte[] entries, int sampleBytes) {
-    this.entries = entries;
+  private SourceDictionary(int pieceCount, int sampleBytes) {
+    this.entries = new byte[(FIRST_PIECE_CODE + pieceCount) * ENTRY_BYTES];
     this.sampleBytes = sampleBytes;
+    for (int code = 0; code < FIRST_PIECE_CODE; code++) {
+      entries[code * ENTRY_BYTES + MAX_PIECE_LENGTH] = (byte) code;
+    }
   }
 
   /** Returns the dictionary of the most frequent pieces of {@code sampleRecords}. */
   public static SourceDictionary train(Iterable<byte[]> sampleRecords) {
     ByteStringTable pieces = new ByteStringTable();
-    IntArrayList counts = new IntArrayList();
+    ByteStringBatch batch = new ByteStringBatch();
+    int[] counts = {};
     int sampleBytes = 0;
     for (byte[] sample : sampleRecords) {
-      int length = Math.min(sample.length, MAX_SAMPLE_BYTES - sampleBytes);
-      sampleBytes += length;
-      for (int start = 0, end; start < length; start = end) {
-        end = findPieceEnd(sample, start);
-        int id = pieces.add(sample, start, end - start);
-        counts.size(pieces.getCount());
-        counts.elements()[id]++;
+      for (int start = 0, end;
+          start < sample.length && sampleBytes < MAX_SAMPLE_BYTES;
+          start = end) {
+        end = splitPieces(sample, start, batch);
+        sampleBytes += end - start;
+        pieces.addAll(batch);
+        counts = ArrayUtil.grow(counts, pieces.getCount());
+        for (int i = 0; i < batch.getCount(); i++) {
+          counts[batch.getId(i)]++;
+        }
       }
     }
-    IntArrayList ids = new IntArrayList();
-    for (int id = 0; id < counts.size(); id++) {
-      if (counts.getInt(id) > 1) {
-        ids.add(id);
-      }
-    }
-    ids.sort((first, second) -> Integer.compare(counts.getInt(second), counts.getInt(first)));
-    byte[] entries = new byte[Math.min(ids.size(), FIRST_RUN_CODE) * ENTRY_BYTES];
-    BytesRef piece = new BytesRef();
-    for (int offset = 0; offset < entries.length; offset += ENTRY_BYTES) {
-      pieces.get(ids.getInt(offset / ENTRY_BYTES), piece);
-      System.arraycopy(piece.bytes, piece.offset, entries, offset, piece.length);
-      entries[offset + MAX_PIECE_LENGTH] = (byte) piece.length;
-    }
-    return INSTANCES.intern(new SourceDictionary(entries, sampleBytes));
+    return INSTANCES.intern(selectPieces(pieces, counts, sampleBytes));
   }
 
   /** Inverts {@link #writeTo}. */
   public static SourceDictionary readFrom(DataInput input) throws IOException {
-    int sampleBytes = input.readVInt();
-    byte[] entries = new byte[input.readVInt() * ENTRY_BYTES];
-    for (int offset = 0; offset < entries.length; offset += ENTRY_BYTES) {
-      byte length = input.readByte();
-      input.readBytes(entries, offset, length);
-      entries[offset + MAX_PIECE_LENGTH] = length;
+    SourceDictionary dictionary = new SourceDictionary(input.readVInt(), input.readVInt());
+    byte[] piece = new byte[MAX_PIECE_LENGTH];
+    for (int code = FIRST_PIECE_CODE; code < dictionary.getCodeCount(); code++) {
+      int length = input.readByte();
+      input.readBytes(piece, 0, length);
+      dictionary.setPiece(code, new BytesRef(piece, 0, length));
     }
-    return INSTANCES.intern(new SourceDictionary(entries, sampleBytes));
+    return INSTANCES.intern(dictionary);
   }
 
   public void writeTo(DataOutput output) throws IOException {
+    output.writeVInt(getCodeCount() - FIRST_PIECE_CODE);
     output.writeVInt(sampleBytes);
-    output.writeVInt(entries.length / ENTRY_BYTES);
-    for (int offset = 0; offset < entries.length; offset += ENTRY_BYTES) {
-      output.writeByte(entries[offset + MAX_PIECE_LENGTH]);
-      output.writeBytes(entries, offset, entries[offset + MAX_PIECE_LENGTH]);
+    for (int code = FIRST_PIECE_CODE; code < getCodeCount(); code++) {
+      output.writeByte(getLength(code));
+      output.writeBytes(entries, code * ENTRY_BYTES, getLength(code));
     }
   }
 
@@ -109,35 +105,37 @@ public final class SourceDictionary {
   }
 
   public SourceCompressor createCompressor() {
-    ByteStringTable codes = new ByteStringTable();
-    for (int offset = 0; offset < entries.length; offset += ENTRY_BYTES) {
-      codes.add(entries, offset, entries[offset + MAX_PIECE_LENGTH]);
+    ByteStringTable pieces = new ByteStringTable();
+    for (int code = FIRST_PIECE_CODE; code < getCodeCount(); code++) {
+      pieces.add(entries, code * ENTRY_BYTES, getLength(code));
     }
-    return new SourceCompressor(codes);
+    return new SourceCompressor(pieces);
   }
 
-  /** Returns the {@code recordLength} bytes that {@code compressed} stands for. */
+  /** Decodes a compressed record that is followed by {@link #PADDING_BYTES} arbitrary bytes. */
   public byte[] decompress(byte[] compressed, int recordLength) {
     byte[] output = new byte[recordLength];
+    int codesEnd = Integer.BYTES + (int) VH_LE_INT.get(compressed, 0);
+    int literalOffset = codesEnd;
     int outputOffset = 0;
-    for (int offset = 0; offset < compressed.length; ) {
-      int code = (char) CODE.get(compressed, offset);
-      offset += Character.BYTES;
-      int length;
-      if (code >= FIRST_RUN_CODE) {
-        length = code - FIRST_RUN_CODE + 1;
-        System.arraycopy(compressed, offset, output, outputOffset, length);
-        offset += length;
-      } else if (outputOffset + ENTRY_BYTES <= recordLength) {
-        // Copies the padding too, which the next piece overwrites.
-        long secondWord = (long) WORD.get(entries, code * ENTRY_BYTES + Long.BYTES);
-        WORD.set(output, outputOffset, (long) WORD.get(entries, code * ENTRY_BYTES));
-        WORD.set(output, outputOffset + Long.BYTES, secondWord);
-        length = (int) (secondWord >>> (Long.SIZE - Byte.SIZE));
+    for (int offset = Integer.BYTES; offset < codesEnd; offset += Short.BYTES) {
+      int code = Short.toUnsignedInt((short) VH_LE_SHORT.get(compressed, offset));
+      int literalMask = (code - FIRST_PIECE_CODE) >> (Integer.SIZE - 1);
+      long secondWord = (long) VH_LE_LONG.get(entries, code * ENTRY_BYTES + Long.BYTES);
+      int length = (int) (secondWord >>> (Long.SIZE - Byte.SIZE));
+      if (outputOffset + ENTRY_BYTES <= recordLength) {
+        // A literal's entry is zeros, so OR selects. The next code overwrites the excess bytes.
+        long firstWord = (long) VH_LE_LONG.get(entries, code * ENTRY_BYTES);
+        firstWord |= (long) VH_LE_LONG.get(compressed, literalOffset) & literalMask;
+        secondWord |= (long) VH_LE_LONG.get(compressed, literalOffset + Long.BYTES) & literalMask;
+        VH_LE_LONG.set(output, outputOffset, firstWord);
+        VH_LE_LONG.set(output, outputOffset + Long.BYTES, secondWord);
+      } else if (literalMask != 0) {
+        System.arraycopy(compressed, literalOffset, output, outputOffset, length);
       } else {
-        length = entries[code * ENTRY_BYTES + MAX_PIECE_LENGTH];
         System.arraycopy(entries, code * ENTRY_BYTES, output, outputOffset, length);
       }
+      literalOffset += code & literalMask;
       outputOffset += length;
     }
     return output;
@@ -155,21 +153,60 @@ public final class SourceDictionary {
     return Arrays.hashCode(entries);
   }
 
-  /** Returns the end of the piece that begins at {@code start}. */
-  static int findPieceEnd(byte[] bytes, int start) {
-    int limit = Math.min(bytes.length, start + MAX_PIECE_LENGTH);
-    int end = start;
-    while (end < limit && !isWordByte(bytes[end])) {
-      end++;
+  /** Fills {@code batch} with the pieces from {@code start} on, and returns where they end. */
+  static int splitPieces(byte[] bytes, int start, ByteStringBatch batch) {
+    batch.clear();
+    int offset = start;
+    while (offset < bytes.length && !batch.isFull()) {
+      int length = measurePiece(bytes, offset);
+      batch.add(bytes, offset, length);
+      offset += length;
     }
-    while (end < limit && isWordByte(bytes[end])) {
-      end++;
-    }
-    return end;
+    return offset;
   }
 
-  /** Letters, and the bytes of characters outside ASCII. */
-  private static boolean isWordByte(byte value) {
-    return (value & 0xC0) != 0;
+  /** A piece ends before the first non-word byte that follows a word byte. */
+  private static int measurePiece(byte[] bytes, int start) {
+    if (start + ENTRY_BYTES > bytes.length) {
+      return bytes.length - start;
+    }
+    int wordBits =
+        findWordBytes((long) VH_LE_LONG.get(bytes, start))
+            | findWordBytes((long) VH_LE_LONG.get(bytes, start + Long.BYTES)) << Long.BYTES;
+    return Integer.numberOfTrailingZeros(wordBits << 1 & ~wordBits | 1 << MAX_PIECE_LENGTH);
+  }
+
+  /**
+   * Returns one bit for each of 8 bytes: whether it is 64 or more, as letters and non-ASCII are.
+   */
+  private static int findWordBytes(long word) {
+    long highBits = (word | word << 1) & HIGH_BITS;
+    return (int) (highBits * 0x0002040810204081L >>> (Long.SIZE - Byte.SIZE));
+  }
+
+  private static SourceDictionary selectPieces(
+      ByteStringTable pieces, int[] counts, int sampleBytes) {
+    int[] ids = IntStream.range(0, pieces.getCount()).filter(id -> counts[id] > 1).toArray();
+    IntArrays.stableSort(ids, (first, second) -> Integer.compare(counts[second], counts[first]));
+    int pieceCount = Math.min(ids.length, MAX_CODE_COUNT - FIRST_PIECE_CODE);
+    SourceDictionary dictionary = new SourceDictionary(pieceCount, sampleBytes);
+    BytesRef piece = new BytesRef();
+    for (int i = 0; i < pieceCount; i++) {
+      dictionary.setPiece(FIRST_PIECE_CODE + i, pieces.get(ids[i], piece));
+    }
+    return dictionary;
+  }
+
+  private int getCodeCount() {
+    return entries.length / ENTRY_BYTES;
+  }
+
+  private byte getLength(int code) {
+    return entries[code * ENTRY_BYTES + MAX_PIECE_LENGTH];
+  }
+
+  private void setPiece(int code, BytesRef piece) {
+    System.arraycopy(piece.bytes, piece.offset, entries, code * ENTRY_BYTES, piece.length);
+    entries[code * ENTRY_BYTES + MAX_PIECE_LENGTH] = (byte) piece.length;
   }
 }

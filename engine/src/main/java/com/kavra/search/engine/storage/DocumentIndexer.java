@@ -67,10 +67,11 @@ final class DocumentIndexer {
     BufferField target = chunk.startFieldValue(field.ordinal(), /* hasPositions= */ isText);
     if (isText) {
       int trailingPositions = analyzersByOrdinal.get(field.ordinal()).analyze(text, target);
-      target.skipPositions(trailingPositions + TextAnalyzer.POSITION_GAP);
+      target.finishValue(trailingPositions + TextAnalyzer.POSITION_GAP);
     } else {
       keyword.copyChars(text);
       target.addToken(keyword.bytes(), 0, keyword.length(), 1);
+      target.finishValue(0);
     }
   }
 

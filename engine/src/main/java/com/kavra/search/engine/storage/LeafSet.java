@@ -91,7 +91,7 @@ final class LeafSet {
    */
   boolean freezeIfFull(int addedBytes) {
     EngineSettings settings = context.settings();
-    LeafContent chunk = getGrowingLeaf().getContent();
+    BufferChunk chunk = (BufferChunk) getGrowingLeaf().getContent();
     long documentLimit =
         Math.clamp(
             frozenDocumentCount, settings.chunkDocumentCount(), BufferChunk.MAX_DOCUMENT_COUNT);
@@ -103,6 +103,7 @@ final class LeafSet {
       isFull |= chunk.getMemoryBytes() >= Math.max(settings.chunkBytes(), backlogBytes);
     }
     if (isFull) {
+      chunk.freeze();
       getGrowingLeaf().markFrozen();
       growingLeaf = null;
       updateBacklog();

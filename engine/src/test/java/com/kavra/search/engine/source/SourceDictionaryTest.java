@@ -19,7 +19,7 @@ final class SourceDictionaryTest {
   void knownWordsShrink() throws IOException {
     byte[] compressed = compress(SAMPLE);
 
-    assertThat(compressed.length).isLessThan(SAMPLE.length / 3);
+    assertThat(compressed.length - SourceDictionary.PADDING_BYTES).isLessThan(SAMPLE.length / 3);
     assertThat(DICTIONARY.decompress(compressed, SAMPLE.length)).isEqualTo(SAMPLE);
   }
 
@@ -47,6 +47,7 @@ final class SourceDictionaryTest {
   private static byte[] compress(byte[] original) throws IOException {
     ByteBuffersDataOutput output = new ByteBuffersDataOutput();
     DICTIONARY.createCompressor().compress(original, output);
+    output.writeBytes(SAMPLE, SourceDictionary.PADDING_BYTES);
     return output.toArrayCopy();
   }
 }

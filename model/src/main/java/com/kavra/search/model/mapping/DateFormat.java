@@ -149,6 +149,10 @@ public final class DateFormat {
       implements Alternative {
     @Override
     public @Nullable Long tryParseMillis(String text, boolean roundUp) {
+      Long instant = parser == ISO_PARSER && !roundUp ? UtcInstants.tryParseMillis(text) : null;
+      if (instant != null) {
+        return instant;
+      }
       ParsePosition position = new ParsePosition(0);
       if (!(parser.toFormat().parseObject(text, position) instanceof TemporalAccessor fields)
           || position.getIndex() < text.length()) {
