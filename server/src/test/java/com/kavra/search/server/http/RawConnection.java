@@ -14,13 +14,13 @@ import java.util.Locale;
 import java.util.Map;
 
 /** An HTTP client that sends exactly the given bytes, to a server that the test started. */
-final class RawConnection implements AutoCloseable {
-  record Response(int status, Map<String, String> headers, String body) {}
+public final class RawConnection implements AutoCloseable {
+  public record Response(int status, Map<String, String> headers, String body) {}
 
   private final Socket socket;
   private final InputStream input;
 
-  RawConnection(HttpServer server) throws IOException {
+  public RawConnection(HttpServer server) throws IOException {
     this(new Socket(server.getAddress().getAddress(), server.getAddress().getPort()));
   }
 
@@ -37,7 +37,7 @@ final class RawConnection implements AutoCloseable {
     return methodAndUri + " HTTP/1.1\r\n" + host + lines + "\r\n";
   }
 
-  static String formatJsonRequest(String methodAndUri, String body) {
+  public static String formatJsonRequest(String methodAndUri, String body) {
     return formatHead(
             methodAndUri, "Content-Type: application/json", "Content-Length: " + body.length())
         + body;
@@ -47,12 +47,12 @@ final class RawConnection implements AutoCloseable {
     return send(text.getBytes(UTF_8));
   }
 
-  RawConnection send(byte[] bytes) throws IOException {
+  public RawConnection send(byte[] bytes) throws IOException {
     socket.getOutputStream().write(bytes);
     return this;
   }
 
-  Response readResponse() throws IOException {
+  public Response readResponse() throws IOException {
     Response head = readHead();
     int length = Integer.parseInt(head.headers().getOrDefault("content-length", "0"));
     return new Response(head.status(), head.headers(), new String(input.readNBytes(length), UTF_8));

@@ -43,9 +43,15 @@ public final class WriteEndpoints {
     }
   }
 
-  private final WriteCoordinator coordinator;
+  /** The contract of {@link WriteCoordinator#write}. */
+  @FunctionalInterface
+  public interface Coordinator {
+    CompletableFuture<List<WriteOutcome>> write(List<WriteRequest> requests, Duration timeout);
+  }
 
-  public WriteEndpoints(WriteCoordinator coordinator) {
+  private final Coordinator coordinator;
+
+  public WriteEndpoints(Coordinator coordinator) {
     this.coordinator = coordinator;
   }
 
