@@ -3,6 +3,7 @@ package com.kavra.search.model.codec;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The JSON configuration for all input from clients. */
@@ -14,6 +15,9 @@ public final class Json {
   public static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
+                  // The default pool is one shared deque, and contention on it took half the time
+                  // to parse a small document (journal/http-layer.md).
+                  .recyclerPool(JsonRecyclerPools.threadLocalPool())
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .streamReadConstraints(
                       StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
