@@ -1,0 +1,34 @@
+package com.kavra.search.acceptance.api;
+
+import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.cli.client.RestClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * The cluster that an API test runs against: a new one, or the one at {@code
+ * -Ddisposable.cluster.url}, whose indices the test may delete. Pointing a test at OpenSearch shows
+ * that its expectations are OpenSearch's.
+ */
+record ApiTarget(RestClient client, Optional<TestCluster> cluster) implements AutoCloseable {
+  static ApiTarget open(Path directory, int nodeCount) throws IOException {
+    String url = System.getProperty("disposable.cluster.url");
+    if (url != null) {
+      RestClient client = RestClient.create(url);
+      client.delete("/*").requireSuccess();
+      return new ApiTarget(client, Optional.empty());
+    }
+    TestCluster cluster = TestCluster.start(directory, nodeCount);
+    return new ApiTarget(cluster.getClient(nodeCount - 1), Optional.of(cluster));
+  }
+
+  static Path getProjectDirectory() {
+    return Path.of(System.getProperty("kavra.project.directory"));
+  }
+
+  @Override
+  public void close() {
+    cluster.ifPresent(TestCluster::close);
+  }
+}

@@ -1,0 +1,91 @@
+package com.kavra.search.acceptance.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import com.kavra.search.cli.client.RestClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Compares each supported query and aggregation with OpenSearch, on real products and queries. */
+@Tag("long")
+class DifferentialIT {
+  private static final int MAX_REPORTED_COUNT = 3;
+
+  private static final List<String> texts = new ArrayList<>();
+  private static ApiTarget target;
+  private static ResultComparison comparison;
+
+  @BeforeAll
+  static void importProducts(@TempDir Path directory) throws IOException {
+    Path dataDirectory = IcecatIndex.requireDataDirectory();
+    texts.addAll(IcecatSearches.readRatedTexts(dataDirectory));
+    texts.addAll(IcecatSearches.readShopperTexts(dataDirectory));
+    RestClient openSearch = IcecatIndex.requireOpenSearch();
+    target = ApiTarget.open(directory, 6);
+    IcecatIndex.importProducts(openSearch);
+    IcecatIndex.importProducts(target.client());
+    comparison = new ResultComparison(target.client(), openSearch, IcecatIndex.NAME);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    if (target != null) {
+      target.close();
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> hitSetsCountsAndAggregationsAreEqual() throws IOException {
+    return compareEachFeature(comparison::findResultDifference);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> scoresAgree() throws IOException {
+    return compareEachFeature(comparison::findScoreDifference);
+  }
+
+  private static Stream<DynamicTest> compareEachFeature(
+      Function<ObjectNode, Optional<String>> differenceFinder) throws IOException {
+    return IcecatSearches.createBodies(texts).entrySet().stream()
+        .map(
+            feature ->
+                dynamicTest(
+                    feature.getKey(),
+                    () ->
+                        assertNoDifference(
+                            feature.getKey(), feature.getValue(), differenceFinder)));
+  }
+
+  private static void assertNoDifference(
+      String feature,
+      List<ObjectNode> bodies,
+      Function<ObjectNode, Optional<String>> differenceFinder) {
+    List<String> differences =
+        bodies.parallelStream()
+            .distinct()
+            .flatMap(
+                body -> differenceFinder.apply(body).map(text -> text + " for " + body).stream())
+            .toList();
+    assertThat(differences.size())
+        .withFailMessage(
+            "%s: %d of %d searches differ, such as %s",
+            feature,
+            differences.size(),
+            bodies.size(),
+            differences.stream().limit(MAX_REPORTED_COUNT).toList())
+        .isZero();
+  }
+}

@@ -1,0 +1,111 @@
+package com.kavra.search.acceptance.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.Resources;
+import com.kavra.search.cli.KavraCommand;
+import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.model.codec.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.ZipInputStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Loads the Icecat products, which are not part of the repository, into either system. */
+final class IcecatIndex {
+  static final String NAME = "icecat";
+  static final int PRODUCT_COUNT = 19_406;
+
+  private static final int BULK_SIZE = 1000;
+
+  private IcecatIndex() {}
+
+  /** Returns the directory with {@code icecat/} and {@code esci/}, or skips the test. */
+  static Path requireDataDirectory() {
+    Path directory =
+        ApiTarget.getProjectDirectory()
+            .resolve(System.getProperty("data.directory", "../shared/data"));
+    assumeTrue(
+        Files.isDirectory(directory.resolve("icecat")),
+        directory + " has no icecat/; set -Ddata.directory");
+    return directory;
+  }
+
+  /**
+   * Returns a client for the OpenSearch whose index {@link #NAME} is replaced, or skips the test.
+   */
+  static RestClient requireOpenSearch() {
+    String url = System.getProperty("opensearch.url");
+    assumeTrue(url != null, "-Dopensearch.url is not set");
+    return RestClient.create(url);
+  }
+
+  /** Replaces the index, and fills it with {@code kavra import}. */
+  static void importProducts(RestClient client) throws IOException {
+    client.delete("/" + NAME + "?ignore_unavailable=true").requireSuccess();
+    client
+        .put("/" + NAME, Resources.toString(Resources.getResource("api/icecat-index.json"), UTF_8))
+        .requireSuccess();
+    List<String> arguments =
+        new ArrayList<>(
+            List.of("import", "--url", client.baseUrl(), "--index", NAME, "--id-field", "id"));
+    listFiles().forEach(file -> arguments.add(file.toString()));
+    assertThat(KavraCommand.createCommandLine().execute(arguments.toArray(String[]::new))).isZero();
+    assertCount(client, PRODUCT_COUNT);
+  }
+
+  /**
+   * Adds copies with other ids and prices, until the index has {@code copyCount} of each product.
+   */
+  static void addCopies(RestClient client, int copyCount) throws IOException {
+    List<JsonNode> products = new ArrayList<>();
+    for (Path file : listFiles()) {
+      try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(file))) {
+        zip.getNextEntry();
+        Json.MAPPER.readTree(zip.readAllBytes()).forEach(products::add);
+      }
+    }
+    for (int copy = 1; copy < copyCount; copy++) {
+      for (List<JsonNode> batch : Lists.partition(products, BULK_SIZE)) {
+        JsonNode response =
+            client.post("/" + NAME + "/_bulk", formatCopies(batch, copy)).requireSuccess();
+        assertThat(response.get("errors").asBoolean()).isFalse();
+      }
+    }
+    assertCount(client, PRODUCT_COUNT * copyCount);
+  }
+
+  private static String formatCopies(List<JsonNode> products, int copy) {
+    StringBuilder body = new StringBuilder();
+    for (JsonNode product : products) {
+      String id = product.get("id").asString() + "-" + copy;
+      ObjectNode source =
+          ((ObjectNode) product)
+              .deepCopy()
+              .put("id", id)
+              .put("price", product.get("price").asInt() + copy);
+      body.append("{\"index\":{\"_id\":\"").append(id).append("\"}}\n").append(source).append('\n');
+    }
+    return body.toString();
+  }
+
+  private static void assertCount(RestClient client, int expectedCount) {
+    client.post("/" + NAME + "/_refresh", "").requireSuccess();
+    assertThat(client.get("/" + NAME + "/_count").requireSuccess().get("count").asInt())
+        .isEqualTo(expectedCount);
+  }
+
+  private static List<Path> listFiles() {
+    return IntStream.rangeClosed(1, 4)
+        .mapToObj(number -> requireDataDirectory().resolve("icecat/" + number + ".json.zip"))
+        .toList();
+  }
+}

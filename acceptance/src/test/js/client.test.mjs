@@ -1,0 +1,158 @@
+// Runs every supported call through the official client. JavaScriptClientIT starts the cluster.
+import assert from 'node:assert/strict';
+import { after, before, test } from 'node:test';
+import { Client } from '@opensearch-project/opensearch';
+
+const client = new Client({ node: process.env.KAVRA_URL, compression: 'gzip', suggestCompression: true });
+const index = 'listings';
+const listings = [
+  { id: '0', title: 'Red running shoes', brand: 'acme', price: 59.99, stock: 3, added: '2026-01-05' },
+  { id: '1', title: 'Blue running jacket', brand: 'acme', price: 120, stock: 0, added: '2026-02-05' },
+  { id: '2', title: 'Café sofa', brand: 'brio', price: 80.5, stock: 7 },
+];
+
+const search = async (body) => (await client.search({ index, body })).body;
+const listIds = (response) => response.hits.hits.map((hit) => hit._id);
+
+before(async () => {
+  const analysis = {
+    filter: { names: { type: 'synonym', synonyms: ['sofa, couch'] }, stems: { type: 'stemmer', language: 'english' } },
+    analyzer: { shop: { tokenizer: 'standard', filter: ['lowercase', 'asciifolding', 'names', 'stop', 'stems'] } },
+  };
+  const properties = {
+    title: { type: 'text', analyzer: 'shop', fields: { raw: { type: 'keyword' } } },
+    brand: { type: 'keyword' },
+    price: { type: 'scaled_float', scaling_factor: 100 },
+  };
+  await client.indices.create({ index, body: { settings: { analysis }, mappings: { properties } } });
+  const summary = await client.helpers.bulk({
+    datasource: listings,
+    onDocument: (listing) => ({ index: { _index: index, _id: listing.id } }),
+    refresh: 'wait_for',
+  });
+  assert.equal(summary.successful, listings.length);
+});
+
+after(() => client.close());
+
+test('describes the cluster', async () => {
+  assert.equal((await client.ping()).body, true);
+  assert.match((await client.info()).body.version.number, /^3\./);
+  const health = await client.cluster.health({ wait_for_status: 'yellow', wait_for_nodes: '>=1', wait_for_no_relocating_shards: true });
+  assert.equal((await client.cat.nodes({ format: 'json' })).body.length, health.body.number_of_nodes);
+  assert.match((await client.cat.indices({ index, v: true, h: 'index,docs.count' })).body, /^index +docs.count\nlistings +3\n$/);
+  assert.equal((await client.cat.shards({ index, format: 'json', s: 'prirep' })).body[0].prirep, 'p');
+});
+
+test('manages indices and aliases', async () => {
+  const { indices } = client;
+  await indices.create({ index: 'blue', body: { aliases: { live: {} } } });
+  await indices.create({ index: 'green' });
+  await indices.putMapping({ index: 'green', body: { properties: { sold: { type: 'boolean' } } } });
+  await indices.putSettings({ index: 'green', body: { index: { refresh_interval: '5s' } } });
+  const actions = [{ remove: { index: 'blue', alias: 'live' } }, { add: { index: 'green', alias: 'live' } }];
+  await indices.updateAliases({ body: { actions } });
+  await indices.putAlias({ index: 'green', name: 'spare' });
+  await indices.deleteAlias({ index: 'green', name: 'spare' });
+
+  assert.deepEqual((await indices.getAlias({ name: 'live' })).body, { green: { aliases: { live: {} } } });
+  assert.equal((await indices.existsAlias({ name: 'spare' })).body, false);
+  assert.equal((await indices.getMapping({ index: 'live' })).body.green.mappings.properties.sold.type, 'boolean');
+  assert.equal((await indices.getSettings({ index: 'green' })).body.green.settings.index.refresh_interval, '5s');
+  assert.deepEqual((await indices.get({ index: 'blue' })).body.blue.aliases, {});
+  assert.equal((await indices.refresh({ index: 'green' })).body._shards.failed, 0);
+  await indices.delete({ index: ['blue', 'green', 'absent'], ignore_unavailable: true });
+  assert.equal((await indices.exists({ index: 'blue' })).body, false);
+  const analysis = await indices.analyze({ index, body: { analyzer: 'shop', text: 'The Cafés' } });
+  assert.deepEqual(analysis.body.tokens.map((token) => token.token), ['cafe']);
+});
+
+test('writes and reads documents', async () => {
+  const address = { index: 'documents', id: 'a/b c+é' };
+  const created = (await client.create({ ...address, body: { price: 1.5, size: { width: 2 } } })).body;
+  const condition = { if_seq_no: created._seq_no, if_primary_term: created._primary_term };
+  await client.update({ ...address, ...condition, body: { doc: { price: 19.99, size: { height: 3 } } } });
+  await assert.rejects(client.index({ ...address, ...condition, body: {} }), { statusCode: 409 });
+  assert.deepEqual((await client.get(address)).body._source, { price: 19.99, size: { width: 2, height: 3 } });
+  assert.deepEqual((await client.getSource({ ...address, _source_excludes: 'size' })).body, { price: 19.99 });
+  assert.equal((await client.update({ ...address, body: { doc: { price: 19.99 } } })).body.result, 'noop');
+  assert.equal((await client.delete(address)).body.result, 'deleted');
+  assert.equal((await client.exists(address)).body, false);
+  assert.equal((await client.update({ ...address, body: { doc: {}, upsert: { price: 2 } } })).body.result, 'created');
+  assert.equal((await client.index({ ...address, version: 40, version_type: 'external', body: {} })).body._version, 40);
+
+  const generatedId = (await client.index({ index: 'documents', body: { price: 3 } })).body._id;
+  const documents = (await client.mget({ index: 'documents', body: { ids: [generatedId, 'absent'] } })).body.docs;
+  assert.deepEqual(documents.map((document) => document.found), [true, false]);
+  const bulk = await client.bulk({
+    index: 'documents',
+    body: [
+      { create: { _id: generatedId } }, {},
+      { update: { _id: 'new' } }, { doc: { price: 4 }, doc_as_upsert: true },
+      { delete: { _id: 'new' } },
+    ],
+  });
+  assert.deepEqual(bulk.body.items.map((item) => Object.values(item)[0].status), [409, 201, 200]);
+});
+
+const acme = { term: { brand: 'acme' } };
+const inStock = { range: { stock: { gt: 0 } } };
+for (const [query, expectedIds] of [
+  [acme, ['0', '1']],
+  [{ range: { added: { gte: '2026-02-01||/M' } } }, ['1']],
+  [{ match_all: {} }, ['0', '1', '2']],
+  [{ match: { title: 'couches couch' } }, ['2']],
+  [{ match: { title: { query: 'jakcet', fuzziness: 'AUTO' } } }, ['1']],
+  [{ multi_match: { query: 'run shoe', fields: ['title^2', 'brand'], operator: 'and' } }, ['0']],
+  [{ match_phrase: { title: 'running shoes' } }, ['0']],
+  [{ match_phrase_prefix: { title: 'running ja' } }, ['1']],
+  [{ terms: { stock: [0, 7] } }, ['1', '2']],
+  [{ exists: { field: 'added' } }, ['0', '1']],
+  [{ ids: { values: ['1', '9'] } }, ['1']],
+  [{ prefix: { 'title.raw': 'Red' } }, ['0']],
+  [{ wildcard: { brand: '*r?o' } }, ['2']],
+  [{ bool: { should: [acme, inStock], minimum_should_match: 2 } }, ['0']],
+  [{ constant_score: { filter: acme } }, ['0', '1']],
+  [{ dis_max: { queries: [acme, inStock] } }, ['0', '1', '2']],
+  [{ function_score: { query: acme, functions: [{ field_value_factor: { field: 'stock' }, weight: 2 }] } }, ['0', '1']],
+]) {
+  test(`runs ${JSON.stringify(query)}`, async () => {
+    assert.deepEqual(listIds(await search({ query })).sort(), expectedIds);
+    assert.equal((await client.count({ index, body: { query } })).body.count, expectedIds.length);
+  });
+}
+
+test('pages, sorts and highlights', async () => {
+  const first = (await client.search({ index, sort: 'price:desc', size: 1, _source: 'brand', version: true })).body;
+  assert.deepEqual(first.hits.hits, [
+    { _index: index, _id: '1', _version: 1, _score: null, _source: { brand: 'acme' }, sort: [120] },
+  ]);
+  assert.deepEqual(listIds(await search({ sort: { price: 'desc' }, search_after: first.hits.hits[0].sort })), ['2', '0']);
+  assert.deepEqual(listIds(await search({ sort: ['stock'], from: 2, track_total_hits: false })), ['2']);
+  const highlighted = await search({ query: { match: { title: 'shoe' } }, highlight: { fields: { title: {} } } });
+  assert.deepEqual(highlighted.hits.hits[0].highlight, { title: ['Red running <em>shoes</em>'] });
+});
+
+test('aggregates, before the post filter', async () => {
+  const metrics = ['min', 'max', 'sum', 'avg', 'value_count'];
+  const { hits, aggregations } = await search({
+    post_filter: { term: { brand: 'brio' } },
+    aggs: {
+      brands: { terms: { field: 'brand' }, aggs: { stock: { stats: { field: 'stock' } } } },
+      bands: { range: { field: 'price', ranges: [{ to: 100 }, { from: 100 }] } },
+      steps: { histogram: { field: 'stock', interval: 5 } },
+      acme: { filter: acme, aggs: Object.fromEntries(metrics.map((name) => [name, { [name]: { field: 'stock' } }])) },
+    },
+  });
+  assert.deepEqual(hits.total, { value: 1, relation: 'eq' });
+  assert.deepEqual(aggregations.brands.buckets[0], { key: 'acme', doc_count: 2, stock: { count: 2, min: 0, max: 3, avg: 1.5, sum: 3 } });
+  assert.deepEqual(aggregations.bands.buckets[1], { key: '100.0-*', from: 100, doc_count: 1 });
+  assert.deepEqual(aggregations.steps.buckets, [{ key: 0, doc_count: 2 }, { key: 5, doc_count: 1 }]);
+  assert.deepEqual(metrics.map((name) => aggregations.acme[name].value), [0, 3, 3, 1.5, 2]);
+});
+
+test('runs several searches, of which one fails', async () => {
+  const { responses } = (await client.msearch({ body: [{ index }, { query: acme }, { index: 'absent' }, {}] })).body;
+  assert.deepEqual(responses.map((response) => response.status), [200, 404]);
+  assert.equal(responses[0].hits.total.value, 2);
+});
