@@ -85,7 +85,7 @@ public final class CompiledSearch {
     return (long) cost + 64L * (request.from() + request.size());
   }
 
-  IndexId getIndexId() {
+  public IndexId getIndexId() {
     return indexId;
   }
 

@@ -4,8 +4,10 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.transport.Transport;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -19,7 +21,37 @@ public final class SimulatedNetwork {
 
   private record Link(String fromHost, String toHost) {}
 
+  /** A request or one-way message, before it is encoded. */
+  public record Message(String typeName, String fromHost, String toHost, Object body) {}
+
+  /** Keeps matching messages in flight until it is released. */
+  public final class Hold {
+    private final Predicate<Message> isHeld;
+    private final List<Runnable> transmissions = new ArrayList<>();
+
+    private Hold(Predicate<Message> isHeld) {
+      this.isHeld = isHeld;
+    }
+
+    public int getHeldCount() {
+      return transmissions.size();
+    }
+
+    /** Lets later messages pass, and keeps those that it has. */
+    public void stopHolding() {
+      holds.remove(this);
+    }
+
+    /** Lets later messages pass, and delivers those that it has. */
+    public void release() {
+      stopHolding();
+      transmissions.forEach(Runnable::run);
+      transmissions.clear();
+    }
+  }
+
   private final Simulator simulator;
+  private final List<Hold> holds = new ArrayList<>();
   private final Map<String, SimulatedTransport> transportsByHost = new HashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private Duration maxDelay = Duration.ofMillis(1);
@@ -91,18 +123,30 @@ public final class SimulatedNetwork {
     isDroppedType = isDropped;
   }
 
+  /** Holds back the requests and one-way messages that {@code isHeld} accepts. */
+  public Hold holdMessages(Predicate<Message> isHeld) {
+    holds.add(new Hold(isHeld));
+    return holds.getLast();
+  }
+
   SimulatedTransport findTransport(String host) {
     return transportsByHost.get(host);
   }
 
   /** Runs {@code arrival} zero or more times, each after a delay. */
-  void transmitMessage(String fromHost, String toHost, String typeName, Runnable arrival) {
-    if (isDroppedType.test(typeName)) {
+  void transmitMessage(Message message, Runnable arrival) {
+    if (isDroppedType.test(message.typeName)) {
       return;
     }
-    transmitOnce(fromHost, toHost, arrival);
-    if (drawEvent(duplicateProbability) && isDuplicableType.test(typeName)) {
-      transmitOnce(fromHost, toHost, arrival);
+    for (Hold hold : holds) {
+      if (hold.isHeld.test(message)) {
+        hold.transmissions.add(() -> transmitOnce(message.fromHost, message.toHost, arrival));
+        return;
+      }
+    }
+    transmitOnce(message.fromHost, message.toHost, arrival);
+    if (drawEvent(duplicateProbability) && isDuplicableType.test(message.typeName)) {
+      transmitOnce(message.fromHost, message.toHost, arrival);
     }
   }
 

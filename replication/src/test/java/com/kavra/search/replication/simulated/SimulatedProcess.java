@@ -44,6 +44,16 @@ public final class SimulatedProcess {
     return task -> scheduleTask(simulator.drawSkewedNanos(maxDiskDelay), task);
   }
 
+  /** Returns an executor that stands for a pool of threads doing computation, in any order. */
+  public Executor getWorkerExecutor() {
+    return task -> scheduleTask(simulator.drawSkewedNanos(maxTaskDelay), task);
+  }
+
+  /** Makes an executor from {@link #createSerialExecutor} discard the tasks that are not due. */
+  public void shutDownExecutor(SerialExecutor executor) {
+    ((SimulatedExecutor) executor).isShutDown = true;
+  }
+
   /** Sets how long a task may wait for its thread. */
   public void setMaxTaskDelay(Duration delay) {
     maxTaskDelay = delay;
@@ -95,6 +105,14 @@ public final class SimulatedProcess {
     return simulator.scheduleEvent(simulator.getNowNanos() + delayNanos, this, task);
   }
 
+  void runOrSchedule(Runnable task) {
+    if (isRunning()) {
+      simulator.runTask(this, task);
+    } else {
+      scheduleTask(0, task);
+    }
+  }
+
   /** Returns whether {@code event} may run now. If the process is paused, keeps it for later. */
   boolean admitEvent(Event event) {
     if (isPaused && !isCrashed) {
@@ -105,9 +123,13 @@ public final class SimulatedProcess {
 
   private final class SimulatedExecutor implements SerialExecutor {
     private long lastTaskNanos;
+    private boolean isShutDown;
 
     @Override
     public void execute(Runnable task) {
+      if (isShutDown) {
+        return;
+      }
       long earliestNanos = simulator.getNowNanos() + simulator.drawSkewedNanos(maxTaskDelay);
       lastTaskNanos = Math.max(lastTaskNanos, earliestNanos);
       simulator.scheduleEvent(lastTaskNanos, SimulatedProcess.this, task);
@@ -116,7 +138,13 @@ public final class SimulatedProcess {
     @Override
     public ScheduledTask schedule(Duration delay, Runnable task) {
       long dueNanos = Math.max(lastTaskNanos, simulator.getNowNanos() + delay.toNanos());
-      return simulator.scheduleEvent(dueNanos, SimulatedProcess.this, task)::cancel;
+      Runnable guardedTask =
+          () -> {
+            if (!isShutDown) {
+              task.run();
+            }
+          };
+      return simulator.scheduleEvent(dueNanos, SimulatedProcess.this, guardedTask)::cancel;
     }
 
     @Override

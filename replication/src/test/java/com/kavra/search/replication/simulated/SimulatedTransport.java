@@ -73,9 +73,7 @@ final class SimulatedTransport implements Transport {
     }
     byte[] bytes = type.codec().encode(message);
     network.transmitMessage(
-        host,
-        targetHost,
-        type.name(),
+        new SimulatedNetwork.Message(type.name(), host, targetHost, message),
         () -> {
           SimulatedTransport target = network.findTransport(targetHost);
           if (target != null && target.localNode.equals(node)) {
@@ -126,9 +124,7 @@ final class SimulatedTransport implements Transport {
     Call<R> call = new Call<>(this, type, createResponse(type, timeout));
     byte[] bytes = type.requestCodec().encode(request);
     network.transmitMessage(
-        host,
-        targetHost,
-        type.name(),
+        new SimulatedNetwork.Message(type.name(), host, targetHost, request),
         () -> {
           SimulatedTransport target = network.findTransport(targetHost);
           if (target == null || !target.localNode.equals(listener.localNode)) {
@@ -223,11 +219,7 @@ final class SimulatedTransport implements Transport {
   }
 
   private void runInProcess(Runnable task) {
-    if (process.isRunning()) {
-      task.run();
-    } else {
-      process.scheduleTask(0, task);
-    }
+    process.runOrSchedule(task);
   }
 
   private <R> CompletableFuture<R> createResponse(MessageType<?, R> type, Duration timeout) {

@@ -43,12 +43,14 @@ public final class Simulator {
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SimulatedProcess driver;
+  private SimulatedProcess currentProcess;
   private long nowNanos;
   private long scheduledEventCount;
 
   public Simulator(long seed) {
     random = new SplittableRandom(seed);
     driver = startProcess("driver");
+    currentProcess = driver;
   }
 
   public SplittableRandom getRandom() {
@@ -88,7 +90,7 @@ public final class Simulator {
       Event event = events.remove();
       nowNanos = Math.max(nowNanos, event.timeNanos);
       if (event.task != null && event.process.admitEvent(event)) {
-        event.task.run();
+        runTask(event.process, event.task);
       }
     }
     return true;
@@ -111,6 +113,17 @@ public final class Simulator {
   public long drawSkewedNanos(Duration max) {
     double fraction = random.nextDouble();
     return (long) (max.toNanos() * fraction * fraction * fraction * fraction);
+  }
+
+  /** Returns the process whose task is running. */
+  public SimulatedProcess getCurrentProcess() {
+    return currentProcess;
+  }
+
+  void runTask(SimulatedProcess process, Runnable task) {
+    currentProcess = process;
+    task.run();
+    currentProcess = driver;
   }
 
   Event scheduleEvent(long timeNanos, SimulatedProcess process, Runnable task) {

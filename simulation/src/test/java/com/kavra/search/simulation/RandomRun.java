@@ -1,0 +1,74 @@
+package com.kavra.search.simulation;
+
+import com.kavra.search.cluster.controller.ControllerSettings;
+import com.kavra.search.cluster.shard.ShardSettings;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.check.Checkers;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.fault.FaultInjector;
+import com.kavra.search.simulation.fault.Operator;
+import com.kavra.search.simulation.workload.Workload;
+import java.time.Duration;
+import java.util.SplittableRandom;
+
+/**
+ * The run of one seed: a cluster of random size and settings serves clients while faults and
+ * operator requests arrive at random, then the faults end and the cluster must recover.
+ */
+final class RandomRun {
+  private static final int STEP_COUNT = 30;
+  private static final Duration MAX_STEP_INTERVAL = Duration.ofSeconds(2);
+
+  /** What a run did. Two runs of one seed must have equal summaries. */
+  record Summary(long eventCount, long simulatedNanos, int successCount, int failureCount) {}
+
+  private RandomRun() {}
+
+  static Summary run(long seed) {
+    SplittableRandom random = new SplittableRandom(seed).split();
+    SimulatedCluster cluster =
+        SimulatedCluster.start(seed, random.nextInt(3, 7), drawSettings(random));
+    cluster.createIndex(random.nextInt(2, 5), random.nextInt(2, 4));
+    Simulator simulator = cluster.getSimulator();
+    Workload workload = new Workload(cluster);
+    Checkers checkers = Checkers.attach(cluster, workload);
+    FaultInjector faults = new FaultInjector(cluster);
+    Operator operator = new Operator(cluster);
+
+    workload.setWriteTimeout(Duration.ofMillis(random.nextBoolean() ? 30_000 : 1_500));
+    workload.setDynamicFieldProbability(random.nextInt(3) == 0 ? 0.02 : 0);
+    workload.start(Duration.ofMillis(60));
+    faults.degradeNetwork();
+    int diskLossStep = random.nextInt(3 * STEP_COUNT);
+    double faultProbability = random.nextDouble(0.2, 0.7);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      if (step == diskLossStep) {
+        faults.loseDisk();
+        faults.degradeNetwork();
+      } else if (random.nextDouble() < faultProbability) {
+        faults.injectFault();
+      } else {
+        operator.sendRandomRequest();
+        // Moves and rollovers are quick, so they would otherwise meet few writes.
+        cluster.getServingNodes().stream().limit(2).forEach(workload::sendRandomWrites);
+      }
+      simulator.runFor(Duration.ofNanos(simulator.drawSkewedNanos(MAX_STEP_INTERVAL)));
+    }
+    faults.endAllFaults();
+    checkers.checkSettledState();
+    return new Summary(
+        simulator.getScheduledEventCount(),
+        simulator.getNowNanos(),
+        workload.getSuccessCount(),
+        workload.getFailures().size());
+  }
+
+  private static SimulationSettings drawSettings(SplittableRandom random) {
+    SimulationSettings defaults = SimulationSettings.DEFAULT;
+    Duration repairDelay = Duration.ofSeconds(random.nextBoolean() ? 60 : 3);
+    return defaults
+        .withController(new ControllerSettings(repairDelay, Duration.ofSeconds(1), 2))
+        .withShard(ShardSettings.DEFAULT);
+  }
+}

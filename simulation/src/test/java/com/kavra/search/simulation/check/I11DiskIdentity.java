@@ -1,0 +1,51 @@
+package com.kavra.search.simulation.check;
+
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * I11: a node with an emptied, rolled-back or damaged disk opens no affected log under its old id,
+ * and founds no cluster. No replica stops by itself.
+ */
+final class I11DiskIdentity extends Checker {
+  private final Map<NodeId, Predicate<GroupId>> lostGroupsByNode = new HashMap<>();
+  private final long clusterId;
+
+  I11DiskIdentity(SimulatedCluster cluster) {
+    super("I11", cluster);
+    clusterId = cluster.getNewestMap().getClusterId();
+  }
+
+  @Override
+  public void onDiskLost(SimulatedNode node, Predicate<GroupId> isLost) {
+    lostGroupsByNode.put(node.getId(), isLost);
+  }
+
+  @Override
+  public void onLogOpened(SimulatedNode node, GroupId group) {
+    check(
+        !lostGroupsByNode.getOrDefault(node.getId(), _ -> false).test(group),
+        "%s opened %s under the id of its lost disk",
+        node,
+        group);
+    check(
+        node.getMap().getClusterId() == clusterId, "%s opened %s in another cluster", node, group);
+  }
+
+  @Override
+  void checkState() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      for (ShardReplica replica : node.getReplicas()) {
+        Throwable failure = replica.getGroup().getStatus().failure();
+        check(
+            failure == null, "shard %s on %s has stopped: %s", replica.getShardId(), node, failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package com.kavra.search.simulation.cluster;
+
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.replication.GroupId;
+import java.util.function.Predicate;
+
+/** Sees inside the nodes of a {@link SimulatedCluster}, without affecting them. */
+public interface ClusterObserver {
+  /** A replica's engine has applied a client write. {@code previous} is null for an unknown id. */
+  default void onWriteApplied(
+      SimulatedNode node,
+      ShardId shard,
+      PartitionId partition,
+      DocumentState previous,
+      DocumentState current) {}
+
+  /** A log has opened, and can vote from now on. */
+  default void onLogOpened(SimulatedNode node, GroupId group) {}
+
+  /** The disk of {@code node}, which is down, has lost what it held of the matching groups. */
+  default void onDiskLost(SimulatedNode node, Predicate<GroupId> isLost) {}
+}

@@ -1,0 +1,203 @@
+package com.kavra.search.simulation.cluster;
+
+import com.kavra.search.cluster.ClusterNode;
+import com.kavra.search.cluster.NodeResources;
+import com.kavra.search.cluster.NodeSettings;
+import com.kavra.search.cluster.SerialExecutorFactory;
+import com.kavra.search.cluster.membership.DataDirectory;
+import com.kavra.search.cluster.membership.NodeDescription;
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.replication.log.LogFactory;
+import com.kavra.search.replication.simulated.SimulatedMachine;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.replication.simulated.SimulatedProcess;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.simulation.engine.MemoryEngineFactory;
+import com.kavra.search.simulation.engine.MemorySearcher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One machine of a {@link SimulatedCluster}, and the {@link ClusterNode} that last ran on it. */
+public final class SimulatedNode {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedNode.class);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedMachine machine;
+  private final NodeDescription description;
+  private SimulatedProcess process;
+  private ClusterNode clusterNode;
+  private NodeId id;
+  private boolean isStopping;
+
+  SimulatedNode(SimulatedCluster cluster, String name) {
+    this.cluster = cluster;
+    this.machine = new SimulatedMachine(cluster.getSimulator(), cluster.getNetwork(), name);
+    int port = SimulatedNetwork.getAddress(name).getPort();
+    this.description = new NodeDescription(name, "default", name, port - 100, port);
+  }
+
+  /** Returns the node's name, which is also its host name. */
+  public String getName() {
+    return description.name();
+  }
+
+  /** Returns the id of the last run. It changes when the node gives up its disk. */
+  public NodeId getId() {
+    return id;
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public ClusterNode getClusterNode() {
+    return clusterNode;
+  }
+
+  public ClusterMap getMap() {
+    return clusterNode.getMapSource().getMap();
+  }
+
+  public Path getDataDirectory() {
+    return machine.getDataDirectory();
+  }
+
+  public boolean isRunning() {
+    return process.isRunning();
+  }
+
+  public boolean isStopping() {
+    return isStopping;
+  }
+
+  /** Returns the open replicas; none if the node has crashed. */
+  public List<ShardReplica> getReplicas() {
+    return process.isCrashed() ? List.of() : clusterNode.getShardService().getReplicas();
+  }
+
+  /** Returns the open replica of {@code shard}, or null. */
+  public ShardReplica findReplica(ShardId shard) {
+    return process.isCrashed() ? null : clusterNode.getShardService().findReplica(shard);
+  }
+
+  public void crash() {
+    LOGGER.info("Crashing {}", this);
+    process.crash();
+  }
+
+  /** Crashes the node if it runs, and starts it again on its disk. */
+  public void restart() {
+    process.crash();
+    start(false);
+  }
+
+  /** Resumes the node if it is paused, and starts it if it has crashed. */
+  public void ensureRunning() {
+    if (process.isCrashed()) {
+      start(false);
+    } else {
+      process.resume();
+    }
+  }
+
+  /** Shuts the node down as on SIGTERM. The process has crashed once that is finished. */
+  public void stopGracefully() {
+    LOGGER.info("Stopping {}", this);
+    isStopping = true;
+    clusterNode.stop().thenRun(process::crash);
+  }
+
+  @Override
+  public String toString() {
+    return getName();
+  }
+
+  void start(boolean bootstrap) {
+    SplittableRandom random = cluster.getSimulator().getRandom().split();
+    DataDirectory directory;
+    try {
+      directory = DataDirectory.open(getDataDirectory(), description, bootstrap, random);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    id = directory.getNodeId();
+    LOGGER.info("Starting {} as {}", this, id);
+    SimulatedMachine.Boot boot = machine.boot(id);
+    process = boot.process();
+    isStopping = false;
+    SimulationSettings settings = cluster.getSettings();
+    clusterNode =
+        ClusterNode.start(
+            createResources(boot, random),
+            new NodeSettings(
+                description,
+                cluster.getSeeds(),
+                settings.controller(),
+                settings.replication(),
+                settings.shard(),
+                settings.write()),
+            directory);
+    clusterNode.getIdentityLoss().whenComplete((_, _) -> restartAfterIdentityLoss(boot.process()));
+  }
+
+  private void restartAfterIdentityLoss(SimulatedProcess stoppedProcess) {
+    cluster
+        .getSimulator()
+        .schedule(
+            Duration.ofMillis(10),
+            () -> {
+              if (!stoppedProcess.isCrashed()) {
+                restart();
+              }
+            });
+  }
+
+  private NodeResources createResources(SimulatedMachine.Boot boot, SplittableRandom random) {
+    SerialExecutorFactory executors =
+        new SerialExecutorFactory() {
+          @Override
+          public SerialExecutor createExecutor(String name) {
+            return boot.process().createSerialExecutor();
+          }
+
+          @Override
+          public void shutDownExecutor(SerialExecutor executor) {
+            boot.process().shutDownExecutor(executor);
+          }
+        };
+    LogFactory observedLogs =
+        (group, directory, founders, checkpoint, listener) ->
+            boot.logFactory()
+                .openLog(group, directory, founders, checkpoint, listener)
+                .thenApply(
+                    log -> {
+                      cluster.getObservers().forEach(it -> it.onLogOpened(this, group));
+                      return log;
+                    });
+    MemoryEngineFactory engines =
+        new MemoryEngineFactory(
+            boot.process().getFileExecutor(),
+            (shard, partition, previous, current) ->
+                cluster
+                    .getObservers()
+                    .forEach(it -> it.onWriteApplied(this, shard, partition, previous, current)));
+    return new NodeResources(
+        boot.transport(),
+        executors,
+        boot.process().getFileExecutor(),
+        new SimulatedScheduler(boot.process().getWorkerExecutor(), random.split()),
+        observedLogs,
+        engines,
+        new MemorySearcher(),
+        random);
+  }
+}

@@ -1,0 +1,41 @@
+package com.kavra.search.simulation.cluster;
+
+import com.kavra.search.cluster.controller.ControllerSettings;
+import com.kavra.search.cluster.shard.ShardSettings;
+import com.kavra.search.cluster.write.WriteSettings;
+import com.kavra.search.replication.ReplicationSettings;
+import java.time.Duration;
+
+/** The settings of every node of a {@link SimulatedCluster}. */
+public record SimulationSettings(
+    ControllerSettings controller,
+    ReplicationSettings replication,
+    ShardSettings shard,
+    WriteSettings write) {
+
+  /** Checkpoints come every few dozen writes, so that restarts and installs use them. */
+  public static final SimulationSettings DEFAULT =
+      new SimulationSettings(
+          new ControllerSettings(Duration.ofSeconds(60), Duration.ofSeconds(1), 2),
+          new ReplicationSettings(
+              4096,
+              1000,
+              1024,
+              ReplicationSettings.DEFAULT.readBarrierMode(),
+              ReplicationSettings.DEFAULT.readBarrierInterval(),
+              1 << 20),
+          ShardSettings.DEFAULT,
+          WriteSettings.DEFAULT);
+
+  public SimulationSettings withController(ControllerSettings newController) {
+    return new SimulationSettings(newController, replication, shard, write);
+  }
+
+  public SimulationSettings withReplication(ReplicationSettings newReplication) {
+    return new SimulationSettings(controller, newReplication, shard, write);
+  }
+
+  public SimulationSettings withShard(ShardSettings newShard) {
+    return new SimulationSettings(controller, replication, newShard, write);
+  }
+}

@@ -1,0 +1,214 @@
+package com.kavra.search.simulation.engine;
+
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.EngineStatistics;
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.engine.PreparedImport;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.simulation.engine.MemoryEngineFactory.Content;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+
+/**
+ * A {@link ShardEngine} for a few dozen {@link Listing}s, with the real engine's versions, sequence
+ * numbers and tombstones. A patch replaces the whole document.
+ */
+final class MemoryEngine implements ShardEngine {
+  private record MemoryImport(MemoryPartition partition) implements PreparedImport {
+    @Override
+    public void discard() {}
+  }
+
+  private final ShardId shard;
+  private final Executor fileExecutor;
+  private final EngineObserver observer;
+  private final Map<PartitionId, MemoryPartition> partitions = new TreeMap<>();
+
+  MemoryEngine(
+      ShardId shard,
+      List<MemoryPartition> content,
+      Executor fileExecutor,
+      EngineObserver observer) {
+    this.shard = shard;
+    this.fileExecutor = fileExecutor;
+    this.observer = observer;
+    content.forEach(this::putPartition);
+  }
+
+  @Override
+  public void setSchema(IndexSchema schema) {}
+
+  @Override
+  public OperationOutcome apply(
+      PartitionId partition, WriteOperation operation, long timestampMillis) {
+    DocumentState previous = getDocumentState(partition, operation.id());
+    boolean isLive = previous != null && !previous.isTombstone();
+    boolean isConditionMet =
+        !(operation.condition() instanceof WriteCondition.IfSeqNo condition)
+            || (isLive && previous.sequenceNumber() == condition.seqNo());
+    if (!isConditionMet || (isLive && operation.action() instanceof WriteAction.Create)) {
+      return new OperationOutcome.Failure(
+          new KavraException(ErrorType.VERSION_CONFLICT, "conflict"));
+    }
+    byte[] source =
+        switch (operation.action()) {
+          case WriteAction.Index index -> index.source();
+          case WriteAction.Create create -> create.source();
+          case WriteAction.Update update -> isLive ? update.patch() : update.upsert();
+          case WriteAction.Delete _ -> null;
+        };
+    if (source == null && operation.action() instanceof WriteAction.Update) {
+      return new OperationOutcome.Failure(
+          new KavraException(ErrorType.DOCUMENT_MISSING, "missing"));
+    }
+    DocumentState state =
+        new DocumentState(
+            operation.id(),
+            previous == null ? 1 : previous.version() + 1,
+            getNextSequenceNumber(partition),
+            source,
+            source == null ? timestampMillis : 0);
+    putDocumentState(partition, state);
+    observer.onWrite(shard, partition, previous, state);
+    WriteResult result =
+        source == null
+            ? (isLive ? WriteResult.DELETED : WriteResult.NOT_FOUND)
+            : (isLive ? WriteResult.UPDATED : WriteResult.CREATED);
+    return new OperationOutcome.Success(result, state.version(), state.sequenceNumber());
+  }
+
+  @Override
+  public PartitionId findPartition(String id, Predicate<PartitionId> isSelected) {
+    return partitions.values().stream()
+        .filter(partition -> partition.states().containsKey(id) && isSelected.test(partition.id()))
+        .map(MemoryPartition::id)
+        .findFirst()
+        .orElse(null);
+  }
+
+  @Override
+  public void expireTombstones(Predicate<PartitionId> isSelected, long limitMillis) {
+    partitions.replaceAll(
+        (id, partition) ->
+            isSelected.test(id)
+                ? partition.withoutStates(
+                    it -> it.isTombstone() && it.deletedAtMillis() < limitMillis)
+                : partition);
+  }
+
+  @Override
+  public EngineSnapshot createSnapshot() {
+    return new MemorySnapshot(List.copyOf(partitions.values()));
+  }
+
+  @Override
+  public PartitionStatistics getPartitionStatistics(PartitionId partition) {
+    var states = getPartition(partition).states().values();
+    long tombstoneCount = states.stream().filter(DocumentState::isTombstone).count();
+    long documentCount = states.size() - tombstoneCount;
+    return new PartitionStatistics(documentCount, tombstoneCount, documentCount * 16);
+  }
+
+  @Override
+  public EngineStatistics getStatistics() {
+    return EngineStatistics.EMPTY;
+  }
+
+  @Override
+  public boolean isBufferFull() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Void> writeCheckpoint(Path directory, byte[] state) {
+    Content content = new Content(state, List.copyOf(partitions.values()));
+    return CompletableFuture.runAsync(() -> content.write(directory), fileExecutor);
+  }
+
+  @Override
+  public CompletableFuture<Void> exportPartition(PartitionId partition, Path directory) {
+    Content content = new Content(new byte[0], List.of(getPartition(partition)));
+    return CompletableFuture.runAsync(() -> content.write(directory), fileExecutor);
+  }
+
+  @Override
+  public CompletableFuture<PreparedImport> prepareImport(Path directory) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return new MemoryImport(Content.read(directory).partitions().getFirst());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        fileExecutor);
+  }
+
+  @Override
+  public void attachPartition(PreparedImport preparedImport) {
+    putPartition(((MemoryImport) preparedImport).partition());
+  }
+
+  @Override
+  public void dropPartition(PartitionId partition) {
+    partitions.remove(partition);
+  }
+
+  @Override
+  public DocumentState getDocumentState(PartitionId partition, String id) {
+    return getPartition(partition).states().get(id);
+  }
+
+  @Override
+  public void putDocumentState(PartitionId partition, DocumentState state) {
+    putPartition(getPartition(partition).withState(state));
+  }
+
+  @Override
+  public void removeDocumentState(PartitionId partition, String id) {
+    putPartition(getPartition(partition).withoutStates(state -> state.id().equals(id)));
+  }
+
+  @Override
+  public long getNextSequenceNumber(PartitionId partition) {
+    return getPartition(partition).nextSequenceNumber();
+  }
+
+  @Override
+  public void advanceSequenceNumber(PartitionId partition, long sequenceNumber) {
+    if (sequenceNumber > getNextSequenceNumber(partition)) {
+      putPartition(
+          new MemoryPartition(partition, getPartition(partition).states(), sequenceNumber));
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  private MemoryPartition getPartition(PartitionId id) {
+    MemoryPartition partition = partitions.get(id);
+    return partition == null ? MemoryPartition.createEmpty(id) : partition;
+  }
+
+  private void putPartition(MemoryPartition partition) {
+    partitions.put(partition.id(), partition);
+  }
+}

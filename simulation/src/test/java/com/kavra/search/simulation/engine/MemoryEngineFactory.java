@@ -1,0 +1,82 @@
+package com.kavra.search.simulation.engine;
+
+import com.kavra.search.engine.EngineFactory;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Opens {@link MemoryEngine}s, and reads and writes their one kind of file. */
+public final class MemoryEngineFactory implements EngineFactory {
+  private static final String FILE_NAME = "content";
+  private static final String SHARD_DIRECTORY_PREFIX = "shard-";
+
+  /** A checkpoint or an export. */
+  record Content(byte[] state, List<MemoryPartition> partitions) {
+    void write(Path directory) {
+      BinaryWriter writer =
+          new BinaryWriter()
+              .writeByteArray(state)
+              .writeList(partitions, MemoryPartition.CODEC::write);
+      writer.writeInt(Arrays.hashCode(writer.toByteArray()));
+      try {
+        Files.write(Files.createDirectories(directory).resolve(FILE_NAME), writer.toByteArray());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    static Content read(Path directory) throws IOException {
+      byte[] bytes = Files.readAllBytes(directory.resolve(FILE_NAME));
+      int length = bytes.length - Integer.BYTES;
+      if (length < 0
+          || new BinaryReader(bytes, length, Integer.BYTES).readInt()
+              != Arrays.hashCode(Arrays.copyOf(bytes, length))) {
+        throw new IOException("checksum mismatch in " + directory);
+      }
+      BinaryReader reader = new BinaryReader(bytes);
+      return new Content(reader.readByteArray(), reader.readList(MemoryPartition.CODEC::read));
+    }
+  }
+
+  private final Executor fileExecutor;
+  private final EngineObserver observer;
+
+  public MemoryEngineFactory(Executor fileExecutor, EngineObserver observer) {
+    this.fileExecutor = fileExecutor;
+    this.observer = observer;
+  }
+
+  @Override
+  public byte[] readCheckpointState(Path checkpointDirectory) throws IOException {
+    return Content.read(checkpointDirectory).state();
+  }
+
+  @Override
+  public ShardEngine open(
+      Path workingDirectory,
+      Path checkpointDirectory,
+      IndexSchema schema,
+      Executor writerExecutor,
+      Runnable layoutListener)
+      throws IOException {
+    List<MemoryPartition> partitions =
+        checkpointDirectory == null ? List.of() : Content.read(checkpointDirectory).partitions();
+    return new MemoryEngine(findShard(workingDirectory), partitions, fileExecutor, observer);
+  }
+
+  private static ShardId findShard(Path directory) {
+    String name = directory.getFileName().toString();
+    return name.startsWith(SHARD_DIRECTORY_PREFIX)
+        ? new ShardId(Integer.parseInt(name.substring(SHARD_DIRECTORY_PREFIX.length())))
+        : findShard(directory.getParent());
+  }
+}

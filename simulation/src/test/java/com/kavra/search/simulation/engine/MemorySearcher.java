@@ -1,0 +1,147 @@
+package com.kavra.search.simulation.engine;
+
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.engine.search.SearchScope;
+import com.kavra.search.engine.search.SnapshotSearcher;
+import com.kavra.search.engine.search.StatisticsKey;
+import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.QueryResult;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.DocumentIds;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.scheduler.TimeSlice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Searches {@link MemorySnapshot}s. Every query matches every live document. A sorted search sorts
+ * by value, and a scored one gives each document a score from the statistics of its title word.
+ */
+public final class MemorySearcher implements SnapshotSearcher {
+  private static final List<StatisticsKey> ALL_KEYS =
+      List.of(
+          new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, "title", ""),
+          new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, "title", ""),
+          new StatisticsKey(StatisticsKey.Kind.DOCUMENT_FREQUENCY, "title", "blue"),
+          new StatisticsKey(StatisticsKey.Kind.DOCUMENT_FREQUENCY, "title", "red"));
+
+  @Override
+  public ResumableTask<long[]> startStatistics(
+      List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
+    return createTask(
+        () -> keys.stream().mapToLong(key -> countDocuments(key, snapshot, partitions)).toArray());
+  }
+
+  @Override
+  public void visitStatistics(
+      IndexSchema schema,
+      EngineSnapshot snapshot,
+      Predicate<PartitionId> partitions,
+      ObjLongConsumer<StatisticsKey> visitor) {
+    for (StatisticsKey key : ALL_KEYS) {
+      long count = countDocuments(key, snapshot, partitions);
+      if (count > 0 || key.term().isEmpty()) {
+        visitor.accept(key, count);
+      }
+    }
+  }
+
+  @Override
+  public ResumableTask<QueryResult> startSearch(
+      CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
+    return createTask(
+        () -> {
+          SearchRequest request = search.getRequest();
+          List<RankedHit> hits = new ArrayList<>();
+          List<DocumentState> allDocuments = getLiveDocuments(snapshot, _ -> true);
+          for (DocumentState document : getLiveDocuments(snapshot, scope.partitions())) {
+            long value = Listing.readValue(document.source());
+            boolean isScored = request.sort().isEmpty();
+            hits.add(
+                new RankedHit(
+                    0,
+                    allDocuments.indexOf(document),
+                    isScored ? computeScore(search, statistics, value) : Float.NaN,
+                    DocumentIds.computeHash(document.id()),
+                    search.getIndexId(),
+                    isScored ? List.of() : List.of(new SortValue.OfLong(value))));
+          }
+          hits.sort(new ResultMerger(request)::compareHits);
+          List<RankedHit> topHits =
+              hits.subList(0, Math.min(hits.size(), request.from() + request.size()));
+          float maxScore = topHits.isEmpty() ? Float.NaN : topHits.getFirst().score();
+          return new QueryResult(hits.size(), true, maxScore, topHits, List.of());
+        });
+  }
+
+  @Override
+  public ResumableTask<List<FetchedDocument>> startFetch(
+      CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits) {
+    return createTask(
+        () -> {
+          List<DocumentState> allDocuments = getLiveDocuments(snapshot, _ -> true);
+          return hits.stream()
+              .map(hit -> allDocuments.get((int) hit.address()))
+              .map(
+                  it ->
+                      new FetchedDocument(
+                          it.id(), it.version(), it.sequenceNumber(), it.source(), Map.of()))
+              .toList();
+        });
+  }
+
+  private static float computeScore(CompiledSearch search, long[] statistics, long value) {
+    int position =
+        search
+            .getStatisticsKeys()
+            .indexOf(
+                new StatisticsKey(
+                    StatisticsKey.Kind.DOCUMENT_FREQUENCY, "title", Listing.getTitleWord(value)));
+    return position < 0 ? 1 : 1f / (float) (1 + statistics[position]);
+  }
+
+  private static long countDocuments(
+      StatisticsKey key, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
+    return getLiveDocuments(snapshot, partitions).stream()
+        .map(document -> Listing.getTitleWord(Listing.readValue(document.source())))
+        .filter(word -> key.term().isEmpty() || key.term().equals(word))
+        .count();
+  }
+
+  private static List<DocumentState> getLiveDocuments(
+      EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
+    return ((MemorySnapshot) snapshot).getLiveDocuments(partitions);
+  }
+
+  /** The task yields while its slice is expired, so that other events can come in between. */
+  private static <T> ResumableTask<T> createTask(Supplier<T> work) {
+    return new ResumableTask<>() {
+      private T result;
+
+      @Override
+      public boolean run(TimeSlice slice) {
+        if (slice.isExpired()) {
+          return false;
+        }
+        result = work.get();
+        return true;
+      }
+
+      @Override
+      public T getResult() {
+        return result;
+      }
+    };
+  }
+}

@@ -1,0 +1,157 @@
+package com.kavra.search.simulation.fault;
+
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Random faults of processes, links, clocks and disks. Each ends by itself after a while. */
+public final class FaultInjector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
+  private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(12);
+
+  /** Peers learn of a disk's newer epoch, and store it, within this time. */
+  private static final Duration EPOCH_PROPAGATION_TIME = Duration.ofMillis(3500);
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final SimulatedNetwork network;
+  private final SplittableRandom random;
+
+  public FaultInjector(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.network = cluster.getNetwork();
+    this.random = simulator.getRandom().split();
+  }
+
+  /** Draws how unreliable the network is until {@link #endAllFaults}. */
+  public void degradeNetwork() {
+    network.setMaxDelay(Duration.ofMillis(1L << random.nextInt(7)));
+    network.setLossProbability(random.nextInt(3) == 0 ? 0.01 : 0);
+    network.setLateMessages(random.nextBoolean() ? 0.02 : 0, Duration.ofSeconds(8));
+    // A write batch relies on at-most-once delivery for I4; its duplicates are the sender's
+    // retries.
+    network.setDuplicates(random.nextBoolean() ? 0.02 : 0, type -> !type.equals("shard.write"));
+  }
+
+  public void injectFault() {
+    SimulatedNode node = selectVictim();
+    Duration duration = Duration.ofNanos(simulator.drawSkewedNanos(MAX_FAULT_DURATION));
+    int kind = random.nextInt(12);
+    LOGGER.info("Fault {} on {} for {}", kind, node, duration);
+    switch (kind) {
+      case 0, 1, 2 -> crashFor(node, duration);
+      case 3, 4 -> {
+        node.getProcess().pause();
+        simulator.schedule(duration, node.getProcess()::resume);
+      }
+      case 5, 6 -> cutLinks(node, duration.multipliedBy(2));
+      case 7 -> {
+        node.getProcess().setMaxDiskDelay(Duration.ofMillis(1L << random.nextInt(3, 10)));
+        node.getProcess().setMaxTaskDelay(Duration.ofMillis(1L << random.nextInt(7)));
+      }
+      case 8 -> node.getProcess().shiftWallClock(Duration.ofSeconds(random.nextInt(-120, 120)));
+      case 9 -> transferLeadership(node);
+      case 10 -> {
+        node.stopGracefully();
+        simulator.schedule(duration, node::ensureRunning);
+      }
+      default -> {
+        if (random.nextInt(3) == 0) {
+          cluster.getNodes().forEach(it -> crashFor(it, duration.multipliedBy(random.nextInt(3))));
+        }
+      }
+    }
+  }
+
+  /**
+   * Empties, rolls back or damages one disk. The cluster settles first, because losing the disks of
+   * a majority loses data, and a rollback can be detected only if a peer has seen a later epoch.
+   */
+  public void loseDisk() {
+    endAllFaults();
+    cluster.waitUntilSettled();
+    SimulatedNode node = selectVictim();
+    int kind = random.nextInt(3);
+    DiskImage image = DiskImage.createEmpty(node.getDataDirectory());
+    if (kind == 1 && cluster.getNewestMap().hostsAnyReplica(node.getId())) {
+      image = DiskImage.capture(node.getDataDirectory());
+      simulator.runFor(EPOCH_PROPAGATION_TIME);
+    }
+    node.crash();
+    if (kind == 2) {
+      image = DiskImage.capture(node.getDataDirectory()).damageFiles(".log");
+    }
+    LOGGER.info("Disk loss {} on {}", kind, node);
+    image.restore();
+    DiskImage restoredImage = image;
+    cluster.reportDiskLoss(node, group -> kind != 2 || restoredImage.hasLogOf(group));
+    simulator.schedule(Duration.ofMillis(random.nextInt(1000)), node::ensureRunning);
+  }
+
+  public void endAllFaults() {
+    LOGGER.info("Ending all faults");
+    network.heal();
+    network.setMaxDelay(Duration.ofMillis(1));
+    network.setLossProbability(0);
+    network.setLateMessages(0, Duration.ZERO);
+    network.setDuplicates(0, _ -> false);
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.isStopping()) {
+        node.crash();
+      }
+      node.ensureRunning();
+      node.getProcess().setMaxDiskDelay(Duration.ofMillis(3));
+      node.getProcess().setMaxTaskDelay(Duration.ofNanos(200_000));
+    }
+  }
+
+  private void crashFor(SimulatedNode node, Duration duration) {
+    node.crash();
+    simulator.schedule(duration, node::ensureRunning);
+  }
+
+  private void cutLinks(SimulatedNode node, Duration duration) {
+    int direction = random.nextInt(3);
+    boolean isTotal = random.nextBoolean();
+    for (SimulatedNode other : cluster.getNodes()) {
+      if (isTotal || random.nextBoolean()) {
+        if (direction != 0) {
+          network.cutOneWay(node.getName(), other.getName());
+        }
+        if (direction != 1) {
+          network.cutOneWay(other.getName(), node.getName());
+        }
+      }
+    }
+    simulator.schedule(duration, network::heal);
+  }
+
+  private void transferLeadership(SimulatedNode node) {
+    for (var replica : node.getReplicas()) {
+      var voters = replica.getGroup().getStatus().voters();
+      if (!voters.isEmpty()) {
+        replica.getGroup().transferLeadership(voters.get(random.nextInt(voters.size())));
+      }
+    }
+  }
+
+  /** Prefers leaders and the controller, whose loss interrupts most. */
+  private SimulatedNode selectVictim() {
+    SimulatedNode anyNode = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
+    List<ShardInfo> shards = List.copyOf(cluster.getNewestMap().getShards());
+    return switch (random.nextInt(4)) {
+      case 0 -> cluster.findController().orElse(anyNode);
+      case 1, 2 ->
+          cluster.findLeader(shards.get(random.nextInt(shards.size())).id()).orElse(anyNode);
+      default -> anyNode;
+    };
+  }
+}
