@@ -7,7 +7,7 @@ import com.kavra.search.simulation.check.Checkers;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.fault.FaultInjector;
-import com.kavra.search.simulation.fault.Operator;
+import com.kavra.search.simulation.fault.RandomOperator;
 import com.kavra.search.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -34,7 +34,7 @@ final class RandomRun {
     Workload workload = new Workload(cluster);
     Checkers checkers = Checkers.attach(cluster, workload);
     FaultInjector faults = new FaultInjector(cluster);
-    Operator operator = new Operator(cluster);
+    RandomOperator operator = new RandomOperator(cluster);
 
     workload.setWriteTimeout(Duration.ofMillis(random.nextBoolean() ? 30_000 : 1_500));
     workload.setDynamicFieldProbability(random.nextInt(3) == 0 ? 0.02 : 0);
@@ -56,6 +56,8 @@ final class RandomRun {
       simulator.runFor(Duration.ofNanos(simulator.drawSkewedNanos(MAX_STEP_INTERVAL)));
     }
     faults.endAllFaults();
+    workload.stop();
+    operator.waitForAnswers();
     checkers.checkSettledState();
     return new Summary(
         simulator.getScheduledEventCount(),
@@ -67,8 +69,17 @@ final class RandomRun {
   private static SimulationSettings drawSettings(SplittableRandom random) {
     SimulationSettings defaults = SimulationSettings.DEFAULT;
     Duration repairDelay = Duration.ofSeconds(random.nextBoolean() ? 60 : 3);
+    // With these short periods, a clock jump expires tombstones, and idle sessions expire.
+    ShardSettings shard = defaults.shard();
+    ShardSettings expiringShard =
+        new ShardSettings(
+            shard.maxEntryBytes(),
+            /* pipelineThresholdBytes= */ 1,
+            shard.maxQueuedBytes(),
+            Duration.ofSeconds(40),
+            Duration.ofSeconds(4));
     return defaults
         .withController(new ControllerSettings(repairDelay, Duration.ofSeconds(1), 2))
-        .withShard(ShardSettings.DEFAULT);
+        .withShard(random.nextBoolean() ? shard : expiringShard);
   }
 }

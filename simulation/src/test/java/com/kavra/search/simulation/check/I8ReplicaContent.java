@@ -44,7 +44,11 @@ final class I8ReplicaContent extends Checker {
         cluster.findNewestReplica(replica.getShardId()).orElseThrow().getGroup().getAppliedIndex();
     cluster
         .getSimulator()
-        .waitUntil(() -> replica.isClosed() || replica.getGroup().getAppliedIndex() >= newestIndex);
+        .waitUntil(
+            () ->
+                replica.isClosed()
+                    || (replica.getGroup().getStatus().isRecovered()
+                        && replica.getGroup().getAppliedIndex() >= newestIndex));
     if (replica.isClosed()) {
       return;
     }

@@ -5,6 +5,8 @@ import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.Generation;
+import com.kavra.search.model.cluster.GenerationState;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.replication.GroupId;
@@ -183,6 +185,7 @@ public final class SimulatedCluster {
         && !status.rebalancing()
         && status.mapVersion() == map.getVersion()
         && map.getMoves().isEmpty()
+        && map.getIndices().stream().noneMatch(index -> isRollingOver(map, index))
         && !map.getMetadataGroup().isChanging()
         && map.getMetadataGroup().voters().size() >= Math.min(3, nodes.size())
         && map.getMetadataGroup().voters().stream().allMatch(map::isReachable)
@@ -201,6 +204,12 @@ public final class SimulatedCluster {
     return IntStream.range(0, SEED_COUNT)
         .mapToObj(number -> SimulatedNetwork.getAddress(getNodeName(number)))
         .toList();
+  }
+
+  private static boolean isRollingOver(ClusterMap map, IndexMetadata index) {
+    return map.getRouting(index.id()).getAllGenerations().stream()
+        .map(Generation::state)
+        .anyMatch(state -> state == GenerationState.OPENING || state == GenerationState.SEALING);
   }
 
   private static String getNodeName(int number) {

@@ -8,28 +8,37 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Random moves, aborts, rollovers, joins and drains. Any of the requests may fail. */
-public final class Operator {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Operator.class);
+public final class RandomOperator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RandomOperator.class);
   private static final int MAX_NODE_COUNT = 7;
   private static final int MAX_ROLLOVER_COUNT = 4;
 
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
+  private final List<BooleanSupplier> requestEndConditions = new ArrayList<>();
   private int rolloverCount;
   private boolean hasDrained;
 
-  public Operator(SimulatedCluster cluster) {
+  public RandomOperator(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.random = cluster.getSimulator().getRandom().split();
+  }
+
+  public void waitForAnswers() {
+    requestEndConditions.forEach(cluster.getSimulator()::waitUntil);
   }
 
   public void sendRandomRequest() {
@@ -41,22 +50,24 @@ public final class Operator {
     ClusterAdmin admin = node.getClusterNode().getAdmin();
     int choice = random.nextInt(20);
     if (choice < 13) {
-      startMove(admin, node.getMap());
+      startMove(node);
     } else if (choice < 17 && rolloverCount < MAX_ROLLOVER_COUNT) {
       LOGGER.info("Rolling over");
       rolloverCount++;
-      admin.rollOverIndex(INDEX_NAME);
+      trackRequest(node, admin.rollOverIndex(INDEX_NAME));
     } else if (choice == 18 && cluster.getNodes().size() < MAX_NODE_COUNT) {
       cluster.addNode();
     } else if (choice == 19 && !hasDrained && countActiveNodes(node.getMap()) > 4) {
       hasDrained = true;
       SimulatedNode drained = selectElement(cluster.getNodes());
       LOGGER.info("Draining {}", drained);
-      admin.drainNodes(List.of(drained.getName()));
+      trackRequest(node, admin.drainNodes(List.of(drained.getName())));
     }
   }
 
-  private void startMove(ClusterAdmin admin, ClusterMap map) {
+  private void startMove(SimulatedNode node) {
+    ClusterAdmin admin = node.getClusterNode().getAdmin();
+    ClusterMap map = node.getMap();
     List<Generation> generations = map.getRouting(cluster.getIndex().id()).getGenerations();
     if (generations.isEmpty()) {
       return;
@@ -72,11 +83,17 @@ public final class Operator {
     ShardInfo target = selectElement(targets);
     LOGGER.info("Moving partition {} to shard {}", partition, target.id());
     var moveId = admin.startMove(INDEX_NAME, partition, target.id());
+    trackRequest(node, moveId);
     if (random.nextInt(4) == 0) {
       Duration delay =
           Duration.ofNanos(cluster.getSimulator().drawSkewedNanos(Duration.ofSeconds(1)));
       moveId.thenAccept(id -> cluster.getSimulator().schedule(delay, () -> admin.abortMove(id)));
     }
+  }
+
+  private void trackRequest(SimulatedNode node, CompletableFuture<?> answer) {
+    SimulatedProcess process = node.getProcess();
+    requestEndConditions.add(() -> answer.isDone() || process.isCrashed());
   }
 
   private static long countActiveNodes(ClusterMap map) {
