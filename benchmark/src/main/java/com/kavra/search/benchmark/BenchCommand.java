@@ -1,9 +1,12 @@
 package com.kavra.search.benchmark;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.check.ModelComparison;
 import com.kavra.search.benchmark.deployment.CoreList;
+import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.load.LoadGenerator;
 import com.kavra.search.benchmark.load.LoadSettings;
@@ -19,6 +22,7 @@ import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Seeds;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -107,12 +111,39 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       targetOptions.validateOptions();
       trafficOptions.validateOptions();
+      if (targetOptions.fault != null) {
+        validateFaultOptions();
+      }
       if (configuration.isScaling()) {
         createScalingPlan();
       }
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
+  }
+
+  private void validateFaultOptions() {
+    checkArgument(
+        targetOptions.urls.isEmpty()
+            && !configuration.isScaling()
+            && trafficOptions.rates.size() == 1,
+        "--fault needs one --rate, and excludes --url and the stand-in configurations");
+    int nodeCount = getNodeCount();
+    checkArgument(nodeCount >= 3, "--fault needs at least 3 nodes, got %s", nodeCount);
+    checkArgument(
+        targetOptions.faultNodeIndexes.stream().allMatch(index -> index >= 0 && index < nodeCount),
+        "--fault-node must be between 0 and %s, got %s",
+        nodeCount - 1,
+        targetOptions.faultNodeIndexes);
+    Duration minimum = trafficOptions.getWindow(configuration).multipliedBy(2);
+    checkArgument(
+        trafficOptions.getRunDuration(configuration).compareTo(minimum) >= 0,
+        "--fault needs --seconds of at least two windows, %s",
+        minimum.toSeconds());
+  }
+
+  private int getNodeCount() {
+    return Objects.requireNonNullElse(targetOptions.nodeCount, configuration.nodeCount);
   }
 
   private BenchmarkReport runBenchmark(Target target) throws IOException {
@@ -129,12 +160,9 @@ public final class BenchCommand implements Callable<Integer> {
     TrafficRunner runner;
     ScalingResult scaling;
     try (LoadGenerator generator =
-        new LoadGenerator(
-            settings, target.getClient(), state, checks, target::startMonitor, seed)) {
-      runner =
-          new TrafficRunner(
-              generator, trafficOptions, configuration, target.getSystem(), this::printLine);
-      scaling = runTraffic(runner, target);
+        new LoadGenerator(settings, state, checks, target::startMonitor, seed)) {
+      runner = new TrafficRunner(generator, trafficOptions, configuration, target, this::printLine);
+      scaling = runTraffic(runner, target, index);
     }
     index.saveState(state);
     if (!trafficOptions.skipsModel) {
@@ -156,6 +184,7 @@ public final class BenchCommand implements Callable<Integer> {
         bulkLoad,
         runner.getRuns(),
         runner.getHighestRates(),
+        runner.getFaults(),
         scaling,
         checks.getSummaries());
   }
@@ -175,9 +204,18 @@ public final class BenchCommand implements Callable<Integer> {
     return bulkLoad;
   }
 
-  private @Nullable ScalingResult runTraffic(TrafficRunner runner, Target target) {
+  private @Nullable ScalingResult runTraffic(
+      TrafficRunner runner, Target target, BenchmarkIndex index) throws IOException {
     printLine("Latency is p50 / p99 / p99.9.");
     runner.warmUp();
+    NodeFault fault = targetOptions.fault;
+    if (fault != null) {
+      for (int nodeIndex : targetOptions.faultNodeIndexes) {
+        runner.measureFault(fault, nodeIndex);
+        index.waitUntilHealthy();
+      }
+      return null;
+    }
     if (!configuration.isScaling()) {
       runner.measureVariants();
       return null;
@@ -192,7 +230,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private ScalingPlan createScalingPlan() {
-    int nodeCount = Objects.requireNonNullElse(targetOptions.nodeCount, configuration.nodeCount);
+    int nodeCount = getNodeCount();
     return new ScalingPlan(
         nodeCount,
         targetOptions.peakNodeCount,

@@ -101,7 +101,7 @@ final class BenchmarkIndex {
     return client.sendRequest("HEAD", path, "").statusCode() == 200;
   }
 
-  private void waitUntilHealthy() {
+  void waitUntilHealthy() {
     client.fetchBody(
         "GET",
         "/_cluster/health?wait_for_status=green&wait_for_no_relocating_shards=true&timeout=240s",

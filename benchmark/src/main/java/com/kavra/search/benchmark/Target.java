@@ -81,6 +81,10 @@ final class Target implements AutoCloseable {
     return new ServerMonitor(directory, client, system);
   }
 
+  LaunchedCluster getLaunchedCluster() {
+    return Objects.requireNonNull(cluster, "the cluster was given by --url");
+  }
+
   NodeResizer createResizer() {
     return cluster instanceof KavraCluster kavra
         ? NodeResizer.createLocal(kavra)

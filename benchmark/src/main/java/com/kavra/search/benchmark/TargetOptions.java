@@ -3,6 +3,7 @@ package com.kavra.search.benchmark;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.benchmark.deployment.CoreList;
+import com.kavra.search.benchmark.deployment.NodeFault;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -95,6 +96,19 @@ final class TargetOptions {
       names = "--reuse",
       description = "Keep the index that the last completed command left, if there is one.")
   boolean reusesIndex;
+
+  @Option(
+      names = "--fault",
+      paramLabel = "kill|pause",
+      description = "Fail a launched node after the first window of a run at --rate.")
+  @Nullable NodeFault fault;
+
+  @Option(
+      names = "--fault-node",
+      split = ",",
+      paramLabel = "N",
+      description = "The nodes to fail, one run each. Default: 0,1,2.")
+  List<Integer> faultNodeIndexes = new ArrayList<>(List.of(0, 1, 2));
 
   @Nullable CoreList getCores() {
     return cores == null ? null : CoreList.parseCores(cores);

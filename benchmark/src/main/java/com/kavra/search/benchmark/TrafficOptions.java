@@ -167,8 +167,12 @@ final class TrafficOptions {
         Objects.requireNonNullElse(bulkSize, configuration.getBulkSize()),
         updateRate == null ? configuration.getUpdateRate() : OptionalInt.of(updateRate),
         LEAD_IN,
-        Duration.ofSeconds(
-            Objects.requireNonNullElse(windowSeconds, configuration.isScaling() ? 30 : 5)));
+        getWindow(configuration));
+  }
+
+  Duration getWindow(Configuration configuration) {
+    return Duration.ofSeconds(
+        Objects.requireNonNullElse(windowSeconds, configuration.isScaling() ? 30 : 5));
   }
 
   private static void checkMinimum(String option, @Nullable Number value, Number minimum) {

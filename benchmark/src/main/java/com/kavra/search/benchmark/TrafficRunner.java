@@ -1,20 +1,28 @@
 package com.kavra.search.benchmark;
 
+import com.kavra.search.benchmark.deployment.LaunchedCluster;
+import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.deployment.SearchSystem;
+import com.kavra.search.benchmark.http.RestClient;
 import com.kavra.search.benchmark.load.LoadGenerator;
 import com.kavra.search.benchmark.load.RateSearch;
 import com.kavra.search.benchmark.load.RunResult;
 import com.kavra.search.benchmark.load.TrafficPlan;
 import com.kavra.search.benchmark.load.TrafficPlan.Purpose;
 import com.kavra.search.benchmark.load.Variant;
+import com.kavra.search.benchmark.report.FaultResult;
 import com.kavra.search.benchmark.report.TextReport;
 import com.kavra.search.benchmark.scaling.ScalingResult;
 import com.kavra.search.benchmark.scaling.ScalingScenario;
+import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -29,21 +37,24 @@ final class TrafficRunner {
   private final LoadGenerator generator;
   private final TrafficOptions options;
   private final Configuration configuration;
+  private final Target target;
   private final SearchSystem system;
   private final Consumer<String> progress;
   private final List<RunResult> runs = new ArrayList<>();
+  private final List<FaultResult> faults = new ArrayList<>();
   private final Map<Variant, Double> highestRates = new LinkedHashMap<>();
 
   TrafficRunner(
       LoadGenerator generator,
       TrafficOptions options,
       Configuration configuration,
-      SearchSystem system,
+      Target target,
       Consumer<String> progress) {
     this.generator = generator;
     this.options = options;
     this.configuration = configuration;
-    this.system = system;
+    this.target = target;
+    this.system = target.getSystem();
     this.progress = progress;
   }
 
@@ -86,6 +97,35 @@ final class TrafficRunner {
     return scenario.runScenario(shouldStop -> runPlan(plan, shouldStop));
   }
 
+  /** Makes one run in which a node fails at the start of the second window, and recovers it. */
+  void measureFault(NodeFault fault, int nodeIndex) throws IOException {
+    Variant variant = options.getVariants(configuration).getFirst();
+    TrafficPlan plan =
+        new TrafficPlan(
+            variant,
+            Purpose.FIXED_RATE,
+            getFirstRate(variant),
+            options.getRunDuration(configuration));
+    LaunchedCluster cluster = target.getLaunchedCluster();
+    List<URI> otherUrls = new ArrayList<>(target.getClient().getUrls());
+    otherUrls.remove(nodeIndex);
+    Duration delay = generator.getSettings().leadIn().plus(generator.getSettings().window());
+    CompletableFuture<Void> injection =
+        CompletableFuture.runAsync(
+            () -> fault.injectFault(cluster, nodeIndex),
+            CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS));
+    try (RestClient client = new RestClient(otherUrls)) {
+      faults.add(FaultResult.summarizeRun(fault, nodeIndex, runPlan(plan, client, () -> false), 1));
+    } finally {
+      injection.join();
+      fault.recoverNode(cluster, nodeIndex);
+    }
+  }
+
+  List<FaultResult> getFaults() {
+    return List.copyOf(faults);
+  }
+
   List<RunResult> getRuns() {
     return List.copyOf(runs);
   }
@@ -100,7 +140,11 @@ final class TrafficRunner {
   }
 
   private RunResult runPlan(TrafficPlan plan, BooleanSupplier shouldStop) {
-    RunResult run = generator.runPlan(plan, shouldStop);
+    return runPlan(plan, target.getClient(), shouldStop);
+  }
+
+  private RunResult runPlan(TrafficPlan plan, RestClient client, BooleanSupplier shouldStop) {
+    RunResult run = generator.runPlan(plan, client, shouldStop);
     runs.add(run);
     progress.accept(TextReport.formatProgressLine(run));
     return run;

@@ -4,9 +4,9 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** A directory that holds {@code node-i/node.pid} and {@code node-i/data} for each local node. */
 public record ClusterDirectory(Path path) {
@@ -19,16 +19,23 @@ public record ClusterDirectory(Path path) {
   }
 
   List<ProcessHandle> findNodeProcesses() {
-    List<ProcessHandle> processes = new ArrayList<>();
-    for (File entry : listEntries(path.toFile())) {
-      try {
-        long pid = Long.parseLong(Files.readString(entry.toPath().resolve("node.pid")).strip());
-        ProcessHandle.of(pid).ifPresent(processes::add);
-      } catch (IOException | NumberFormatException e) {
-        // Not a node's directory, or the node is starting or has stopped.
-      }
+    return listEntries(path.toFile()).stream()
+        .flatMap(entry -> findProcess(entry.toPath()).stream())
+        .toList();
+  }
+
+  ProcessHandle getProcess(int nodeIndex) {
+    return findProcess(getNodeDirectory(nodeIndex))
+        .orElseThrow(() -> new IllegalStateException(getNodeName(nodeIndex) + " is not running"));
+  }
+
+  private static Optional<ProcessHandle> findProcess(Path nodeDirectory) {
+    try {
+      return ProcessHandle.of(
+          Long.parseLong(Files.readString(nodeDirectory.resolve("node.pid")).strip()));
+    } catch (IOException | NumberFormatException e) {
+      return Optional.empty(); // Not a node's directory, or the node is starting or has stopped.
     }
-    return processes;
   }
 
   long measureDataBytes() {

@@ -44,6 +44,16 @@ public final class KavraCluster implements LaunchedCluster {
   }
 
   @Override
+  public ProcessHandle getProcess(int nodeIndex) {
+    return settings.directory().getProcess(nodeIndex);
+  }
+
+  @Override
+  public void restartNode(int nodeIndex) {
+    runClusterCommand("restart", List.of("--node", ClusterDirectory.getNodeName(nodeIndex)));
+  }
+
+  @Override
   public void stopNodes() {
     if (!settings.directory().findNodeProcesses().isEmpty()) {
       runClusterCommand("stop", List.of());

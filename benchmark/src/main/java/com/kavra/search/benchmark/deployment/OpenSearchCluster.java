@@ -51,12 +51,32 @@ public final class OpenSearchCluster implements LaunchedCluster {
   @Override
   public void startNodes() throws IOException {
     for (int nodeIndex = 0; nodeIndex < settings.nodeCount(); nodeIndex++) {
-      Path home = settings.directory().getNodeDirectory(nodeIndex);
-      prepareHome(home, nodeIndex);
-      Process process = startProcess(home, nodeIndex);
-      processes.add(process);
-      Files.writeString(home.resolve("node.pid"), process.pid() + "\n");
+      startNode(nodeIndex);
     }
+    waitUntilFormed();
+  }
+
+  @Override
+  public ProcessHandle getProcess(int nodeIndex) {
+    return settings.directory().getProcess(nodeIndex);
+  }
+
+  @Override
+  public void restartNode(int nodeIndex) throws IOException {
+    processes.removeIf(process -> !process.isAlive());
+    startNode(nodeIndex);
+    waitUntilFormed();
+  }
+
+  private void startNode(int nodeIndex) throws IOException {
+    Path home = settings.directory().getNodeDirectory(nodeIndex);
+    prepareHome(home, nodeIndex);
+    Process process = startProcess(home, nodeIndex);
+    processes.add(process);
+    Files.writeString(home.resolve("node.pid"), process.pid() + "\n");
+  }
+
+  private void waitUntilFormed() {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     List<URI> urls = settings.getUrls(settings.nodeCount());
     try (RestClient client = new RestClient(urls)) {

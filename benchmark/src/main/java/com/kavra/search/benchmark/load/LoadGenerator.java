@@ -9,6 +9,7 @@ import com.kavra.search.benchmark.http.RestClient;
 import com.kavra.search.benchmark.load.TrafficPlan.Purpose;
 import com.kavra.search.benchmark.workload.SeenTexts;
 import io.netty.channel.EventLoopGroup;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,7 +28,7 @@ public final class LoadGenerator implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final LoadSettings settings;
-  private final RestClient client;
+
   private final ExpectedState state;
   private final CheckResults checks;
   private final Supplier<ServerMonitor> monitorFactory;
@@ -37,13 +38,12 @@ public final class LoadGenerator implements AutoCloseable {
 
   public LoadGenerator(
       LoadSettings settings,
-      RestClient client,
       ExpectedState state,
       CheckResults checks,
       Supplier<ServerMonitor> monitorFactory,
       long seed) {
     this.settings = settings;
-    this.client = client;
+
     this.state = state;
     this.checks = checks;
     this.monitorFactory = monitorFactory;
@@ -52,10 +52,11 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /**
-   * Runs {@code plan}, or less of it if {@code shouldStop} becomes true. Afterwards it rewrites the
-   * listings whose writes failed, so that the expected state is exact again.
+   * Runs {@code plan} against the nodes of {@code client}, or less of it if {@code shouldStop}
+   * becomes true. Afterwards it rewrites the listings whose writes failed, so that the expected
+   * state is exact again.
    */
-  public RunResult runPlan(TrafficPlan plan, BooleanSupplier shouldStop) {
+  public RunResult runPlan(TrafficPlan plan, RestClient client, BooleanSupplier shouldStop) {
     RunResult result;
     try (ExecutorService checkExecutor = createCheckExecutor()) {
       long startNanos = System.nanoTime() + settings.leadIn().toNanos();
@@ -63,18 +64,17 @@ public final class LoadGenerator implements AutoCloseable {
       result =
           measureRun(
               new RunContext(settings, plan, state, checks, recorder, checkExecutor, startNanos),
+              client.getUrls(),
               shouldStop);
     }
     new BulkLoader(client, settings.index()).applyRepairs(state.takeRepairs());
     return result.withMissedLimits(RateLimits.findMissedLimits(result, settings.freshness()));
   }
 
-  private RunResult measureRun(RunContext context, BooleanSupplier shouldStop) {
+  private RunResult measureRun(RunContext context, List<URI> urls, BooleanSupplier shouldStop) {
     List<LoadWorker> workers =
         Stream.generate(
-                () ->
-                    new LoadWorker(
-                        context, eventLoops.next(), client.getUrls(), seenTexts, seeds.nextLong()))
+                () -> new LoadWorker(context, eventLoops.next(), urls, seenTexts, seeds.nextLong()))
             .limit(settings.threadCount())
             .toList();
     CompletableFuture<?>[] completions =
@@ -113,6 +113,10 @@ public final class LoadGenerator implements AutoCloseable {
         new RunResult.GeneratorUsage(cpuCores, settings.threadCount(), recorder.summarizeSendLag()),
         monitor.finishMonitoring(),
         List.of());
+  }
+
+  public LoadSettings getSettings() {
+    return settings;
   }
 
   /** Checks responses off the event loops, and skips those that it has no time for. */

@@ -24,6 +24,7 @@ public record BenchmarkReport(
     @Nullable BulkLoad bulkLoad,
     List<RunResult> runs,
     Map<Variant, Double> highestRates,
+    List<FaultResult> faults,
     @Nullable ScalingResult scaling,
     List<CheckResults.Summary> checks) {
 

@@ -76,6 +76,9 @@ public final class TextReport {
     List<RunResult> runs = selectReportedRuns(report);
     appendLatencyTable(runs, lines);
     appendResourceTable(runs, lines);
+    if (!report.faults().isEmpty()) {
+      appendFaults(report.faults(), lines);
+    }
     if (report.scaling() != null) {
       appendScaling(report.scaling(), lines);
     }
@@ -153,6 +156,24 @@ public final class TextReport {
                   formatVerdict(run)));
     }
     lines.add("\nA server figure of 0 was not observable.");
+  }
+
+  private static void appendFaults(List<FaultResult> faults, List<String> lines) {
+    lines.add("\n## Faults\n");
+    lines.add(
+        "| Fault | Simple p99 in the next window, ms | Failed searches | Longest write, ms | Failed writes |");
+    lines.add("|---|---|---|---|---|");
+    for (FaultResult result : faults) {
+      lines.add(
+          "| %s node-%d | %.1f | %d | %.0f | %d |"
+              .formatted(
+                  formatName(result.fault()),
+                  result.nodeIndex(),
+                  result.simpleP99Millis(),
+                  result.searchErrorCount(),
+                  result.longestWriteMillis(),
+                  result.writeErrorCount()));
+    }
   }
 
   private static void appendScaling(ScalingResult scaling, List<String> lines) {

@@ -122,7 +122,6 @@ class LoadGeneratorTest {
         LoadGenerator generator =
             new LoadGenerator(
                 settings,
-                client,
                 state,
                 checks,
                 () ->
@@ -131,6 +130,7 @@ class LoadGeneratorTest {
                 1)) {
       return generator.runPlan(
           new TrafficPlan(variant, TrafficPlan.Purpose.FIXED_RATE, 100, Duration.ofMillis(500)),
+          client,
           () -> false);
     }
   }
