@@ -22,6 +22,9 @@ public interface EngineSnapshot {
   /** Returns the live document with {@code id} in one of {@code partitions}, if there is one. */
   @Nullable DocumentState getDocument(String id, Predicate<PartitionId> partitions);
 
+  /** Hints that the sources of {@code hits}, at most about 64, are read next. */
+  default void prefetchSources(List<DocumentAddress> hits) {}
+
   /** Returns the number of live documents in all partitions. */
   long getLiveDocumentCount();
 

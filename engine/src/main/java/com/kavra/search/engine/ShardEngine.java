@@ -3,6 +3,7 @@ package com.kavra.search.engine;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * replicas agree. Futures complete on a background thread.
  */
 public interface ShardEngine extends AutoCloseable {
+  /** The most writes whose data stays in the processor's cache until they are applied. */
+  int PREFETCH_COUNT = 64;
+
   /** Uses {@code schema}, an extension of the current one, for later writes. */
   void setSchema(IndexSchema schema);
 
@@ -24,6 +28,9 @@ public interface ShardEngine extends AutoCloseable {
    * @param timestampMillis the log entry's time, which a tombstone keeps
    */
   OperationOutcome apply(PartitionId partition, WriteOperation operation, long timestampMillis);
+
+  /** Hints that {@code operations}, at most {@link #PREFETCH_COUNT}, are applied next. */
+  default void prefetch(List<WriteOperation> operations) {}
 
   /** Returns the one of {@code partitions} that holds {@code id} or its tombstone, if any does. */
   @Nullable PartitionId findPartition(String id, Predicate<PartitionId> partitions);

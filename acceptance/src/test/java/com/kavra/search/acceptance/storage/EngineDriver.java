@@ -24,6 +24,8 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -117,10 +119,18 @@ final class EngineDriver implements AutoCloseable {
 
   private void applyBatch(BinaryReader batch) {
     while (batch.getRemainingBytes() > 0) {
-      PartitionId partition = new PartitionId(0, batch.readVarInt());
-      OperationOutcome outcome = engine.apply(partition, WriteOperation.CODEC.read(batch), 1);
-      if (outcome instanceof OperationOutcome.Failure failure) {
-        throw failure.error();
+      List<PartitionId> partitions = new ArrayList<>();
+      List<WriteOperation> operations = new ArrayList<>();
+      while (batch.getRemainingBytes() > 0 && operations.size() < ShardEngine.PREFETCH_COUNT) {
+        partitions.add(new PartitionId(0, batch.readVarInt()));
+        operations.add(WriteOperation.CODEC.read(batch));
+      }
+      engine.prefetch(operations);
+      for (int i = 0; i < operations.size(); i++) {
+        if (engine.apply(partitions.get(i), operations.get(i), 1)
+            instanceof OperationOutcome.Failure failure) {
+          throw failure.error();
+        }
       }
     }
     engine.createSnapshot().release();

@@ -7,12 +7,15 @@ import com.kavra.search.benchmark.workload.RowDirectory;
 import com.kavra.search.benchmark.workload.Update;
 import com.kavra.search.benchmark.workload.UpdateGenerator;
 import com.kavra.search.benchmark.workload.UpdateMix;
+import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.storage.EngineSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -26,6 +29,7 @@ final class StorageCostTest {
   private static final int LISTING_COUNT = Integer.getInteger("kavra.listing.count", 2_000_000);
   private static final int MIXED_ROUND_COUNT = Integer.getInteger("kavra.round.count", 3);
   private static final int FETCH_COUNT = 1_000_000;
+  private static final int HITS_PER_PAGE = 20;
 
   @Test
   void measureCosts(@TempDir Path directory) throws IOException {
@@ -79,8 +83,15 @@ final class StorageCostTest {
             .toArray();
     long fetchedBytes = 0;
     long startNanos = EngineDriver.getThreadCpuNanos();
-    for (int document : documents) {
-      fetchedBytes += leaf.getSource(document).length + leaf.getId(document).length();
+    for (int start = 0; start < FETCH_COUNT; start += HITS_PER_PAGE) {
+      List<DocumentAddress> hits = new ArrayList<>();
+      for (int i = start; i < start + HITS_PER_PAGE; i++) {
+        hits.add(new DocumentAddress(0, documents[i]));
+      }
+      snapshot.prefetchSources(hits);
+      for (DocumentAddress hit : hits) {
+        fetchedBytes += leaf.getSource(hit.document()).length + leaf.getId(hit.document()).length();
+      }
     }
     long elapsedNanos = EngineDriver.getThreadCpuNanos() - startNanos;
     snapshot.release();

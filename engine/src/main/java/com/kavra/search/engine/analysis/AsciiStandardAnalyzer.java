@@ -14,6 +14,7 @@ final class AsciiStandardAnalyzer {
   private static final int MAX_TOKEN_LENGTH = 255;
 
   private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
 
   private static final int LETTER = 1;
   private static final int DIGIT = 2;
@@ -33,11 +34,7 @@ final class AsciiStandardAnalyzer {
     if (bytes.length != text.length() || mayHaveLongToken(bytes)) {
       return false;
     }
-    for (int i = 0; i < bytes.length; i++) {
-      int character = bytes[i];
-      // Adds 32 to A to Z. Free of branches, so that the loop is vectorized.
-      bytes[i] = (byte) (character | ((('A' - 1 - character) & (character - 'Z' - 1)) >> 8 & 32));
-    }
+    convertToLowerCase(bytes);
     int position = 0;
     while (position < bytes.length) {
       int start = position;
@@ -66,6 +63,18 @@ final class AsciiStandardAnalyzer {
     return true;
   }
 
+  /** Adds 32 to A to Z, 8 bytes at a time. */
+  private static void convertToLowerCase(byte[] bytes) {
+    int offset = 0;
+    for (; offset + Long.BYTES <= bytes.length; offset += Long.BYTES) {
+      long word = (long) BitUtil.VH_LE_LONG.get(bytes, offset);
+      BitUtil.VH_LE_LONG.set(bytes, offset, word | findBytesInRange(word, 'A', 'Z') >>> 2);
+    }
+    for (; offset < bytes.length; offset++) {
+      bytes[offset] |= (byte) (findBytesInRange(bytes[offset], 'A', 'Z') >>> 2);
+    }
+  }
+
   /** Counts up to 16 lowercase letters with no branch on the text. Returns 0 near the end. */
   private static int countLeadingLetters(byte[] bytes, int start) {
     if (start + 2 * Long.BYTES >= bytes.length) {
@@ -76,10 +85,13 @@ final class AsciiStandardAnalyzer {
     return firstCount + (secondCount & -(firstCount / Long.BYTES));
   }
 
-  /** Each addition sets a byte's high bit if the byte is at least 'a', or above 'z'. */
   private static int countLeadingLetters(long word) {
-    long letters = (word + (0x80 - 'a') * EACH_BYTE) & ~(word + (0x7F - 'z') * EACH_BYTE);
-    return Long.numberOfTrailingZeros(~letters & 0x80 * EACH_BYTE) / Byte.SIZE;
+    return Long.numberOfTrailingZeros(findBytesInRange(word, 'a', 'z') ^ HIGH_BITS) / Byte.SIZE;
+  }
+
+  /** Returns the high bit of each of 8 ASCII bytes that is from {@code first} to {@code last}. */
+  private static long findBytesInRange(long word, char first, char last) {
+    return (word + (0x80 - first) * EACH_BYTE) & ~(word + (0x7F - last) * EACH_BYTE) & HIGH_BITS;
   }
 
   private static boolean joinsNeighbors(byte[] bytes, int position) {

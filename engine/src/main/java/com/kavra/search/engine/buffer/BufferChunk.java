@@ -4,6 +4,7 @@ import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.FileFormat;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.Prefetch;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -116,6 +117,22 @@ public final class BufferChunk implements LeafContent {
   @Override
   public int findDocument(DocumentKey key, int documentCount, IntPredicate filter) {
     return documents.find(key, documentCount, filter);
+  }
+
+  @Override
+  public void guessDocuments(long[] idHashes, int[] guessedDocuments) {
+    documents.guessDocuments(idHashes, guessedDocuments);
+  }
+
+  @Override
+  public long touchSourceRecord(int document) {
+    byte[] sourceRecord = readSourceRecord(document);
+    int limit = Math.min(sourceRecord.length, Prefetch.RECORD_BYTES);
+    long sum = 0;
+    for (int offset = 0; offset < limit; offset += Prefetch.LINE_BYTES) {
+      sum += sourceRecord[offset];
+    }
+    return sum;
   }
 
   @Override

@@ -93,8 +93,8 @@ public final class BufferField implements FieldLengths, TokenSink {
   }
 
   /** Loads what reading a range of {@code termIds} will need, with the cache misses overlapped. */
-  int prefetchTerms(int[] termIds, int from, int to) {
-    int sum = lists.prefetchLists(termIds, from, to);
+  int touchTerms(int[] termIds, int from, int to) {
+    int sum = lists.touchLists(termIds, from, to);
     for (int i = from; i < to; i++) {
       sum += (int) terms.getSortPrefix(termIds[i]);
     }

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.leaf.ByteStringTable;
+import com.kavra.search.engine.leaf.Prefetch;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.PostingsEnum;
@@ -27,10 +28,6 @@ final class BufferTermsEnum extends BaseTermsEnum {
   private int sortedIndex = -1;
 
   private boolean isAfterExactSeek;
-
-  /** Keeps the compiler from removing the loads that warm the cache. */
-  @SuppressWarnings("unused")
-  private int prefetchSink;
 
   BufferTermsEnum(BufferField field, int documentCount) {
     this.field = field;
@@ -64,7 +61,7 @@ final class BufferTermsEnum extends BaseTermsEnum {
     int nextIndex = sortedIndex + 1;
     if (nextIndex % PREFETCH_DISTANCE == 0) {
       int limit = Math.min(sortedIds.length, nextIndex + PREFETCH_DISTANCE);
-      prefetchSink = field.prefetchTerms(sortedIds, nextIndex, limit);
+      Prefetch.consume(field.touchTerms(sortedIds, nextIndex, limit));
     }
     return moveTo(nextIndex) ? term() : null;
   }

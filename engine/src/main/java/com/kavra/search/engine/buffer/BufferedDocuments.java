@@ -86,6 +86,13 @@ final class BufferedDocuments {
     }
   }
 
+  /** See {@link LeafContent#guessDocuments}. */
+  void guessDocuments(long[] idHashes, int[] documents) {
+    Table current = table;
+    current.layout.guessDocuments(
+        slot -> (int) SLOT.getAcquire(current.slots, slot), idHashes, documents);
+  }
+
   long getMemoryBytes() {
     return memoryBytes;
   }

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.buffer;
 
+import com.kavra.search.engine.leaf.Prefetch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -26,10 +27,6 @@ final class PostingsLists {
   private final SlicePool pool;
   private volatile int[] headers = new int[0];
 
-  /** Keeps the compiler from removing the loads that warm the cache. */
-  @SuppressWarnings("unused")
-  private int prefetchSink;
-
   PostingsLists(SlicePool pool) {
     this.pool = pool;
   }
@@ -38,8 +35,8 @@ final class PostingsLists {
   void appendAll(int[] tokens, int length) {
     for (int start = 0; start < length; start += 2 * PREFETCH_DISTANCE) {
       int end = Math.min(length, start + 2 * PREFETCH_DISTANCE);
-      prefetchSink = prefetchHeaders(tokens, start, end, 2);
-      prefetchSink = prefetchSlices(tokens, start, end, 2, WRITE_ADDRESS);
+      Prefetch.consume(touchHeaders(tokens, start, end, 2));
+      Prefetch.consume(touchSlices(tokens, start, end, 2, WRITE_ADDRESS));
       for (int i = start; i < end; i += 2) {
         append(tokens[i], tokens[i + 1]);
       }
@@ -47,9 +44,8 @@ final class PostingsLists {
   }
 
   /** Loads the start of the lists of a range of {@code termIds}. The result has no meaning. */
-  int prefetchLists(int[] termIds, int from, int to) {
-    return prefetchHeaders(termIds, from, to, 1)
-        + prefetchSlices(termIds, from, to, 1, FIRST_ADDRESS);
+  int touchLists(int[] termIds, int from, int to) {
+    return touchHeaders(termIds, from, to, 1) + touchSlices(termIds, from, to, 1, FIRST_ADDRESS);
   }
 
   void append(int termId, int entry) {
@@ -93,7 +89,7 @@ final class PostingsLists {
     return (long) headers.length * Integer.BYTES;
   }
 
-  private int prefetchHeaders(int[] termIds, int from, int to, int stride) {
+  private int touchHeaders(int[] termIds, int from, int to, int stride) {
     int[] current = headers;
     int sum = 0;
     for (int i = from; i < to; i += stride) {
@@ -103,7 +99,7 @@ final class PostingsLists {
     return sum;
   }
 
-  private int prefetchSlices(int[] termIds, int from, int to, int stride, int addressField) {
+  private int touchSlices(int[] termIds, int from, int to, int stride, int addressField) {
     int[] current = headers;
     int sum = 0;
     for (int i = from; i < to; i += stride) {

@@ -77,6 +77,20 @@ public final class LeafColumns {
     }
   }
 
+  /** Loads what every write reads into the processor's cache. The result has no meaning. */
+  public long touchStatusAndRevision(int document) {
+    return liveDocuments.touch(document) + revisions.touch(document * 2);
+  }
+
+  /** Loads what splicing reads first into the processor's cache. The result has no meaning. */
+  public long touchLiteralFormats(int document) {
+    long sum = 0;
+    for (MutableColumn column : columnsByOrdinal) {
+      sum += column == null ? 0 : column.touchLiteralFormat(document);
+    }
+    return sum;
+  }
+
   public VersionedBits getLiveDocuments() {
     return liveDocuments;
   }

@@ -84,6 +84,20 @@ public final class MutableColumn {
     return (int) (word >>> (document * FORMAT_BITS)) & FORMAT_MASK;
   }
 
+  /** Loads what {@link #update} reads into the processor's cache. The result has no meaning. */
+  public long touch(int document) {
+    long[] currentBounds = bounds;
+    int index = (document >>> BLOCK_SHIFT) * 2;
+    return flatValues.touch(document)
+        + literalFormats.touch(document / FORMATS_PER_WORD)
+        + (index < currentBounds.length ? currentBounds[index] : 0);
+  }
+
+  /** Loads the literal format into the processor's cache. The result has no meaning. */
+  long touchLiteralFormat(int document) {
+    return literalFormats.touch(document / FORMATS_PER_WORD);
+  }
+
   /** Replaces the flat value of a document that has one. */
   public void update(int document, long value, int literalFormat) {
     widenBounds(document, value);

@@ -74,6 +74,14 @@ public final class VersionedArray {
     return current.heads[index >>> blockShift] < version ? value : openReader(version).get(index);
   }
 
+  /** Loads an entry and its head into the processor's cache. The result has no meaning. */
+  public long touch(int index) {
+    Storage current = storage;
+    return index < current.getCapacity()
+        ? current.get(index) + current.heads[index >>> blockShift]
+        : 0;
+  }
+
   /** Changes an entry that snapshots may read. */
   public void set(int index, long value) {
     Storage current = reserve(index, value);

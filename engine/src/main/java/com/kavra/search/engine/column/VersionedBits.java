@@ -16,6 +16,10 @@ public final class VersionedBits {
     return (words.get(document >>> 6, version) >>> document & 1) != 0;
   }
 
+  long touch(int document) {
+    return words.touch(document >>> 6);
+  }
+
   /** Returns the first member at or after {@code document} and below {@code limit}, else -1. */
   public int findNext(int document, int limit) {
     for (int next = document; next < limit; next = (next | 63) + 1) {

@@ -22,9 +22,6 @@ public final class ByteStringBatch {
   byte[] bytes = new byte[256];
   int count;
 
-  /** Keeps the compiler from removing the loads that warm the cache. */
-  long prefetchSink;
-
   private int byteCount;
 
   /** Adds a string, and returns its index. The batch must not be full. */

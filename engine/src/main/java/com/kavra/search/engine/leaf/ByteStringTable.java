@@ -105,14 +105,13 @@ public final class ByteStringTable {
     return (long) slots.length * Long.BYTES + bytes.length + (long) offsets.length * Integer.BYTES;
   }
 
-  /** No load here depends on another or on a branch, so the processor runs many at once. */
   private void prefetch(ByteStringBatch batch) {
     long[] table = slots;
     long sum = 0;
     for (int i = 0; i < batch.count; i++) {
       sum += table[getFirstIndex(batch.hashes[i], table) + 1];
     }
-    batch.prefetchSink = sum;
+    Prefetch.consume(sum);
   }
 
   private int find(ByteStringBatch batch, int i) {

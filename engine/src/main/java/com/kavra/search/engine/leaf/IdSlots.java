@@ -1,5 +1,7 @@
 package com.kavra.search.engine.leaf;
 
+import java.util.function.IntUnaryOperator;
+
 /**
  * The layout of a leaf's id table: open addressing with linear probing, one int a slot. The low
  * bits of an entry hold a document number plus 1, and the other bits a fingerprint of the id's
@@ -33,6 +35,26 @@ public record IdSlots(int slotCount, int documentMask) {
     return ((entry ^ (int) idHash) & ~documentMask) == 0;
   }
 
+  /**
+   * Implements {@link LeafContent#guessDocuments} for a table whose slots {@code entries} reads.
+   */
+  public void guessDocuments(IntUnaryOperator entries, long[] idHashes, int[] documents) {
+    // A loop of its own, so that the cache misses overlap.
+    for (int i = 0; i < idHashes.length; i++) {
+      documents[i] = entries.applyAsInt(getFirstSlot(idHashes[i]));
+    }
+    for (int i = 0; i < idHashes.length; i++) {
+      int entry = documents[i];
+      int slot = getFirstSlot(idHashes[i]);
+      while (entry != EMPTY && !matchesFingerprint(entry, idHashes[i])) {
+        slot = getNextSlot(slot);
+        entry = entries.applyAsInt(slot);
+      }
+      documents[i] = getDocument(entry);
+    }
+  }
+
+  /** Returns the document of an entry, which is {@link LeafContent#NOT_FOUND} for an empty one. */
   public int getDocument(int entry) {
     return (entry & documentMask) - 1;
   }

@@ -28,6 +28,12 @@ public interface LeafContent {
   /** Returns a document with {@code key} that {@code filter} accepts, or {@link #NOT_FOUND}. */
   int findDocument(DocumentKey key, int documentCount, IntPredicate filter);
 
+  /** Sets each of {@code documents} to one that probably has that id hash, or to NOT_FOUND. */
+  void guessDocuments(long[] idHashes, int[] documents);
+
+  /** Loads a source record into the cache. See {@link Prefetch}. */
+  long touchSourceRecord(int document);
+
   byte[] getId(int document);
 
   long getIdHash(int document);

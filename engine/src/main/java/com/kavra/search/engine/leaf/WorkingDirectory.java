@@ -7,8 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.MMapDirectory;
-import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -32,9 +30,7 @@ public final class WorkingDirectory {
 
   /** Returns a Lucene view of {@code path}, which is created if necessary. */
   public static Directory openDirectory(Path path) throws IOException {
-    MMapDirectory directory = new MMapDirectory(path, NoLockFactory.INSTANCE);
-    directory.setGroupingFunction(MMapDirectory.NO_GROUPING);
-    return directory;
+    return new LargeWriteDirectory(path);
   }
 
   public Directory getDirectory() {

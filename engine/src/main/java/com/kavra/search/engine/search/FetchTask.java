@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.highlight.Highlighter;
@@ -14,13 +15,17 @@ import java.util.Map;
 
 /** Reads the stored data of hits, and highlights it. */
 final class FetchTask implements ResumableTask<List<FetchedDocument>> {
+  private static final int PREFETCH_COUNT = 32;
+
   private final CompiledSearch search;
+  private final EngineSnapshot snapshot;
   private final List<Leaf> leaves;
   private final List<RankedHit> hits;
   private final List<FetchedDocument> documents;
 
   FetchTask(CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits) {
     this.search = search;
+    this.snapshot = snapshot;
     this.leaves = snapshot.getLeaves();
     this.hits = hits;
     this.documents = new ArrayList<>(hits.size());
@@ -30,6 +35,9 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   public boolean run(TimeSlice slice) {
     int documentsPerStep = search.getHighlighter() == null ? 16 : 1;
     while (documents.size() < hits.size()) {
+      if (documents.size() % PREFETCH_COUNT == 0 && search.getRequest().source().fetch()) {
+        prefetchSources(documents.size());
+      }
       documents.add(fetchDocument(hits.get(documents.size()).address()));
       if (documents.size() % documentsPerStep == 0 && slice.isExpired()) {
         break;
@@ -41,6 +49,16 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   @Override
   public List<FetchedDocument> getResult() {
     return documents;
+  }
+
+  private void prefetchSources(int firstIndex) {
+    List<DocumentAddress> addresses = new ArrayList<>(PREFETCH_COUNT);
+    for (int i = firstIndex; i < Math.min(hits.size(), firstIndex + PREFETCH_COUNT); i++) {
+      long address = hits.get(i).address();
+      addresses.add(
+          new DocumentAddress(TopHits.getLeafIndex(address), TopHits.getDocument(address)));
+    }
+    snapshot.prefetchSources(addresses);
   }
 
   private FetchedDocument fetchDocument(long address) {

@@ -10,6 +10,7 @@ import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.FileFormat;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.Prefetch;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.Closeable;
@@ -105,7 +106,7 @@ public final class Segment implements LeafContent {
   @Override
   public int findDocument(DocumentKey key, int documentCount, IntPredicate filter) {
     for (int slot = idSlots.getFirstSlot(key.hash()); ; slot = idSlots.getNextSlot(slot)) {
-      int entry = documents.readInt(idTableOffset + (long) slot * Integer.BYTES);
+      int entry = readIdEntry(slot);
       if (entry == IdSlots.EMPTY) {
         return NOT_FOUND;
       }
@@ -116,6 +117,24 @@ public final class Segment implements LeafContent {
         return document;
       }
     }
+  }
+
+  @Override
+  public void guessDocuments(long[] idHashes, int[] guessedDocuments) {
+    idSlots.guessDocuments(this::readIdEntry, idHashes, guessedDocuments);
+  }
+
+  @Override
+  public long touchSourceRecord(int document) {
+    long start = documents.readLong(document * rowWidth) >>> ID_LENGTH_BITS;
+    long end = documents.readLong((document + 1) * rowWidth) >>> ID_LENGTH_BITS;
+    long sum = 0;
+    for (long offset = start;
+        offset < start + Prefetch.RECORD_BYTES;
+        offset += Prefetch.LINE_BYTES) {
+      sum += source.readUnsignedByte(Math.min(offset, end));
+    }
+    return sum;
   }
 
   @Override
@@ -203,6 +222,10 @@ public final class Segment implements LeafContent {
     long start = (location >>> ID_LENGTH_BITS) + (idLength > metadata.idWidth() ? idLength : 0);
     long end = documents.readLong((document + 1) * rowWidth) >>> ID_LENGTH_BITS;
     return source.readBytes(start, (int) (end - start) + SourceDictionary.PADDING_BYTES);
+  }
+
+  private int readIdEntry(int slot) {
+    return documents.readInt(idTableOffset + (long) slot * Integer.BYTES);
   }
 
   private static int getIdLength(long location) {

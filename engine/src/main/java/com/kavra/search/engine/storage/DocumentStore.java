@@ -29,7 +29,10 @@ final class DocumentStore {
     /** The document has no single value to overwrite in one of the fields. */
     NOT_UPDATABLE,
     DIFFERENT,
-    EQUAL
+
+    /** The values are equal, but the JSON that they came from may not be. */
+    EQUAL_VALUES,
+    EQUAL_LITERALS
   }
 
   private final LeafSet leaves;
@@ -109,16 +112,22 @@ final class DocumentStore {
 
   ColumnComparison compareColumns(CurrentDocument current, List<ColumnValue> values) {
     LeafColumns columns = current.leaf().getColumns();
-    boolean isEqual = true;
+    boolean hasEqualValues = true;
+    boolean hasEqualFormats = true;
     for (ColumnValue value : values) {
       MutableColumn column = columns.getColumn(value.fieldOrdinal());
       long oldValue = column == null ? ABSENT : column.getFlatValue(current.document(), LATEST);
-      if (oldValue == ABSENT) {
+      if (column == null || oldValue == ABSENT) {
         return ColumnComparison.NOT_UPDATABLE;
       }
-      isEqual &= oldValue == value.value();
+      hasEqualValues &= oldValue == value.value();
+      hasEqualFormats &=
+          column.getLiteralFormat(current.document(), LATEST) == value.literalFormat();
     }
-    return isEqual ? ColumnComparison.EQUAL : ColumnComparison.DIFFERENT;
+    if (!hasEqualValues) {
+      return ColumnComparison.DIFFERENT;
+    }
+    return hasEqualFormats ? ColumnComparison.EQUAL_LITERALS : ColumnComparison.EQUAL_VALUES;
   }
 
   /** Overwrites values that {@link #compareColumns} found updatable. */

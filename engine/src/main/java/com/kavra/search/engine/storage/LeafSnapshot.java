@@ -7,6 +7,7 @@ import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.Prefetch;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -83,6 +84,20 @@ final class LeafSnapshot implements EngineSnapshot {
     return address == null
         ? null
         : views.get(address.leafIndex()).getDocumentState(address.document());
+  }
+
+  @Override
+  public void prefetchSources(List<DocumentAddress> hits) {
+    long sum = 0;
+    for (DocumentAddress hit : hits) {
+      sum += views.get(hit.leafIndex()).getPartitionOrdinal(hit.document());
+    }
+    for (DocumentAddress hit : hits) {
+      OpenLeaf leaf = views.get(hit.leafIndex()).getOpenLeaf();
+      sum += leaf.getContent().touchSourceRecord(hit.document());
+      sum += leaf.getColumns().touchLiteralFormats(hit.document());
+    }
+    Prefetch.consume(sum);
   }
 
   @Override

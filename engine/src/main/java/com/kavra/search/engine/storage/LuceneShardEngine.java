@@ -33,6 +33,9 @@ final class LuceneShardEngine implements ShardEngine {
   /** Enough to know when a snapshot is closed, without keeping its leaves reachable. */
   private record OpenVersion(long version, ReferenceCount references) {}
 
+  /** Fewer writes have too few cache misses to overlap. */
+  private static final int MIN_PREFETCH_COUNT = 4;
+
   private final EngineContext context;
   private final LeafSet leaves;
   private final PartitionTotals totals = new PartitionTotals();
@@ -80,6 +83,13 @@ final class LuceneShardEngine implements ShardEngine {
       PartitionId partition, WriteOperation operation, long timestampMillis) {
     PartitionCounters counters = totals.getOrCreate(partition.toOrdinal());
     return OperationApplier.apply(store, counters, operation, timestampMillis);
+  }
+
+  @Override
+  public void prefetch(List<WriteOperation> operations) {
+    if (operations.size() >= MIN_PREFETCH_COUNT) {
+      WritePrefetcher.prefetch(leaves.getLeaves(), operations);
+    }
   }
 
   @Override

@@ -88,21 +88,30 @@ final class OperationApplier {
         operation.columnValues().isEmpty()
             ? ColumnComparison.NOT_UPDATABLE
             : store.compareColumns(current, operation.columnValues());
-    if (comparison != ColumnComparison.DIFFERENT) {
-      // Equal column values can come from different JSON values, so the source decides.
-      SourceMerger.Result merged =
-          SourceMerger.merge(current.readSource(store.getMapping()), update.patch());
-      if (update.detectNoop() && !merged.isChanged()) {
-        return new OperationOutcome.Success(
-            WriteResult.NOOP, current.getVersion(), current.getSequenceNumber());
-      }
-      if (comparison == ColumnComparison.NOT_UPDATABLE) {
-        return replaceDocument(merged.json(), version);
-      }
+    if (comparison == ColumnComparison.NOT_UPDATABLE) {
+      SourceMerger.Result merged = mergePatch(current, update);
+      return update.detectNoop() && !merged.isChanged()
+          ? createNoop(current)
+          : replaceDocument(merged.json(), version);
+    }
+    if (update.detectNoop()
+        && comparison != ColumnComparison.DIFFERENT
+        && (comparison == ColumnComparison.EQUAL_LITERALS
+            || !mergePatch(current, update).isChanged())) {
+      return createNoop(current);
     }
     long seqNo = partition.takeSequenceNumber();
     store.updateColumns(current, operation.columnValues(), version, seqNo);
     return new OperationOutcome.Success(WriteResult.UPDATED, version, seqNo);
+  }
+
+  private SourceMerger.Result mergePatch(CurrentDocument document, WriteAction.Update update) {
+    return SourceMerger.merge(document.readSource(store.getMapping()), update.patch());
+  }
+
+  private static OperationOutcome createNoop(CurrentDocument document) {
+    return new OperationOutcome.Success(
+        WriteResult.NOOP, document.getVersion(), document.getSequenceNumber());
   }
 
   private OperationOutcome replaceDocument(byte[] source, long version) {

@@ -53,10 +53,19 @@ final class WriteApplier {
     }
     BinaryReader writes = new BinaryReader(batch.encodedWrites());
     BinaryWriter results = new BinaryWriter(batch.writeCount() * 12);
-    for (int i = 0; i < batch.writeCount(); i++) {
-      PartitionId firstPartition = PartitionId.fromOrdinal(writes.readVarInt());
-      ItemResult.CODEC.write(
-          results, routeWrite(entry, firstPartition, WriteOperation.CODEC.read(writes)));
+    for (int start = 0; start < batch.writeCount(); start += ShardEngine.PREFETCH_COUNT) {
+      int count = Math.min(ShardEngine.PREFETCH_COUNT, batch.writeCount() - start);
+      List<PartitionId> firstPartitions = new ArrayList<>(count);
+      List<WriteOperation> operations = new ArrayList<>(count);
+      for (int i = 0; i < count; i++) {
+        firstPartitions.add(PartitionId.fromOrdinal(writes.readVarInt()));
+        operations.add(WriteOperation.CODEC.read(writes));
+      }
+      engine.prefetch(operations);
+      for (int i = 0; i < count; i++) {
+        ItemResult.CODEC.write(
+            results, routeWrite(entry, firstPartitions.get(i), operations.get(i)));
+      }
     }
     return new BatchResult(BatchResult.Status.APPLIED, results.toByteArray());
   }

@@ -1,0 +1,81 @@
+package com.kavra.search.engine.leaf;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
+import org.apache.lucene.store.OutputStreamIndexOutput;
+
+/**
+ * A memory-mapped directory that writes in aligned blocks of 2 MiB, where Lucene writes 8 KiB.
+ * Recent Linux file systems then cache the file in huge pages, which makes writing cheaper and
+ * saves a TLB miss on each random read. See journal/storage-speed.md.
+ */
+final class LargeWriteDirectory extends MMapDirectory {
+  private static final int BLOCK_BYTES = 2 << 20;
+  private static final int CHECKSUM_BUFFER_BYTES = 16 << 10;
+
+  LargeWriteDirectory(Path path) throws IOException {
+    super(path, NoLockFactory.INSTANCE);
+    setGroupingFunction(NO_GROUPING);
+  }
+
+  @Override
+  public IndexOutput createOutput(String name, IOContext context) throws IOException {
+    Path path = getDirectory().resolve(name);
+    OutputStream stream = new BlockStream(FileChannel.open(path, CREATE_NEW, WRITE));
+    return new OutputStreamIndexOutput(path.toString(), name, stream, CHECKSUM_BUFFER_BYTES);
+  }
+
+  /** Ignores {@code flush}, which would break the alignment. */
+  private static final class BlockStream extends OutputStream {
+    private final FileChannel channel;
+    private ByteBuffer block = ByteBuffer.allocate(CHECKSUM_BUFFER_BYTES);
+
+    BlockStream(FileChannel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      for (int copiedCount = 0; copiedCount < length; ) {
+        if (!block.hasRemaining() && block.capacity() < BLOCK_BYTES) {
+          block = ByteBuffer.allocate(BLOCK_BYTES).put(block.flip());
+        } else if (!block.hasRemaining()) {
+          writeBlock();
+        }
+        int count = Math.min(length - copiedCount, block.remaining());
+        block.put(bytes, offset + copiedCount, count);
+        copiedCount += count;
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (channel) {
+        writeBlock();
+      }
+    }
+
+    private void writeBlock() throws IOException {
+      block.flip();
+      while (block.hasRemaining()) {
+        channel.write(block);
+      }
+      block.clear();
+    }
+  }
+}
