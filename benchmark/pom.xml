@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-engine</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
