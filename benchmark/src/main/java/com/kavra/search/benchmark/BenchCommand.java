@@ -8,7 +8,9 @@ import com.kavra.search.benchmark.check.ModelComparison;
 import com.kavra.search.benchmark.deployment.CoreList;
 import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.deployment.SearchSystem;
+import com.kavra.search.benchmark.engine.BacklogBenchCommand;
 import com.kavra.search.benchmark.engine.EngineBenchCommand;
+import com.kavra.search.benchmark.engine.StorageBenchCommand;
 import com.kavra.search.benchmark.load.LoadGenerator;
 import com.kavra.search.benchmark.load.LoadSettings;
 import com.kavra.search.benchmark.load.Variant;
@@ -47,7 +49,7 @@ import picocli.CommandLine.TypeConversionException;
 /** {@code kavra bench}: launches or finds a cluster, loads it, times it and checks its answers. */
 @Command(
     name = "bench",
-    subcommands = EngineBenchCommand.class,
+    subcommands = {EngineBenchCommand.class, StorageBenchCommand.class, BacklogBenchCommand.class},
     sortOptions = false,
     description =
         "Measures Kavra Search or OpenSearch under marketplace traffic, and checks the answers.",

@@ -4,16 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.kavra.search.benchmark.http.Json;
 import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Update;
 import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.storage.EngineSettings;
 import com.kavra.search.engine.storage.LuceneEngineFactory;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
@@ -21,11 +22,18 @@ import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.MappingParser;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.BlockingQueue;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard engine of generated listings, confined to one thread. Flushes and merges run on that
@@ -40,57 +48,77 @@ final class EmbeddedShard implements AutoCloseable {
 
   private static final PartitionId PARTITION = new PartitionId(0, 0);
 
-  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  /** The mean CPU time of a write on the writer thread, and in flushes and merges. */
+  record WriteCost(double applyMicros, double indexingMicros) {}
+
+  private final Queue<Runnable> indexingTasks = new ArrayDeque<>();
+  private final Queue<Runnable> otherTasks = new ArrayDeque<>();
   private final Path workingDirectory;
   private final ShardEngine engine;
+  private boolean isIndexingPaused;
 
-  /** Opens the checkpoint of {@code listings} in {@code directory}, first creating it if needed. */
-  EmbeddedShard(Path directory, ListingGenerator listings) throws IOException {
-    Path checkpoint =
-        directory.resolve("listings-" + listings.getListingCount() + "-seed-" + listings.getSeed());
-    boolean isLoaded = Files.exists(checkpoint);
+  /** Opens an engine in a temporary subdirectory, empty unless {@code checkpoint} is given. */
+  EmbeddedShard(Path directory, @Nullable Path checkpoint, EngineSettings settings)
+      throws IOException {
     workingDirectory = Files.createTempDirectory(Files.createDirectories(directory), "working-");
     engine =
-        new LuceneEngineFactory(tasks::add, tasks::add, EngineSettings.createDefault())
+        new LuceneEngineFactory(indexingTasks::add, otherTasks::add, settings)
             .open(
-                workingDirectory.resolve("engine"),
-                isLoaded ? checkpoint : null,
-                SCHEMA,
-                tasks::add,
-                () -> {});
-    if (!isLoaded) {
-      for (int number = 0; number < listings.getListingCount(); number++) {
-        applyUpdate(new Update.Create(listings.generateListing(number)));
-        runPendingTasks();
-      }
-      Path partialCheckpoint = workingDirectory.resolve("checkpoint");
-      CompletableFuture<Void> completion = engine.writeCheckpoint(partialCheckpoint, new byte[0]);
-      runPendingTasks();
-      completion.join();
-      Files.move(partialCheckpoint, checkpoint);
-    }
+                workingDirectory.resolve("engine"), checkpoint, SCHEMA, otherTasks::add, () -> {});
   }
 
-  void applyUpdate(Update update) {
-    WriteOperation operation =
-        switch (update) {
-          case Update.Partial partial -> {
-            byte[] patch = partial.toDocJson().getBytes(UTF_8);
-            yield WriteOperation.createUpdate(
-                update.getId(),
-                new WriteAction.Update(patch, null, /* detectNoop= */ true),
-                WriteCondition.NONE,
-                DocumentParser.parse(SCHEMA.mapping(), patch));
-          }
-          case Update.Create create ->
-              WriteOperation.create(
-                  update.getId(),
-                  new WriteAction.Index(create.listing().toJson().getBytes(UTF_8)),
-                  WriteCondition.NONE);
-          case Update.Delete _ ->
-              WriteOperation.create(update.getId(), new WriteAction.Delete(), WriteCondition.NONE);
-        };
-    engine.apply(PARTITION, operation, 0);
+  /** Opens the checkpoint of {@code listings} in {@code directory}, first creating it if needed. */
+  static EmbeddedShard openLoaded(
+      Path directory, ListingGenerator listings, EngineSettings settings) throws IOException {
+    Path checkpoint =
+        directory.resolve("listings-" + listings.getListingCount() + "-seed-" + listings.getSeed());
+    if (!Files.exists(checkpoint)) {
+      try (EmbeddedShard shard =
+          new EmbeddedShard(directory, null, EngineSettings.createDefault())) {
+        shard.loadListings(listings, 0, listings.getListingCount());
+        Files.move(shard.writeCheckpoint(), checkpoint);
+      }
+    }
+    return new EmbeddedShard(directory, checkpoint, settings);
+  }
+
+  static long getThreadCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  ShardEngine getEngine() {
+    return engine;
+  }
+
+  void setIndexingPaused(boolean isPaused) {
+    isIndexingPaused = isPaused;
+  }
+
+  /** Creates the {@code count} listings that are numbered from {@code firstNumber}. */
+  WriteCost loadListings(ListingGenerator listings, long firstNumber, int count) {
+    PrimitiveIterator.OfLong numbers =
+        LongStream.range(firstNumber, firstNumber + count).iterator();
+    return applyUpdates(
+        count, () -> new Update.Create(listings.generateListing(numbers.nextLong())));
+  }
+
+  /** Applies {@code count} updates as a replica does: in encoded batches, each with a snapshot. */
+  WriteCost applyUpdates(int count, Supplier<Update> updates) {
+    long applyNanos = 0;
+    long indexingNanos = 0;
+    for (int start = 0; start < count; start += ShardEngine.PREFETCH_COUNT) {
+      List<byte[]> batch =
+          Stream.generate(updates)
+              .limit(Math.min(ShardEngine.PREFETCH_COUNT, count - start))
+              .map(update -> WriteOperation.CODEC.encode(createOperation(update)))
+              .toList();
+      long startNanos = getThreadCpuNanos();
+      applyBatch(batch);
+      long appliedNanos = getThreadCpuNanos();
+      applyNanos += appliedNanos - startNanos;
+      indexingNanos += runPendingTasks() ? getThreadCpuNanos() - appliedNanos : 0;
+    }
+    return new WriteCost((double) applyNanos / 1e3 / count, (double) indexingNanos / 1e3 / count);
   }
 
   /** Completes the flushes and merges that are due, and returns a snapshot. */
@@ -99,16 +127,61 @@ final class EmbeddedShard implements AutoCloseable {
     return engine.createSnapshot();
   }
 
+  /** Writes a checkpoint, which is deleted when this shard closes, and returns its directory. */
+  Path writeCheckpoint() {
+    Path checkpoint = workingDirectory.resolve("checkpoint");
+    CompletableFuture<Void> completion = engine.writeCheckpoint(checkpoint, new byte[0]);
+    runPendingTasks();
+    completion.join();
+    return checkpoint;
+  }
+
   @Override
   public void close() throws IOException {
     engine.close();
+    isIndexingPaused = false;
     runPendingTasks();
     MoreFiles.deleteRecursively(workingDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  private void runPendingTasks() {
-    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-      task.run();
+  private void applyBatch(List<byte[]> batch) {
+    List<WriteOperation> operations = batch.stream().map(WriteOperation.CODEC::decode).toList();
+    engine.prefetch(operations);
+    for (WriteOperation operation : operations) {
+      if (engine.apply(PARTITION, operation, 0) instanceof OperationOutcome.Failure failure) {
+        throw failure.error();
+      }
     }
+    engine.createSnapshot().release();
+  }
+
+  /** Returns whether there was a task. */
+  private boolean runPendingTasks() {
+    boolean hasRunTask = false;
+    while (!otherTasks.isEmpty() || (!isIndexingPaused && !indexingTasks.isEmpty())) {
+      (otherTasks.isEmpty() ? indexingTasks : otherTasks).remove().run();
+      hasRunTask = true;
+    }
+    return hasRunTask;
+  }
+
+  private static WriteOperation createOperation(Update update) {
+    return switch (update) {
+      case Update.Partial partial -> {
+        byte[] patch = partial.toDocJson().getBytes(UTF_8);
+        yield WriteOperation.createUpdate(
+            update.getId(),
+            new WriteAction.Update(patch, null, /* detectNoop= */ true),
+            WriteCondition.NONE,
+            DocumentParser.parse(SCHEMA.mapping(), patch));
+      }
+      case Update.Create create ->
+          WriteOperation.create(
+              update.getId(),
+              new WriteAction.Index(create.listing().toJson().getBytes(UTF_8)),
+              WriteCondition.NONE);
+      case Update.Delete _ ->
+          WriteOperation.create(update.getId(), new WriteAction.Delete(), WriteCondition.NONE);
+    };
   }
 }

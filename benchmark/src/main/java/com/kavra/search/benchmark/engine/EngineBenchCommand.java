@@ -1,7 +1,5 @@
 package com.kavra.search.benchmark.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Search;
 import com.kavra.search.benchmark.workload.SearchGenerator;
@@ -9,29 +7,12 @@ import com.kavra.search.benchmark.workload.UpdateGenerator;
 import com.kavra.search.benchmark.workload.UpdateMix;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
-import com.kavra.search.engine.search.CompiledSearch;
-import com.kavra.search.engine.search.LeafSearcher;
-import com.kavra.search.engine.search.SearchScope;
-import com.kavra.search.engine.search.SnapshotSearcher;
-import com.kavra.search.engine.search.StatisticsKey;
 import com.kavra.search.engine.search.cache.SearchCache;
-import com.kavra.search.engine.search.result.AggregationResult;
-import com.kavra.search.engine.search.result.FetchedDocument;
-import com.kavra.search.engine.search.result.QueryResult;
-import com.kavra.search.engine.search.result.ResultMerger;
-import com.kavra.search.model.IndexId;
-import com.kavra.search.model.search.SearchRequest;
-import com.kavra.search.model.search.SearchRequestParser;
+import com.kavra.search.engine.storage.EngineSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -48,8 +29,6 @@ import picocli.CommandLine.Spec;
         "Times searches in one shard engine inside this process, with updates in between.")
 public final class EngineBenchCommand implements Callable<Integer> {
   private static final int SEARCHES_PER_SNAPSHOT = 20;
-  private static final IndexId INDEX_ID = new IndexId(0);
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** The searches to send. */
   enum Mix {
@@ -87,36 +66,27 @@ public final class EngineBenchCommand implements Callable<Integer> {
   @Option(names = "--updates-per-search", description = "The updates applied before each search.")
   private int updatesPerSearch = 2;
 
-  private final SearchCache cache = SearchCache.createDefault();
-  private final SnapshotSearcher searcher = new LeafSearcher(cache);
-  private final Map<StatisticsKey, Long> statistics = new HashMap<>();
-
-  /** A hash of all answers, which must be the same for every version of the engine. */
-  private long answerHash;
-
   @Override
   public Integer call() throws IOException {
     ListingGenerator listings = new ListingGenerator(seed, listingCount);
     SearchGenerator searches = new SearchGenerator(listings, seed);
     UpdateGenerator updates = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, seed);
-    try (EmbeddedShard shard = new EmbeddedShard(directory, listings)) {
+    try (EmbeddedShard shard =
+        EmbeddedShard.openLoaded(directory, listings, EngineSettings.createDefault())) {
       EngineSnapshot snapshot = shard.createSnapshot();
-      searcher.visitStatistics(
-          EmbeddedShard.SCHEMA, snapshot, SearchScope.ALL_PARTITIONS, statistics::put);
+      EmbeddedSearcher searcher = new EmbeddedSearcher(snapshot);
       for (int round = 1; round <= roundCount; round++) {
         SearchTimings timings = new SearchTimings();
-        SearchCache.Statistics cacheBefore = cache.getStatistics();
+        SearchCache.Statistics cacheBefore = searcher.getCacheStatistics();
         for (int i = 0; i < searchCount; i++) {
           if (i % SEARCHES_PER_SNAPSHOT == 0) {
             snapshot.release();
-            for (int j = 0; j < SEARCHES_PER_SNAPSHOT * updatesPerSearch; j++) {
-              shard.applyUpdate(updates.generateUpdate());
-            }
+            shard.applyUpdates(SEARCHES_PER_SNAPSHOT * updatesPerSearch, updates::generateUpdate);
             snapshot = shard.createSnapshot();
           }
-          timeSearch(generateSearch(searches), snapshot, timings);
+          searcher.timeSearch(generateSearch(searches), snapshot, timings);
         }
-        printRound(round, snapshot, cacheBefore, timings);
+        printRound(round, searcher, snapshot, cacheBefore, timings);
       }
       snapshot.release();
     }
@@ -132,40 +102,13 @@ public final class EngineBenchCommand implements Callable<Integer> {
     };
   }
 
-  private void timeSearch(Search generated, EngineSnapshot snapshot, SearchTimings timings) {
-    byte[] json = generated.toJson().getBytes(UTF_8);
-    long startNanos = THREADS.getCurrentThreadCpuTime();
-    SearchRequest request = SearchRequestParser.parse(json);
-    CompiledSearch search = CompiledSearch.compile(request, INDEX_ID, EmbeddedShard.SCHEMA, 0);
-    long[] values =
-        search.getStatisticsKeys().stream()
-            .mapToLong(key -> statistics.getOrDefault(key, 0L))
-            .toArray();
-    long compiledNanos = THREADS.getCurrentThreadCpuTime();
-    SearchScope scope =
-        new SearchScope(SearchScope.ALL_PARTITIONS, request.trackTotalHitsUpTo(), true);
-    QueryResult result = searcher.startSearch(search, values, snapshot, scope).runToCompletion();
-    ResultMerger merger = new ResultMerger(request);
-    List<AggregationResult> aggregations = merger.reduceAggregations(result);
-    long queriedNanos = THREADS.getCurrentThreadCpuTime();
-    List<FetchedDocument> documents =
-        searcher.startFetch(search, snapshot, merger.getPage(result)).runToCompletion();
-    long fetchedNanos = THREADS.getCurrentThreadCpuTime();
-    timings.recordSearch(
-        generated,
-        compiledNanos - startNanos,
-        queriedNanos - compiledNanos,
-        fetchedNanos - queriedNanos);
-    answerHash =
-        answerHash * 31 + Objects.hash(merger.getTotalHits(result), aggregations.toString());
-    for (FetchedDocument document : documents) {
-      answerHash = answerHash * 31 + document.id().hashCode();
-    }
-  }
-
   private void printRound(
-      int round, EngineSnapshot snapshot, SearchCache.Statistics before, SearchTimings timings) {
-    SearchCache.Statistics after = cache.getStatistics();
+      int round,
+      EmbeddedSearcher searcher,
+      EngineSnapshot snapshot,
+      SearchCache.Statistics before,
+      SearchTimings timings) {
+    SearchCache.Statistics after = searcher.getCacheStatistics();
     long hitCount = after.hitCount() - before.hitCount();
     long lookupCount = hitCount + after.missCount() - before.missCount();
     PrintWriter output = spec.commandLine().getOut();
@@ -173,7 +116,7 @@ public final class EngineBenchCommand implements Callable<Integer> {
         Locale.ROOT,
         "Round %d: answer hash %016x, cache hits %.1f%%, cache %d MiB, leaves %s%n%s%n",
         round,
-        answerHash,
+        searcher.getAnswerHash(),
         100.0 * (double) hitCount / (double) Math.max(1, lookupCount),
         after.usedBytes() >> 20,
         snapshot.getLeaves().stream().map(Leaf::getMaxDocument).toList(),

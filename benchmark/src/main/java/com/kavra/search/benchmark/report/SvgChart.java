@@ -10,12 +10,15 @@ import java.util.Locale;
 import java.util.function.DoubleUnaryOperator;
 
 /** Draws line charts stacked on one x axis. It needs no fonts or display, unlike AWT libraries. */
-final class SvgChart {
-  record Point(double x, double y) {}
+public final class SvgChart {
+  /** One measurement. */
+  public record Point(double x, double y) {}
 
-  record Series(String name, List<Point> points) {}
+  /** One line of a panel. */
+  public record Series(String name, List<Point> points) {}
 
-  record Panel(String title, boolean isLogarithmic, List<Series> series) {}
+  /** Lines that share a y axis. */
+  public record Panel(String title, boolean isLogarithmic, List<Series> series) {}
 
   /** A range that is a whole number of steps. On a logarithmic axis it holds exponents. */
   private record Axis(double minimum, double step, int stepCount) {
@@ -37,7 +40,8 @@ final class SvgChart {
     }
   }
 
-  private static final List<String> COLORS = List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#777777");
+  private static final List<String> COLORS =
+      List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#777777");
   private static final int WIDTH = 880;
   private static final int PLOT_LEFT = 64;
   private static final int PLOT_WIDTH = 620;
@@ -50,7 +54,7 @@ final class SvgChart {
 
   private SvgChart() {}
 
-  static String renderChart(String xLabel, List<Panel> panels) {
+  public static String renderChart(String xLabel, List<Panel> panels) {
     SvgChart chart = new SvgChart();
     int height = panels.size() * PANEL_HEIGHT + 28;
     chart.append(
@@ -65,14 +69,16 @@ final class SvgChart {
             .max()
             .orElse(1);
     for (int index = 0; index < panels.size(); index++) {
-      chart.drawPanel(panels.get(index), Axis.createLinear(maximumX), index * PANEL_HEIGHT + TITLE_HEIGHT);
+      chart.drawPanel(
+          panels.get(index), Axis.createLinear(maximumX), index * PANEL_HEIGHT + TITLE_HEIGHT);
     }
     chart.drawText(PLOT_LEFT + PLOT_WIDTH / 2.0, height - 10, "text-anchor='middle'", xLabel);
     return chart.svg.append("</svg>\n").toString();
   }
 
   private void drawPanel(Panel panel, Axis xAxis, int top) {
-    List<Series> drawn = panel.series().stream().filter(series -> !series.points().isEmpty()).toList();
+    List<Series> drawn =
+        panel.series().stream().filter(series -> !series.points().isEmpty()).toList();
     DoubleSummaryStatistics range =
         drawn.stream()
             .flatMap(series -> series.points().stream())
@@ -83,12 +89,17 @@ final class SvgChart {
       return;
     }
     Axis yAxis =
-        panel.isLogarithmic() ? Axis.createLogarithmic(range.getMin(), range.getMax()) : Axis.createLinear(range.getMax());
+        panel.isLogarithmic()
+            ? Axis.createLogarithmic(range.getMin(), range.getMax())
+            : Axis.createLinear(range.getMax());
     drawGrid(xAxis, yAxis, panel.isLogarithmic(), top);
-    DoubleUnaryOperator scale = panel.isLogarithmic() ? y -> Math.log10(Math.max(MIN_LOGARITHMIC_VALUE, y)) : y -> y;
+    DoubleUnaryOperator scale =
+        panel.isLogarithmic() ? y -> Math.log10(Math.max(MIN_LOGARITHMIC_VALUE, y)) : y -> y;
     for (int index = 0; index < drawn.size(); index++) {
       String color = COLORS.get(index % COLORS.size());
-      append("<polyline fill='none' stroke='%s' stroke-width='2' stroke-linecap='round' points='", color);
+      append(
+          "<polyline fill='none' stroke='%s' stroke-width='2' stroke-linecap='round' points='",
+          color);
       for (Point point : drawn.get(index).points()) {
         append(
             "%.1f,%.1f",
@@ -96,7 +107,11 @@ final class SvgChart {
             top + PLOT_HEIGHT * (1 - yAxis.getFraction(scale.applyAsDouble(point.y()))));
       }
       append("'/>");
-      drawText(PLOT_LEFT + PLOT_WIDTH + 16, top + 12 + 18 * index, "fill='" + color + "'", drawn.get(index).name());
+      drawText(
+          PLOT_LEFT + PLOT_WIDTH + 16,
+          top + 12 + 18 * index,
+          "fill='" + color + "'",
+          drawn.get(index).name());
     }
   }
 
@@ -110,12 +125,18 @@ final class SvgChart {
       double y = top + PLOT_HEIGHT * (1 - (double) tick / yAxis.stepCount());
       double value = yAxis.minimum() + tick * yAxis.step();
       append("<path d='M%d %.1fh%d' stroke='#ddd'/>", PLOT_LEFT, y, PLOT_WIDTH);
-      drawText(PLOT_LEFT - 6, y + 4, "text-anchor='end'", formatTick(isLogarithmic ? Math.pow(10, value) : value));
+      drawText(
+          PLOT_LEFT - 6,
+          y + 4,
+          "text-anchor='end'",
+          formatTick(isLogarithmic ? Math.pow(10, value) : value));
     }
   }
 
   private void drawText(double x, double y, String attributes, String text) {
-    append("<text x='%.1f' y='%.1f' %s>%s</text>", x, y, attributes, XmlEscapers.xmlContentEscaper().escape(text));
+    append(
+        "<text x='%.1f' y='%.1f' %s>%s</text>",
+        x, y, attributes, XmlEscapers.xmlContentEscaper().escape(text));
   }
 
   private static String formatTick(double value) {

@@ -30,6 +30,9 @@ public final class BufferChunk implements LeafContent {
   /** The number of documents that a chunk can hold. */
   public static final int MAX_DOCUMENT_COUNT = Occurrences.MAX_DOCUMENT_COUNT;
 
+  /** The tail limit at which tokens never get postings. */
+  public static final int UNLIMITED_TAIL = Integer.MAX_VALUE;
+
   /** The extension of a chunk's only file. */
   public static final String EXTENSION = "buffer";
 
@@ -93,7 +96,7 @@ public final class BufferChunk implements LeafContent {
   /** Indexes the tails, once no document will be added. */
   public void freeze() {
     for (BufferField field : fieldsByOrdinal) {
-      if (field != null) {
+      if (field != null && maxTailTokenCount != UNLIMITED_TAIL) {
         field.invertTail(0);
       }
     }

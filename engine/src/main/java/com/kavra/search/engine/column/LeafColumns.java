@@ -3,7 +3,10 @@ package com.kavra.search.engine.column;
 import static com.kavra.search.engine.column.VersionedArray.ABSENT;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
+import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * thread may read, as of the {@code version} (an {@link UndoLog} position) of an open snapshot.
  */
 public final class LeafColumns {
+  private static final int END_OF_COLUMNS = -1;
+
   private final UndoLog undoLog;
   private final VersionedBits liveDocuments;
   private final VersionedBits tombstones;
@@ -174,8 +179,37 @@ public final class LeafColumns {
     return totalBytes;
   }
 
+  /** Writes the first {@code documentCount} documents as of log position {@code version}. */
+  public void writeTo(DataOutput output, int documentCount, long version) throws IOException {
+    output.writeVInt(documentCount);
+    liveDocuments.writeTo(output, documentCount, version);
+    tombstones.writeTo(output, documentCount, version);
+    VersionedArrayCodec.write(output, revisions, documentCount * 2, version);
+    for (int ordinal = 0; ordinal < getOrdinalLimit(); ordinal++) {
+      MutableColumn column = getColumn(ordinal);
+      if (column != null) {
+        output.writeZInt(ordinal);
+        column.writeTo(output, documentCount, version);
+      }
+    }
+    output.writeZInt(END_OF_COLUMNS);
+  }
+
+  /** Inverts {@link #writeTo}. */
+  public static LeafColumns readFrom(DataInput input, UndoLog undoLog) throws IOException {
+    int documentCount = input.readVInt();
+    LeafColumns columns = new LeafColumns(undoLog, documentCount);
+    columns.liveCount = columns.liveDocuments.readFrom(input, documentCount);
+    columns.tombstoneCount = columns.tombstones.readFrom(input, documentCount);
+    VersionedArrayCodec.read(input, columns.revisions);
+    for (int ordinal = input.readZInt(); ordinal != END_OF_COLUMNS; ordinal = input.readZInt()) {
+      columns.getOrCreateColumn(ordinal).readFrom(input, documentCount);
+    }
+    return columns;
+  }
+
   /** Sets the status of a document in columns that no snapshot reads yet. */
-  void initializeStatus(int document, DocumentStatus status) {
+  private void initializeStatus(int document, DocumentStatus status) {
     updateCounts(document, status);
     liveDocuments.initialize(document, status == DocumentStatus.LIVE);
     tombstones.initialize(document, status == DocumentStatus.TOMBSTONE);

@@ -2,7 +2,10 @@ package com.kavra.search.engine.column;
 
 import static com.kavra.search.engine.column.VersionedArray.ABSENT;
 
+import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
 
 /**
  * The values of one numeric, date or boolean field in one leaf, as the writer thread sees them.
@@ -135,6 +138,32 @@ public final class MutableColumn {
         + literalFormats.getMemoryBytes()
         + overflow.getMemoryBytes()
         + (long) bounds.length * Long.BYTES;
+  }
+
+  /** Writes the first {@code documentCount} documents as of log position {@code version}. */
+  void writeTo(DataOutput output, int documentCount, long version) throws IOException {
+    output.writeVInt(Math.min(densePrefixLength, documentCount));
+    VersionedArrayCodec.write(output, flatValues, documentCount, version);
+    VersionedArrayCodec.write(
+        output, literalFormats, Math.ceilDiv(documentCount, FORMATS_PER_WORD), version);
+    overflow.writeTo(output, documentCount);
+  }
+
+  /** Fills this empty column from the output of {@link #writeTo}. */
+  void readFrom(DataInput input, int documentCount) throws IOException {
+    densePrefixLength = input.readVInt();
+    VersionedArrayCodec.read(input, flatValues);
+    VersionedArrayCodec.read(input, literalFormats);
+    OverflowValues storedOverflow = OverflowValues.readFrom(input);
+    overflow = storedOverflow;
+    for (int document = 0; document < documentCount; document++) {
+      if (flatValues.get(document) != ABSENT) {
+        widenBounds(document, flatValues.get(document));
+      }
+    }
+    for (int i = 0; i < storedOverflow.count(); i++) {
+      widenBounds(storedOverflow.documents()[i], storedOverflow.values()[i]);
+    }
   }
 
   private long computeFormatWord(int document, int literalFormat) {

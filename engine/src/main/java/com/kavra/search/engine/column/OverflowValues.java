@@ -1,6 +1,9 @@
 package com.kavra.search.engine.column;
 
+import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
 
 /**
  * The values of a column that are not in its flat array, sorted by document and then by value.
@@ -37,6 +40,27 @@ record OverflowValues(int[] documents, long[] values, int count) {
       }
     }
     return low;
+  }
+
+  /** Writes the values of the first {@code documentCount} documents. */
+  void writeTo(DataOutput output, int documentCount) throws IOException {
+    int valueCount = findStart(documentCount);
+    output.writeVInt(valueCount);
+    for (int i = 0; i < valueCount; i++) {
+      output.writeVInt(documents[i] - (i == 0 ? 0 : documents[i - 1]));
+      output.writeZLong(values[i]);
+    }
+  }
+
+  static OverflowValues readFrom(DataInput input) throws IOException {
+    int valueCount = input.readVInt();
+    int[] documents = new int[valueCount];
+    long[] values = new long[valueCount];
+    for (int i = 0; i < valueCount; i++) {
+      documents[i] = input.readVInt() + (i == 0 ? 0 : documents[i - 1]);
+      values[i] = input.readZLong();
+    }
+    return new OverflowValues(documents, values, valueCount);
   }
 
   long getMemoryBytes() {

@@ -236,6 +236,11 @@ public final class VersionedArray {
       }
     }
 
+    /** Returns a number from which all entries have the default value. */
+    int getCapacity() {
+      return capacity;
+    }
+
     private long loadLatest(int index) {
       if (index >= capacity) {
         return defaultValue;

@@ -1,5 +1,9 @@
 package com.kavra.search.engine.column;
 
+import java.io.IOException;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+
 /** A set of documents that one thread changes while others read earlier versions of it. */
 public final class VersionedBits {
   /** Four words a block keeps undo chains short: a block covers 256 documents. */
@@ -49,6 +53,20 @@ public final class VersionedBits {
 
   public long getMemoryBytes() {
     return words.getMemoryBytes();
+  }
+
+  void writeTo(DataOutput output, int documentCount, long version) throws IOException {
+    VersionedArrayCodec.write(output, words, Math.ceilDiv(documentCount, Long.SIZE), version);
+  }
+
+  /** Fills this empty set from the output of {@link #writeTo}, and returns its size. */
+  int readFrom(DataInput input, int documentCount) throws IOException {
+    VersionedArrayCodec.read(input, words);
+    int memberCount = 0;
+    for (int wordIndex = 0; wordIndex * Long.SIZE < documentCount; wordIndex++) {
+      memberCount += Long.bitCount(words.get(wordIndex));
+    }
+    return memberCount;
   }
 
   private long computeWord(int document, boolean isMember) {

@@ -3,7 +3,6 @@ package com.kavra.search.engine.storage;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.LeafColumns;
-import com.kavra.search.engine.column.LeafColumnsCodec;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
@@ -48,7 +47,7 @@ final class CheckpointReader {
             Manifest.COLUMNS_FORMAT.read(
                 directory,
                 Manifest.getColumnsFileName(entry.files().baseName()),
-                input -> LeafColumnsCodec.read(input, context.undoLog()));
+                input -> LeafColumns.readFrom(input, context.undoLog()));
         leaves.add(
             new OpenLeaf(
                 openContent(context.workingDirectory(), path, entry.files()),

@@ -3,7 +3,6 @@ package com.kavra.search.engine.storage;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.kavra.search.engine.column.LeafColumns;
-import com.kavra.search.engine.column.LeafColumnsCodec;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
@@ -166,7 +165,7 @@ final class CheckpointWriter {
     Manifest.COLUMNS_FORMAT.write(
         directory,
         Manifest.getColumnsFileName(baseName),
-        output -> LeafColumnsCodec.write(output, columns, documentCount, version));
+        output -> columns.writeTo(output, documentCount, version));
   }
 
   private static DocumentSelection.Input createInput(LeafView view) {

@@ -40,6 +40,21 @@ public record EngineSettings(
     return new EngineSettings(32_768, chunkBytes, heapBytes / 3, 512, 4, 1_000_000);
   }
 
+  /**
+   * Returns settings under which buffered documents never get postings. That saves a third of the
+   * writer's time on a document, and is off because a search then scans the whole backlog. Use it
+   * only to repeat the comparison in journal/write-buffer.md.
+   */
+  public EngineSettings withPlainScan() {
+    return new EngineSettings(
+        chunkDocumentCount,
+        chunkBytes,
+        bufferLimitBytes,
+        BufferChunk.UNLIMITED_TAIL,
+        mergeFactor,
+        dedicatedDocumentCount);
+  }
+
   public EngineSettings withBufferLimitBytes(long limitBytes) {
     return new EngineSettings(
         chunkDocumentCount,

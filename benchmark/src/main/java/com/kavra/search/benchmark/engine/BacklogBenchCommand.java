@@ -1,0 +1,169 @@
+package com.kavra.search.benchmark.engine;
+
+import com.kavra.search.benchmark.report.SvgChart;
+import com.kavra.search.benchmark.report.SvgChart.Panel;
+import com.kavra.search.benchmark.report.SvgChart.Point;
+import com.kavra.search.benchmark.report.SvgChart.Series;
+import com.kavra.search.benchmark.workload.ListingGenerator;
+import com.kavra.search.benchmark.workload.SearchGenerator;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.storage.EngineSettings;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.HdrHistogram.Histogram;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code kavra bench backlog}: the CPU time of a search against the size of the write buffer. */
+@Command(
+    name = "backlog",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    showDefaultValues = true,
+    description =
+        "Times searches in one shard engine while new listings pile up in its write buffer."
+            + " It needs about 2.5 KB of heap for each of them.")
+public final class BacklogBenchCommand implements Callable<Integer> {
+  private static final int LISTINGS_PER_SNAPSHOT = 500;
+  private static final int WARM_UP_SEARCH_COUNT = 30_000;
+
+  /** What happens to new listings. A scan is so slow that it gets fewer searches. */
+  enum Design {
+    BUFFER("buffer with postings", 30),
+    SCAN("plain scan", 1),
+    INDEXED("indexing not paused", 30);
+
+    private final String label;
+    private final int searchesPerSnapshot;
+
+    Design(String label, int searchesPerSnapshot) {
+      this.label = label;
+      this.searchesPerSnapshot = searchesPerSnapshot;
+    }
+  }
+
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Option(
+      names = "--dir",
+      required = true,
+      description = "Keeps the loaded listings for later runs.")
+  private Path directory = Path.of("");
+
+  @Option(names = "--listings", description = "The number of listings in segments.")
+  private int listingCount = 2_000_000;
+
+  @Option(names = "--seed", description = "The seed of the listings and of the searches.")
+  private long seed = 1;
+
+  @Option(names = "--backlog", description = "The number of listings to add.")
+  private int backlogCount = 3_000_000;
+
+  @Option(names = "--steps", description = "The number of points to report.")
+  private int stepCount = 6;
+
+  @Option(names = "--design", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+  private List<Design> designs = List.of(Design.values());
+
+  @Option(names = "--plot", description = "The SVG file to write.")
+  private Path plotFile = Path.of("backlog.svg");
+
+  @Override
+  public Integer call() throws IOException {
+    List<Series> means = new ArrayList<>();
+    List<Series> tails = new ArrayList<>();
+    for (Design design : designs) {
+      Series mean = new Series(design.label, new ArrayList<>());
+      Series tail = new Series(design.label, new ArrayList<>());
+      List<Histogram> steps = measureDesign(design);
+      for (int step = 0; step < steps.size(); step++) {
+        double addedMillions = backlogCount / 1e6 * step / stepCount;
+        mean.points().add(new Point(addedMillions, steps.get(step).getMean() / 1e6));
+        tail.points().add(new Point(addedMillions, getP99Millis(steps.get(step))));
+      }
+      means.add(mean);
+      tails.add(tail);
+    }
+    List<Panel> panels =
+        List.of(
+            new Panel("p99 CPU time of a search, ms", /* isLogarithmic= */ true, tails),
+            new Panel("Mean CPU time of a search, ms", /* isLogarithmic= */ true, means));
+    Files.writeString(plotFile, SvgChart.renderChart("Listings added, millions", panels));
+    return 0;
+  }
+
+  /** Returns the search times with an empty buffer, then those during each step. */
+  private List<Histogram> measureDesign(Design design) throws IOException {
+    ListingGenerator listings = new ListingGenerator(seed, listingCount);
+    SearchGenerator searches = new SearchGenerator(listings, seed);
+    EngineSettings settings = EngineSettings.createDefault().withBufferLimitBytes(Long.MAX_VALUE);
+    List<Histogram> steps = new ArrayList<>();
+    try (EmbeddedShard shard =
+        EmbeddedShard.openLoaded(
+            directory, listings, design == Design.SCAN ? settings.withPlainScan() : settings)) {
+      EngineSnapshot initial = shard.createSnapshot();
+      EmbeddedSearcher searcher = new EmbeddedSearcher(initial);
+      initial.release();
+      timeSearches(WARM_UP_SEARCH_COUNT, shard, searcher, searches, new Histogram(3));
+      shard.setIndexingPaused(design != Design.INDEXED);
+      long addedCount = 0;
+      for (int step = 0; step <= stepCount; step++) {
+        Histogram nanos = new Histogram(3);
+        if (step == 0) {
+          timeSearches(WARM_UP_SEARCH_COUNT, shard, searcher, searches, nanos);
+        }
+        for (;
+            addedCount < (long) backlogCount * step / stepCount;
+            addedCount += LISTINGS_PER_SNAPSHOT) {
+          shard.loadListings(listings, listingCount + addedCount, LISTINGS_PER_SNAPSHOT);
+          timeSearches(design.searchesPerSnapshot, shard, searcher, searches, nanos);
+        }
+        printStep(design, addedCount, shard, nanos);
+        steps.add(nanos);
+      }
+    }
+    return steps;
+  }
+
+  private static void timeSearches(
+      int count,
+      EmbeddedShard shard,
+      EmbeddedSearcher searcher,
+      SearchGenerator searches,
+      Histogram nanos) {
+    EngineSnapshot snapshot = shard.createSnapshot();
+    SearchTimings timings = new SearchTimings();
+    for (int i = 0; i < count; i++) {
+      nanos.recordValue(searcher.timeSearch(searches.generateSimpleSearch(), snapshot, timings));
+    }
+    snapshot.release();
+  }
+
+  private void printStep(Design design, long addedCount, EmbeddedShard shard, Histogram nanos) {
+    EngineSnapshot snapshot = shard.createSnapshot();
+    PrintWriter output = spec.commandLine().getOut();
+    output.printf(
+        Locale.ROOT,
+        "%s, %,d added: mean %.3f ms, p99 %.2f ms; %d leaves, buffer %d MiB%n",
+        design.label,
+        addedCount,
+        nanos.getMean() / 1e6,
+        getP99Millis(nanos),
+        snapshot.getLeaves().size(),
+        shard.getEngine().getStatistics().bufferBytes() >> 20);
+    output.flush();
+    snapshot.release();
+  }
+
+  private static double getP99Millis(Histogram nanos) {
+    return (double) nanos.getValueAtPercentile(99) / 1e6;
+  }
+}
