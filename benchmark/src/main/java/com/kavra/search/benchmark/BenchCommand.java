@@ -155,12 +155,12 @@ public final class BenchCommand implements Callable<Integer> {
     Optional<ExpectedState> savedState = index.takeSavedState();
     ExpectedState state = savedState.orElseGet(this::createInitialState);
     ListingGenerator listings = state.getListings();
-    BulkLoad bulkLoad = savedState.isPresent() ? null : loadIndex(index, listings);
+    LoadSettings settings =
+        trafficOptions.createLoadSettings(configuration, target.getSystem(), targetOptions.index);
+    BulkLoad bulkLoad = savedState.isPresent() ? null : loadIndex(index, listings, settings);
 
     long seed = trafficOptions.seed;
     CheckResults checks = new CheckResults();
-    LoadSettings settings =
-        trafficOptions.createLoadSettings(configuration, target.getSystem(), targetOptions.index);
     TrafficRunner runner;
     ScalingResult scaling;
     try (LoadGenerator generator =
@@ -199,11 +199,12 @@ public final class BenchCommand implements Callable<Integer> {
     return new ExpectedState(new ListingGenerator(trafficOptions.seed, listingCount));
   }
 
-  private BulkLoad loadIndex(BenchmarkIndex index, ListingGenerator listings) {
+  private BulkLoad loadIndex(
+      BenchmarkIndex index, ListingGenerator listings, LoadSettings settings) {
     printLine(
         "Loading %,d listings with seed %d"
             .formatted(listings.getListingCount(), listings.getSeed()));
-    BulkLoad bulkLoad = index.loadIndex(listings, configuration);
+    BulkLoad bulkLoad = index.loadIndex(listings, configuration, settings.freshness());
     printLine(TextReport.formatBulkLoad(bulkLoad));
     return bulkLoad;
   }

@@ -7,6 +7,7 @@ import com.kavra.search.benchmark.deployment.ServerMonitor;
 import com.kavra.search.benchmark.http.Json;
 import com.kavra.search.benchmark.http.RestClient;
 import com.kavra.search.benchmark.load.BulkLoader;
+import com.kavra.search.benchmark.load.Freshness;
 import com.kavra.search.benchmark.report.BenchmarkReport.BulkLoad;
 import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
@@ -18,9 +19,6 @@ import java.util.Optional;
 
 /** Creates, loads and reuses the index under test. */
 final class BenchmarkIndex {
-  /** The best of the settings in journal/benchmark-design.md. */
-  private static final Map<String, String> OPENSEARCH_SETTINGS =
-      Map.of("index.number_of_shards", "1");
 
   private static final int MAX_COPY_COUNT = 3;
 
@@ -60,7 +58,7 @@ final class BenchmarkIndex {
   }
 
   /** Replaces the index with a new one that holds the initial corpus. */
-  BulkLoad loadIndex(ListingGenerator listings, Configuration configuration) {
+  BulkLoad loadIndex(ListingGenerator listings, Configuration configuration, Freshness freshness) {
     if (exists()) {
       client.fetchBody("DELETE", path, "");
     }
@@ -70,7 +68,7 @@ final class BenchmarkIndex {
         new LinkedHashMap<>(
             target.getSystem() == SearchSystem.KAVRA
                 ? configuration.getKavraIndexSettings()
-                : OPENSEARCH_SETTINGS);
+                : getOpenSearchSettings(freshness));
     settings.put(
         "index.number_of_replicas", Integer.toString(Math.min(nodeCount, MAX_COPY_COUNT) - 1));
     settings.putAll(options.indexSettings);
@@ -93,8 +91,21 @@ final class BenchmarkIndex {
     client.fetchBody("POST", path + "/_refresh", "");
   }
 
+  /**
+   * Searches the latest data. OpenSearch's replicas may still be copying segments after a refresh.
+   */
   byte[] searchIndex(String body) {
-    return client.fetchBody("POST", path + "/_search", body);
+    String query = target.getSystem() == SearchSystem.OPENSEARCH ? "?preference=_primary" : "";
+    return client.fetchBody("POST", path + "/_search" + query, body);
+  }
+
+  /**
+   * Returns the best settings in journal/benchmark-design.md. Segment replication is not used with
+   * {@code refresh=wait_for}, because it leaves replicas stale.
+   */
+  private static Map<String, String> getOpenSearchSettings(Freshness freshness) {
+    String replication = freshness == Freshness.WAIT_FOR_REFRESH ? "DOCUMENT" : "SEGMENT";
+    return Map.of("index.number_of_shards", "1", "index.replication.type", replication);
   }
 
   private boolean exists() {

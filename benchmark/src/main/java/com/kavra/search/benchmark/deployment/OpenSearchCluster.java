@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * home of its own that links to the installed code, and the stock JVM options.
  */
 public final class OpenSearchCluster implements LaunchedCluster {
-  /** The best of the sizes in journal/benchmark-design.md. */
+  /** Ample for 2M listings. No other size was compared; see journal/benchmark-design.md. */
   private static final String DEFAULT_HEAP = "8g";
 
   private static final int TRANSPORT_PORT_OFFSET = 1_000;
