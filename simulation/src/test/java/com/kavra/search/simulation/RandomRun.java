@@ -16,16 +16,16 @@ import java.util.SplittableRandom;
  * The run of one seed: a cluster of random size and settings serves clients while faults and
  * operator requests arrive at random, then the faults end and the cluster must recover.
  */
-final class RandomRun {
+public final class RandomRun {
   private static final int STEP_COUNT = 30;
   private static final Duration MAX_STEP_INTERVAL = Duration.ofSeconds(2);
 
   /** What a run did. Two runs of one seed must have equal summaries. */
-  record Summary(long eventCount, long simulatedNanos, int successCount, int failureCount) {}
+  public record Summary(long eventCount, long simulatedNanos, int successCount, int failureCount) {}
 
   private RandomRun() {}
 
-  static Summary run(long seed) {
+  public static Summary run(long seed) {
     SplittableRandom random = new SplittableRandom(seed).split();
     SimulatedCluster cluster =
         SimulatedCluster.start(seed, random.nextInt(3, 7), drawSettings(random));
