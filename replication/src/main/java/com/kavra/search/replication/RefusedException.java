@@ -17,7 +17,7 @@ public final class RefusedException extends RuntimeException {
     BUSY,
     /** The leader's disk is almost full. */
     DISK_FULL,
-    /** The command is too large, or the arguments do not match the group's voters. */
+    /** The command is too large, or a voter change is malformed or outdated. */
     INVALID
   }
 

@@ -38,12 +38,17 @@ public interface ReplicatedGroup<R> {
   CompletableFuture<Void> awaitReadBarrier();
 
   /**
-   * On the leader, replaces {@code expectedVoters} by {@code newVoters}, and completes when the
-   * change is final. Every added node must have opened the group as a joiner; copying its state may
-   * take minutes. Idempotent: call again after any failure, on the current leader. A leader that is
-   * itself removed hands over its leadership and refuses with {@code NOT_LEADER}.
+   * On the leader, proposes {@code newVoters}, and returns the voters once the change is final. Of
+   * all proposals with one {@code changeNumber} the first to reach the log wins, so proposing the
+   * old voters abandons a change unless it is too late.
+   *
+   * <p>Every added node must have opened the group as a joiner; copying its state may take minutes.
+   * Idempotent: call again after any failure, on the current leader. A leader that is itself
+   * removed hands over its leadership and refuses with {@code NOT_LEADER}.
+   *
+   * @param changeNumber 1 for the group's first change, and higher for each later one
    */
-  CompletableFuture<Void> changeVoters(List<NodeId> expectedVoters, List<NodeId> newVoters);
+  CompletableFuture<List<NodeId>> changeVoters(long changeNumber, List<NodeId> newVoters);
 
   /** On the leader, makes the voter {@code target} the leader. */
   CompletableFuture<Void> transferLeadership(NodeId target);

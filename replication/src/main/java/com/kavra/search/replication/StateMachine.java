@@ -23,9 +23,9 @@ public interface StateMachine<R> {
   R apply(long index, byte[] command);
 
   /**
-   * Makes everything applied so far visible to readers. Called after each run of entries, and after
-   * a checkpoint was installed. The group reports {@code appliedIndex} to peers and to read
-   * barriers only when this method has returned.
+   * Makes everything applied so far visible to readers. Called when the group starts, after each
+   * run of entries, and after a checkpoint was installed. The group reports {@code appliedIndex} to
+   * peers and to read barriers only when this method has returned.
    */
   void publish(long appliedIndex);
 

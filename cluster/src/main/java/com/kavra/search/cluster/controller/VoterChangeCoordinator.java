@@ -10,7 +10,6 @@ import com.kavra.search.model.cluster.ShardState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,9 +17,8 @@ import org.slf4j.LoggerFactory;
  * Carries out the voter changes that the map lists. Both the old and the new voters host their
  * replicas until the group reports the change final, so no replica is deleted while it counts.
  *
- * <p>If the node being added is gone, the change is reversed. It may have finished just before, and
- * the node that it removed may be gone too, so the two directions are tried in turn. Confined to
- * the control executor.
+ * <p>If the node being added is gone, the old voters are proposed instead. The group's log decides
+ * between the two proposals, and the map records the answer. Confined to the control executor.
  */
 final class VoterChangeCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterChangeCoordinator.class);
@@ -51,7 +49,7 @@ final class VoterChangeCoordinator {
         startChange(
             "shard " + shard.id(),
             shard.membership(),
-            (from, to) -> context.shardClient().changeVoters(shard, from, to),
+            (number, voters) -> context.shardClient().changeVoters(shard, number, voters),
             (current, voters) -> planShardVoters(current, shard, voters));
       }
     }
@@ -60,12 +58,11 @@ final class VoterChangeCoordinator {
   private void startChange(
       String groupName,
       GroupMembership membership,
-      BiFunction<List<NodeId>, List<NodeId>, CompletableFuture<Void>> changeVoters,
+      BiFunction<Long, List<NodeId>, CompletableFuture<List<NodeId>>> changeVoters,
       BiFunction<ClusterMap, List<NodeId>, List<MapChange>> planCompletion) {
     List<NodeId> oldVoters = membership.voters();
     List<NodeId> newVoters = membership.nextVoters();
-    Supplier<CompletableFuture<List<NodeId>>> advance =
-        () -> changeVoters.apply(oldVoters, newVoters).thenApply(_ -> newVoters);
+
     boolean isAbandoned =
         newVoters.stream().anyMatch(voter -> !oldVoters.contains(voter) && isGone(voter));
     context
@@ -74,12 +71,8 @@ final class VoterChangeCoordinator {
             "%s voters of %s".formatted(isAbandoned ? "restore" : "change", groupName),
             () -> {
               CompletableFuture<List<NodeId>> finalVoters =
-                  isAbandoned
-                      ? changeVoters
-                          .apply(newVoters, oldVoters)
-                          .thenApply(_ -> oldVoters)
-                          .exceptionallyComposeAsync(_ -> advance.get(), context.getExecutor())
-                      : advance.get();
+                  changeVoters.apply(
+                      membership.changeNumber(), isAbandoned ? oldVoters : newVoters);
               return finalVoters.thenComposeAsync(
                   voters -> {
                     LOGGER.info("The voters of {} are now {}", groupName, voters);
@@ -111,6 +104,6 @@ final class VoterChangeCoordinator {
   }
 
   private static boolean isSameChange(GroupMembership first, GroupMembership second) {
-    return first.voters().equals(second.voters()) && first.nextVoters().equals(second.nextVoters());
+    return first.isChanging() && first.changeNumber() == second.changeNumber();
   }
 }

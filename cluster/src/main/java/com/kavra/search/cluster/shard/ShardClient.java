@@ -131,14 +131,14 @@ public final class ShardClient {
   }
 
   /** Calls {@link ReplicatedGroup#changeVoters} on the leader. */
-  public CompletableFuture<Void> changeVoters(
-      ShardInfo shard, List<NodeId> expectedVoters, List<NodeId> newVoters) {
+  public CompletableFuture<List<NodeId>> changeVoters(
+      ShardInfo shard, long changeNumber, List<NodeId> newVoters) {
     return sendToLeader(
             ShardLocation.of(shard),
             ShardMessages.CHANGE_VOTERS,
-            new VoterChangeRequest(shard.id(), expectedVoters, newVoters),
+            new VoterChangeRequest(shard.id(), changeNumber, newVoters),
             VOTER_CHANGE_TIMEOUT)
-        .thenAccept(_ -> {});
+        .thenApply(result -> ((CommandResult.Voters) result).voters());
   }
 
   /** Calls {@link ReplicatedGroup#transferLeadership} on the leader. */

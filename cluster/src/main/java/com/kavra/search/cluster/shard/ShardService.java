@@ -160,22 +160,26 @@ public final class ShardService {
         (_, request) ->
             callGroup(
                 request.shardId(),
-                group -> group.changeVoters(request.expectedVoters(), request.newVoters())));
+                group ->
+                    group
+                        .changeVoters(request.changeNumber(), request.newVoters())
+                        .thenApply(CommandResult.Voters::new)));
     transport.register(
         ShardMessages.TRANSFER_LEADERSHIP,
         (_, request) ->
-            callGroup(request.shardId(), group -> group.transferLeadership(request.target())));
+            callGroup(
+                request.shardId(),
+                group ->
+                    group
+                        .transferLeadership(request.target())
+                        .thenApply(_ -> new CommandResult.Done())));
     transport.register(
         ShardMessages.GET_LEADER, (_, shardId) -> completedFuture(getLeaderView(shardId)));
   }
 
   private CompletableFuture<LeaderReply<CommandResult>> callGroup(
-      ShardId shardId, Function<ReplicatedGroup<?>, CompletableFuture<Void>> operation) {
-    return callReplica(
-        shardId,
-        replica ->
-            LeaderReply.from(
-                operation.apply(replica.getGroup()).thenApply(_ -> new CommandResult.Done())));
+      ShardId shardId, Function<ReplicatedGroup<?>, CompletableFuture<CommandResult>> operation) {
+    return callReplica(shardId, replica -> LeaderReply.from(operation.apply(replica.getGroup())));
   }
 
   private LeaderView getLeaderView(ShardId shardId) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param voters the voters after the last completed change, in id order
  * @param nextVoters the voters after the change in progress; equal to {@code voters} if there is
  *     none
+ * @param changeNumber how many changes have begun, which identifies the one in progress
  * @param leader the last reported leader; only a hint
  */
 public record GroupMembership(
@@ -21,6 +22,7 @@ public record GroupMembership(
     List<NodeId> removedFounders,
     List<NodeId> voters,
     List<NodeId> nextVoters,
+    long changeNumber,
     @Nullable NodeId leader) {
 
   public GroupMembership {
@@ -33,7 +35,7 @@ public record GroupMembership(
   /** Returns the membership of a new group, whose first voter is expected to lead. */
   public static GroupMembership create(List<NodeId> voters) {
     return new GroupMembership(
-        voters, List.of(), voters, voters, voters.isEmpty() ? null : voters.getFirst());
+        voters, List.of(), voters, voters, 0, voters.isEmpty() ? null : voters.getFirst());
   }
 
   public boolean isChanging() {
@@ -58,7 +60,8 @@ public record GroupMembership(
   }
 
   public GroupMembership withNextVoters(List<NodeId> newNextVoters) {
-    return new GroupMembership(foundingVoters, removedFounders, voters, newNextVoters, leader);
+    return new GroupMembership(
+        foundingVoters, removedFounders, voters, newNextVoters, changeNumber + 1, leader);
   }
 
   /** Returns the membership with {@code newVoters} and no change in progress. */
@@ -69,10 +72,11 @@ public record GroupMembership(
             .toList();
     NodeId remainingLeader = leader != null && newVoters.contains(leader) ? leader : null;
     return new GroupMembership(
-        foundingVoters, newRemovedFounders, newVoters, newVoters, remainingLeader);
+        foundingVoters, newRemovedFounders, newVoters, newVoters, changeNumber, remainingLeader);
   }
 
   public GroupMembership withLeader(@Nullable NodeId newLeader) {
-    return new GroupMembership(foundingVoters, removedFounders, voters, nextVoters, newLeader);
+    return new GroupMembership(
+        foundingVoters, removedFounders, voters, nextVoters, changeNumber, newLeader);
   }
 }

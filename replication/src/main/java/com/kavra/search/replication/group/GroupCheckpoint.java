@@ -21,7 +21,8 @@ record GroupCheckpoint(LogCheckpoint log, VoterState voters) {
     BinaryWriter writer = new BinaryWriter().writeByte(FORMAT_VERSION);
     NodeIdCodecs.NODE_LIST.write(writer.writeLong(log.term()).writeLong(log.index()), log.voters());
     NodeIdCodecs.NODE_LIST.write(writer, voters.current());
-    NodeIdCodecs.NODE_LIST.write(writer.writeLong(voters.index()), voters.previous());
+    NodeIdCodecs.NODE_LIST.write(
+        writer.writeLong(voters.index()).writeLong(voters.changeNumber()), voters.previous());
     return writer.writeBoolean(voters.isConfirmed()).toByteArray();
   }
 
@@ -41,6 +42,7 @@ record GroupCheckpoint(LogCheckpoint log, VoterState voters) {
             reader.readLong(), reader.readLong(), NodeIdCodecs.NODE_LIST.read(reader)),
         new VoterState(
             NodeIdCodecs.NODE_LIST.read(reader),
+            reader.readLong(),
             reader.readLong(),
             NodeIdCodecs.NODE_LIST.read(reader),
             reader.readBoolean()));

@@ -72,9 +72,9 @@ final class GroupLeader<R> {
     return future;
   }
 
-  CompletableFuture<Void> changeVoters(List<NodeId> expected, List<NodeId> target) {
-    CompletableFuture<Void> future =
-        voterChanger.requestVoters(expected, target, appliedLog.getVoters());
+  CompletableFuture<List<NodeId>> changeVoters(long changeNumber, List<NodeId> target) {
+    CompletableFuture<List<NodeId>> future =
+        voterChanger.requestVoters(changeNumber, target, appliedLog.getVoters());
     advance();
     return future;
   }

@@ -18,7 +18,7 @@ sealed interface GroupRecord {
   record Command(byte[] command) implements GroupRecord {}
 
   /** Later entries and barriers count {@code voters}. Counted itself under the previous voters. */
-  record Voters(List<NodeId> voters) implements GroupRecord {}
+  record Voters(long changeNumber, List<NodeId> voters) implements GroupRecord {}
 
   /**
    * The {@link Voters} record at {@code votersIndex} was quorum-applied under the previous voters.
@@ -34,8 +34,8 @@ sealed interface GroupRecord {
         System.arraycopy(command, 0, payload, 1, command.length);
         yield payload;
       }
-      case Voters(List<NodeId> voters) -> {
-        BinaryWriter writer = new BinaryWriter().writeByte(VOTERS_V1);
+      case Voters(long changeNumber, List<NodeId> voters) -> {
+        BinaryWriter writer = new BinaryWriter().writeByte(VOTERS_V1).writeLong(changeNumber);
         NodeIdCodecs.NODE_LIST.write(writer, voters);
         yield writer.toByteArray();
       }
@@ -48,7 +48,7 @@ sealed interface GroupRecord {
     BinaryReader reader = new BinaryReader(payload);
     return switch (reader.readByte()) {
       case COMMAND_V1 -> new Command(Arrays.copyOfRange(payload, 1, payload.length));
-      case VOTERS_V1 -> new Voters(NodeIdCodecs.NODE_LIST.read(reader));
+      case VOTERS_V1 -> new Voters(reader.readLong(), NodeIdCodecs.NODE_LIST.read(reader));
       case VOTERS_CONFIRMED_V1 -> new VotersConfirmed(reader.readLong());
       default -> throw new CorruptLogException("unknown log record format " + payload[0]);
     };

@@ -105,8 +105,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
-  public CompletableFuture<Void> changeVoters(List<NodeId> expectedVoters, List<NodeId> newVoters) {
-    return callLeader(current -> current.changeVoters(expectedVoters, newVoters));
+  public CompletableFuture<List<NodeId>> changeVoters(long changeNumber, List<NodeId> newVoters) {
+    return callLeader(current -> current.changeVoters(changeNumber, newVoters));
   }
 
   @Override
@@ -174,6 +174,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   void start() {
     if (isRunning()) {
+      // The checkpoint may cover the whole log, in which case no entry follows to publish it.
+      stateMachine.publish(appliedLog.getIndex());
       stateMachine.onStatusChanged(status);
       context.executor().schedule(TICK_INTERVAL, this::runTick);
     }
@@ -294,8 +296,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
           leader.recordResult(entry.index(), result);
         }
       }
-      case GroupRecord.Voters(List<NodeId> newVoters) ->
-          appliedLog.setVoters(voters.withVoters(newVoters, entry.index()));
+      case GroupRecord.Voters record ->
+          appliedLog.setVoters(voters.withVoters(record, entry.index()));
       case GroupRecord.VotersConfirmed(long votersIndex) ->
           appliedLog.setVoters(voters.withConfirmation(votersIndex));
     }

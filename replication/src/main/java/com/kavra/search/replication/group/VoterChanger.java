@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Remove each old node from the log. A leader that is to go hands over its leadership first.
  * </ol>
  *
- * With no request, the target is the current voters, which undoes an abandoned first step.
+ * The first record with a given change number decides that change, so a delayed request cannot add
+ * a node again after its replica was deleted. With no undecided request, the target is the current
+ * voters, which undoes an abandoned first step.
  *
  * <p>Confined to the group's executor.
  */
@@ -37,7 +39,8 @@ final class VoterChanger {
 
   private static final long CATCH_UP_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private record Request(List<NodeId> voters, CompletableFuture<Void> future) {}
+  private record Request(
+      long changeNumber, List<NodeId> voters, CompletableFuture<List<NodeId>> future) {}
 
   private final GroupContext context;
   private final ReplicatedLog log;
@@ -76,27 +79,24 @@ final class VoterChanger {
   }
 
   /** Sets the target, which replaces that of an earlier request. */
-  CompletableFuture<Void> requestVoters(
-      List<NodeId> expected, List<NodeId> target, VoterState voters) {
+  CompletableFuture<List<NodeId>> requestVoters(
+      long changeNumber, List<NodeId> target, VoterState voters) {
     if (target.isEmpty() || Set.copyOf(target).size() != target.size()) {
       throw new RefusedException(
           Reason.INVALID, null, "voters must be distinct and not empty, got " + target);
     }
-    if (!haveSameNodes(voters.current(), expected) && !haveSameNodes(voters.current(), target)) {
-      throw new RefusedException(
-          Reason.INVALID,
-          null,
-          "expected voters %s, found %s".formatted(expected, voters.current()));
+    if (changeNumber
+        < Math.max(voters.changeNumber(), request == null ? 0 : request.changeNumber)) {
+      throw new RefusedException(Reason.INVALID, null, "voter change " + changeNumber + " is over");
     }
-    if (request != null && haveSameNodes(request.voters, target)) {
+    if (request != null
+        && request.changeNumber == changeNumber
+        && haveSameNodes(request.voters, target)) {
       return request.future.copy();
     }
-    if (request != null && voters.equals(awaitedVoterState)) {
-      throw new RefusedException(Reason.BUSY, null, "the voters are changing to " + request.voters);
-    }
     failRequest(new OutcomeUnknownException("replaced by a request for voters " + target));
-    CompletableFuture<Void> future = new CompletableFuture<>();
-    request = new Request(List.copyOf(target), future);
+    CompletableFuture<List<NodeId>> future = new CompletableFuture<>();
+    request = new Request(changeNumber, List.copyOf(target), future);
     lastProgressNanos = context.getMonotonicNanos();
     return future.copy();
   }
@@ -116,19 +116,24 @@ final class VoterChanger {
       return;
     }
     if (!voters.isKnown()) {
-      appendRecord(new GroupRecord.Voters(applied.getLogVoters()), voters);
+      appendRecord(new GroupRecord.Voters(0, applied.getLogVoters()), voters);
     } else if (!voters.isConfirmed()) {
       if (quorumAppliedIndex >= voters.index()) {
         appendRecord(new GroupRecord.VotersConfirmed(voters.index()), voters);
       }
     } else if (!isLogBusy && applied.getLogVotersIndex() != awaitedLogVotersIndex) {
-      advanceTowards(request == null ? voters.current() : request.voters, applied);
+      changeNextVoter(applied);
     }
   }
 
-  private void advanceTowards(List<NodeId> target, AppliedLog applied) {
+  private void changeNextVoter(AppliedLog applied) {
     List<NodeId> logVoters = applied.getLogVoters();
     List<NodeId> current = applied.getVoters().current();
+    Request undecided =
+        request != null && request.changeNumber > applied.getVoters().changeNumber()
+            ? request
+            : null;
+    List<NodeId> target = undecided == null ? current : undecided.voters;
     Optional<NodeId> obsolete =
         logVoters.stream()
             .filter(node -> !target.contains(node) && !current.contains(node))
@@ -144,12 +149,12 @@ final class VoterChanger {
       List<NodeId> extended = new ArrayList<>(logVoters);
       extended.add(missing.get());
       changeLogVoters(extended, applied);
-    } else if (!haveSameNodes(current, target)) {
-      recordVotersWhenCaughtUp(target, applied);
+    } else if (undecided != null) {
+      recordVotersWhenCaughtUp(undecided, applied);
     } else if (request != null) {
-      CompletableFuture<Void> future = request.future;
+      CompletableFuture<List<NodeId>> future = request.future;
       request = null;
-      future.complete(null);
+      future.complete(current);
     }
   }
 
@@ -157,25 +162,26 @@ final class VoterChanger {
     return voters.previous().contains(node) || context.getMonotonicNanos() - rollbackNanos >= 0;
   }
 
-  private void recordVotersWhenCaughtUp(List<NodeId> target, AppliedLog applied) {
+  private void recordVotersWhenCaughtUp(Request undecided, AppliedLog applied) {
     List<NodeId> laggingNodes =
-        target.stream()
+        undecided.voters.stream()
             .filter(node -> !applied.getVoters().current().contains(node))
             .filter(node -> !node.equals(context.getLocalNode()))
             .filter(node -> tracker.getReportedIndex(node) < applied.getLogVotersIndex())
             .toList();
     long nowNanos = context.getMonotonicNanos();
     if (laggingNodes.isEmpty()) {
-      appendRecord(new GroupRecord.Voters(target), applied.getVoters());
+      appendRecord(
+          new GroupRecord.Voters(undecided.changeNumber, undecided.voters), applied.getVoters());
     } else if (laggingNodes.stream().allMatch(node -> tracker.getReportedIndex(node) >= 0)) {
       lastProgressNanos = nowNanos;
     } else if (nowNanos - lastProgressNanos > CATCH_UP_TIMEOUT_NANOS) {
       // The rollback starts before the caller can repeat its request.
-      CompletableFuture<Void> future = request == null ? new CompletableFuture<>() : request.future;
+
       request = null;
       rollbackNanos = nowNanos;
-      advanceTowards(applied.getVoters().current(), applied);
-      future.completeExceptionally(
+      changeNextVoter(applied);
+      undecided.future.completeExceptionally(
           new OutcomeUnknownException("new voters " + laggingNodes + " do not report progress"));
     }
   }

@@ -8,12 +8,18 @@ import java.util.List;
  * group's own records, not the log's configuration, which takes effect before it is committed.
  *
  * @param index the log index of the record that set {@code current}
+ * @param changeNumber the number of the change that the record decided; 0 for the founding voters
  * @param previous the voters before that record
  * @param isConfirmed whether that record is known to be quorum-applied under {@code previous}
  */
-record VoterState(List<NodeId> current, long index, List<NodeId> previous, boolean isConfirmed) {
+record VoterState(
+    List<NodeId> current,
+    long index,
+    long changeNumber,
+    List<NodeId> previous,
+    boolean isConfirmed) {
   /** The state before the first leader has recorded the founding voters. */
-  static final VoterState UNKNOWN = new VoterState(List.of(), 0, List.of(), true);
+  static final VoterState UNKNOWN = new VoterState(List.of(), 0, 0, List.of(), true);
 
   boolean isKnown() {
     return !current.isEmpty();
@@ -23,11 +29,13 @@ record VoterState(List<NodeId> current, long index, List<NodeId> previous, boole
     return current.size() / 2 + 1;
   }
 
-  VoterState withVoters(List<NodeId> voters, long recordIndex) {
-    return new VoterState(voters, recordIndex, current, !isKnown());
+  VoterState withVoters(GroupRecord.Voters record, long recordIndex) {
+    return new VoterState(record.voters(), recordIndex, record.changeNumber(), current, !isKnown());
   }
 
   VoterState withConfirmation(long recordIndex) {
-    return recordIndex == index ? new VoterState(current, index, previous, true) : this;
+    return recordIndex == index
+        ? new VoterState(current, index, changeNumber, previous, true)
+        : this;
   }
 }

@@ -62,6 +62,7 @@ final class GroupFaultTest {
     private final Set<Long> refusedValues = new HashSet<>();
     private final List<String> violations = new ArrayList<>();
     private long nextValue;
+    private long lastChangeNumber = 1;
 
     Scenario(long seed) {
       ReadBarrierMode mode =
@@ -156,7 +157,8 @@ final class GroupFaultTest {
       leader
           .getGroup()
           .changeVoters(
-              leader.getGroup().getStatus().voters(), voters.subList(0, random.nextInt(1, 5)));
+              random.nextBoolean() ? ++lastChangeNumber : lastChangeNumber,
+              voters.subList(0, random.nextInt(1, 5)));
     }
 
     private void repair(Node node) {

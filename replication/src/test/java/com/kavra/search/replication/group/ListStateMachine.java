@@ -38,7 +38,6 @@ public final class ListStateMachine implements StateMachine<Integer> {
           DurableFiles.createDirectories(directory);
           if (Files.exists(directory.resolve(FILE_NAME))) {
             recoveredGroupState = loadState(Files.readAllBytes(directory.resolve(FILE_NAME)));
-            publish(0);
           }
         });
   }

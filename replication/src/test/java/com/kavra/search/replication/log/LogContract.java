@@ -155,7 +155,7 @@ abstract class LogContract {
     newVoters.remove(new NodeId(oldLeader.number));
 
     environment.waitUntil(
-        () -> getFailure(waitForLeader().group.changeVoters(FOUNDERS, newVoters)) == null);
+        () -> getFailure(waitForLeader().group.changeVoters(1, newVoters)) == null);
 
     stopMember(oldLeader);
     stopMember(members.values().iterator().next());

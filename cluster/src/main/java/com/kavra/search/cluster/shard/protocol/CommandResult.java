@@ -2,6 +2,7 @@ package com.kavra.search.cluster.shard.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import java.util.List;
 
@@ -13,6 +14,9 @@ public sealed interface CommandResult extends EntryResult {
 
   /** The named partitions that are now sealed, or retired, whether by this command or before. */
   record Covered(List<PartitionId> partitions) implements CommandResult {}
+
+  /** The voters that a voter change has ended with. */
+  record Voters(List<NodeId> voters) implements CommandResult {}
 
   record SessionOpened(long sessionId) implements CommandResult {}
 

@@ -66,8 +66,7 @@ public final class ShardMessages {
 
   public record CommandRequest(ShardId shardId, ShardCommand command) {}
 
-  public record VoterChangeRequest(
-      ShardId shardId, List<NodeId> expectedVoters, List<NodeId> newVoters) {}
+  public record VoterChangeRequest(ShardId shardId, long changeNumber, List<NodeId> newVoters) {}
 
   public record LeadershipTransferRequest(ShardId shardId, NodeId target) {}
 

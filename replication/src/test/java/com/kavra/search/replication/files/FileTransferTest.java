@@ -1,0 +1,134 @@
+package com.kavra.search.replication.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.simulated.SimulatedMachine;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.replication.simulated.Simulator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class FileTransferTest {
+  private static final NodeId SOURCE = new NodeId(1);
+  private static final int BYTES_PER_SECOND = FileMessages.CHUNK_BYTES;
+  private static final int LARGE_FILE_BYTES = 20 * FileMessages.CHUNK_BYTES + 5;
+  private static final List<String> FILE_NAMES = List.of("empty", "nested/large", "small");
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedNetwork network = new SimulatedNetwork(simulator);
+  private final SimulatedMachine sourceMachine = new SimulatedMachine(simulator, network, "source");
+  private final SimulatedMachine targetMachine = new SimulatedMachine(simulator, network, "target");
+  private final Path sourceDirectory = sourceMachine.getDataDirectory();
+  private final Path targetDirectory = targetMachine.getDataDirectory();
+  private final FileTransfer source = startTransfer(sourceMachine, SOURCE);
+  private final FileTransfer target = startTransfer(targetMachine, new NodeId(2));
+  private final AtomicInteger releaseCount = new AtomicInteger();
+
+  @BeforeEach
+  void shareFiles() throws IOException {
+    Files.createDirectories(sourceDirectory.resolve("nested"));
+    int[] sizes = {0, LARGE_FILE_BYTES, 100};
+    for (int i = 0; i < sizes.length; i++) {
+      byte[] content = new byte[sizes[i]];
+      simulator.getRandom().nextBytes(content);
+      Files.write(sourceDirectory.resolve(FILE_NAMES.get(i)), content);
+    }
+    source.share("set", new FileSet(sourceDirectory, FILE_NAMES, releaseCount::incrementAndGet));
+  }
+
+  @Test
+  void copiesEveryFileAtTheConfiguredRate() throws IOException {
+    assertThat(measureDownload()).isBetween(Duration.ofSeconds(19), Duration.ofSeconds(21));
+    assertDirectoriesEqual();
+  }
+
+  @Test
+  void retriesLostMessages() throws IOException {
+    network.setLossProbability(0.05);
+    measureDownload();
+    assertDirectoriesEqual();
+  }
+
+  @Test
+  void resumesAfterACancelledCopy() throws IOException {
+    FileDownload first = target.download(SOURCE, "set", targetDirectory);
+    simulator.runFor(Duration.ofSeconds(12));
+    first.cancel();
+    assertThatThrownBy(() -> simulator.waitFor(first.getCompletion()))
+        .isInstanceOf(CancellationException.class);
+    assertThat(first.getCopiedBytes()).isBetween(1L, first.getTotalBytes() - 1);
+
+    assertThat(measureDownload()).isLessThan(Duration.ofSeconds(7));
+    assertDirectoriesEqual();
+  }
+
+  @Test
+  void repairsDamagedLongerAndExtraFiles() throws IOException {
+    measureDownload();
+    byte[] content = Files.readAllBytes(targetDirectory.resolve("nested/large"));
+    content[LARGE_FILE_BYTES / 2] ^= 1;
+    Files.write(targetDirectory.resolve("nested/large"), content);
+    Files.write(targetDirectory.resolve("small"), new byte[500]);
+    Files.write(targetDirectory.resolve("extra"), new byte[5]);
+
+    assertThat(measureDownload()).isLessThan(Duration.ofSeconds(2));
+    assertDirectoriesEqual();
+    assertThat(targetDirectory.resolve("extra")).doesNotExist();
+  }
+
+  @Test
+  void failsAndReleasesWhenTheSetIsNoLongerShared() {
+    FileDownload download = target.download(SOURCE, "set", targetDirectory);
+    simulator.runFor(Duration.ofSeconds(2));
+    source.unshare("set");
+    source.unshare("set");
+
+    assertThatThrownBy(() -> simulator.waitFor(download.getCompletion()))
+        .hasMessageContaining("does not share file set [set]");
+    assertThat(releaseCount).hasValue(1);
+  }
+
+  @Test
+  void refusesAFileNameOutsideTheDirectory() {
+    source.share(
+        "outside", new FileSet(sourceDirectory.resolve("nested"), List.of("../small"), () -> {}));
+    FileDownload download = target.download(SOURCE, "outside", targetDirectory.resolve("inner"));
+
+    assertThatThrownBy(() -> simulator.waitFor(download.getCompletion()))
+        .hasMessageContaining("outside the download directory");
+    assertThat(targetDirectory.resolve("small")).doesNotExist();
+  }
+
+  private FileTransfer startTransfer(SimulatedMachine machine, NodeId node) {
+    SimulatedMachine.Boot boot = machine.boot(node);
+    boot.transport().setAddress(SOURCE, SimulatedNetwork.getAddress("source"));
+    return new FileTransfer(
+        boot.transport(),
+        boot.process().createSerialExecutor(),
+        boot.process().getFileExecutor(),
+        BYTES_PER_SECOND);
+  }
+
+  private Duration measureDownload() {
+    long startNanos = simulator.getNowNanos();
+    simulator.waitFor(target.download(SOURCE, "set", targetDirectory).getCompletion());
+    return Duration.ofNanos(simulator.getNowNanos() - startNanos);
+  }
+
+  private void assertDirectoriesEqual() throws IOException {
+    for (String name : FILE_NAMES) {
+      assertThat(Files.mismatch(sourceDirectory.resolve(name), targetDirectory.resolve(name)))
+          .as("the first differing byte of %s", name)
+          .isEqualTo(-1);
+    }
+  }
+}

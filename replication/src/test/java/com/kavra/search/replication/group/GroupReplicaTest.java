@@ -1,0 +1,202 @@
+package com.kavra.search.replication.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.OutcomeUnknownException;
+import com.kavra.search.replication.ReadBarrierException;
+import com.kavra.search.replication.RefusedException;
+import com.kavra.search.replication.RefusedException.Reason;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
+import com.kavra.search.replication.files.DurableFiles;
+import com.kavra.search.replication.group.SimulatedGroup.Node;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.replication.simulated.Simulator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Scripted scenarios on three founders and a spare node. Node 0 leads at first. */
+final class GroupReplicaTest {
+  private static final String BARRIER_MESSAGE = GroupMessages.APPLIED_INDEXES.name();
+
+  private final SimulatedGroup group = new SimulatedGroup(1, 3, 4, ReadBarrierMode.LEADERLESS);
+  private final Simulator simulator = group.simulator;
+  private final Node leader = group.waitUntilSettled();
+  private final Node follower = group.nodes.get(1);
+  private final Node otherFollower = group.nodes.get(2);
+  private final Node spare = group.nodes.get(3);
+
+  @Test
+  void electsTheFirstFounderWithoutWaitingForATimeout() {
+    SimulatedGroup newGroup = new SimulatedGroup(2, 3, 3, ReadBarrierMode.LEADERLESS);
+    assertThat(newGroup.waitForLeader()).isSameAs(newGroup.nodes.getFirst());
+    assertThat(Duration.ofNanos(newGroup.simulator.getNowNanos()))
+        .isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  void acknowledgesOnlyOnceAFollowerHasReportedApplying() {
+    Hold reports =
+        group.network.holdMessages(it -> it.typeName().equals(GroupMessages.PROGRESS.name()));
+    CompletableFuture<Integer> result = leader.append(7);
+    simulator.runFor(Duration.ofSeconds(2));
+    assertThat(leader.stateMachine.getPublishedValues()).containsExactly(7L);
+    assertThat(result).isNotDone();
+
+    reports.release();
+    assertThat(simulator.waitFor(result)).isZero();
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeAndThenRefusesWhenCutOff() {
+    group.isolate(leader);
+    CompletableFuture<Integer> early = leader.append(1);
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertRefused(leader.append(2), Reason.NO_MAJORITY);
+    assertThat(getFailure(early)).isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void refusesACommandThatIsTooLarge() {
+    assertRefused(
+        leader.getGroup().append(new byte[ReplicatedGroup.MAX_COMMAND_BYTES + 1]), Reason.INVALID);
+  }
+
+  @Test
+  void refusesWhenTooManyEntriesAreInFlight() {
+    group.network.dropMessageTypes(GroupMessages.PROGRESS.name()::equals);
+    for (int i = 0; i < 4096; i++) {
+      leader.append(i);
+    }
+    assertRefused(leader.append(4096), Reason.BUSY);
+  }
+
+  @Test
+  void passesBarriersWithinMillisecondsWhileTheLeaderIsPaused() {
+    simulator.waitFor(leader.append(1));
+    simulator.runFor(Duration.ofMillis(10));
+    leader.process.pause();
+
+    for (Node node : List.of(follower, otherFollower)) {
+      CompletableFuture<Void> barrier = node.getGroup().awaitReadBarrier();
+      simulator.runFor(Duration.ofMillis(15));
+      assertThat(barrier).isCompleted();
+    }
+  }
+
+  @Test
+  void namesThePeerThatIsAheadWhenItCannotCatchUp() {
+    group.network.cutBothWays(leader.getHost(), follower.getHost());
+    simulator.waitFor(leader.append(1));
+
+    CompletableFuture<Void> barrier = follower.getGroup().awaitReadBarrier();
+    simulator.runFor(Duration.ofMillis(50));
+
+    assertThat(barrier).isCompletedExceptionally();
+    assertThat(((ReadBarrierException) getFailure(barrier)).getPeerAhead())
+        .isEqualTo(otherFollower.id);
+  }
+
+  @Test
+  void failsABarrierWithoutAMajority() {
+    group.isolate(follower);
+    assertThat(getFailure(follower.getGroup().awaitReadBarrier()))
+        .isInstanceOf(ReadBarrierException.class);
+  }
+
+  @Test
+  void sharesFewRoundsBetweenManyReaders() {
+    AtomicInteger questionCount = new AtomicInteger();
+    group.network.dropMessageTypes(
+        type -> type.equals(BARRIER_MESSAGE) && questionCount.incrementAndGet() < 0);
+    List<CompletableFuture<Void>> barriers = new ArrayList<>();
+    for (int i = 0; i < 10_000; i++) {
+      barriers.add(follower.getGroup().awaitReadBarrier());
+      simulator.runFor(Duration.ofNanos(10_000));
+    }
+    barriers.forEach(simulator::waitFor);
+    assertThat(questionCount.get()).isBetween(1, 220);
+  }
+
+  @Test
+  void publishesACheckpointThatCoversTheWholeLog() {
+    simulator.waitFor(leader.append(1));
+    simulator.runFor(Duration.ofMillis(100));
+    simulator.waitFor(follower.getGroup().writeCheckpoint());
+    follower.process.crash();
+    follower.start();
+
+    simulator.waitUntil(() -> follower.isOpen() && follower.getGroup().getStatus().isRecovered());
+    assertThat(follower.stateMachine.getPublishedValues()).containsExactly(1L);
+  }
+
+  @Test
+  void installsAPeersCheckpointInPlaceOfAnEntryThatItCannotApply() {
+    follower.stateMachine.requireCheckpointFor(2);
+    for (long value = 1; value <= 3; value++) {
+      simulator.waitFor(leader.append(value));
+    }
+    simulator.waitUntil(() -> follower.stateMachine.getPublishedCount() == 3);
+    assertThat(follower.stateMachine.getInstallCount()).isOne();
+  }
+
+  @Test
+  void recoversWhenTheLeaderCannotApplyAnEntry() {
+    leader.stateMachine.requireCheckpointFor(1);
+    assertThat(getFailure(leader.append(1))).isInstanceOf(OutcomeUnknownException.class);
+
+    simulator.waitFor(group.waitForLeader().append(2));
+    simulator.waitUntil(() -> leader.stateMachine.getPublishedValues().equals(List.of(1L, 2L)));
+  }
+
+  @Test
+  void ignoresADelayedProposalForAChangeThatWasAbandoned() {
+    List<NodeId> oldVoters = group.getIds(0, 1, 2);
+    assertThat(simulator.waitFor(leader.getGroup().changeVoters(1, oldVoters)))
+        .isEqualTo(oldVoters);
+
+    assertThat(simulator.waitFor(leader.getGroup().changeVoters(1, group.getIds(0, 1, 3))))
+        .isEqualTo(oldVoters);
+    assertThat(spare.getGroup().getAppliedIndex()).isZero();
+
+    simulator.waitFor(leader.getGroup().changeVoters(2, group.getIds(0, 1, 3)));
+    assertRefused(leader.getGroup().changeVoters(1, oldVoters), Reason.INVALID);
+  }
+
+  @Test
+  void replacesADeadVoter() {
+    otherFollower.process.crash();
+    simulator.waitFor(leader.getGroup().changeVoters(1, group.getIds(0, 1, 3)));
+    follower.process.crash();
+    assertThat(simulator.waitFor(leader.append(1))).isZero();
+  }
+
+  @Test
+  void doesNotCountAVoterThatReturnsAsAJoinerWithAnEmptyLog() throws IOException {
+    follower.process.crash();
+    DurableFiles.deleteRecursively(follower.machine.getDataDirectory());
+    follower.start(List.of());
+    leader.process.crash();
+
+    assertThat(simulator.runUntil(() -> group.findLeader().isPresent(), Duration.ofSeconds(20)))
+        .isFalse();
+  }
+
+  private void assertRefused(CompletableFuture<?> future, Reason reason) {
+    assertThat(getFailure(future))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.getReason()).isEqualTo(reason));
+  }
+
+  private Throwable getFailure(CompletableFuture<?> future) {
+    return simulator.waitFor(future.handle((_, e) -> e == null ? null : KavraException.unwrap(e)));
+  }
+}
