@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler;
 
+import java.util.concurrent.ThreadLocalRandom;
+
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CancellationException;
@@ -11,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskEntry implements TimeSlice {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /**
+   * Reading a thread's CPU time is a system call, and most tasks have a single slice. So one first
+   * slice in this many is measured, and stands for the others in the metrics.
+   */
+  private static final int CPU_SAMPLING_PERIOD = 16;
 
   private final SearchTask task;
   private final int affinityKey;
@@ -37,21 +45,36 @@ final class TaskEntry implements TimeSlice {
     if (endIfCancelled()) {
       return 0;
     }
-    if (!started) {
-      started = true;
-      metrics.queueDelay().recordDuration(startNanos - submitNanos);
-    }
     sliceEndNanos = startNanos + sliceNanos;
-    // CPU time, because elapsed time would demote whatever ran during a collection or a preemption.
+    if (started) {
+      long sliceCpuNanos = measureSlice();
+      addCpuTime(sliceCpuNanos);
+      return sliceCpuNanos;
+    }
+    started = true;
+    metrics.queueDelay().recordDuration(startNanos - submitNanos);
+    if (ThreadLocalRandom.current().nextInt(CPU_SAMPLING_PERIOD) == 0) {
+      metrics.cpuNanos().add(CPU_SAMPLING_PERIOD * measureSlice());
+    } else {
+      callTask();
+    }
+    cpuNanos = Math.min(System.nanoTime() - startNanos, sliceNanos);
+    return cpuNanos;
+  }
+
+  /** Uses CPU time, since elapsed time would demote whatever ran during a pause or a preemption. */
+  private long measureSlice() {
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    callTask();
+    return THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+  }
+
+  private void callTask() {
     try {
       ended = task.runSlice(this);
     } catch (RuntimeException | Error e) {
       endWithFailure(e);
     }
-    long sliceCpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
-    addCpuTime(sliceCpuNanos);
-    return sliceCpuNanos;
   }
 
   void addCpuTime(long nanos) {

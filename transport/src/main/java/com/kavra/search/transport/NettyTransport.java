@@ -190,7 +190,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 response.completeExceptionally(entry.translateFailure(failure));
               }
             });
-    if (!response.isDone()) {
+    if (!response.isDone() && !timeout.equals(NO_LOCAL_TIMEOUT)) {
       Runnable expire =
           () ->
               response.completeExceptionally(

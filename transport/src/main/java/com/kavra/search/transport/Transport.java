@@ -14,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
  * is handed to its handler on the calling thread, without serialization.
  */
 public interface Transport {
+  /** A timeout for which a request to the local node sets no timer. The caller has its own. */
+  Duration NO_LOCAL_TIMEOUT = Duration.ofDays(1);
+
   NodeId getLocalNodeId();
 
   /**

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.kavra.search.transport.Transport;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.ErrorType;
@@ -104,7 +106,7 @@ public final class ReadScope {
   <Q, R> CompletableFuture<R> send(SubRequest request, MessageType<Q, R> type, Q message) {
     PeerState peer = request.getPeer();
     // The margin lets the watchdog report the deadline, so that no node is blamed for it.
-    Duration sendTimeout = Duration.ofNanos(getRemainingNanos()).plusSeconds(1);
+    Duration sendTimeout = dispatcher.getSelector().isLocal(peer) ? Transport.NO_LOCAL_TIMEOUT : Duration.ofNanos(getRemainingNanos()).plusSeconds(1);
     peer.addOutstandingReads(1);
     CompletableFuture<R> response =
         dispatcher.getTransport().send(peer.getNodeId(), type, message, sendTimeout);
