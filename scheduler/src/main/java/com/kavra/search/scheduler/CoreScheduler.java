@@ -31,6 +31,9 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   /** In cooperative mode, a busy worker runs one expensive slice in every such period. */
   private static final long GUARANTEED_SLICE_PERIOD_NANOS = 10 * ExpensiveQueue.SLICE_NANOS;
 
+  /** Waking and parking a worker cost about 10 µs, so a wait this short is left to those awake. */
+  private static final long TOLERATED_WAIT_NANOS = 400_000;
+
   private static final int DEMOTION_MULTIPLE_OF_MEAN = 16;
   private static final long MIN_DEMOTION_NANOS = Duration.ofMillis(3).toNanos();
   private static final long MAX_DEMOTION_NANOS = Duration.ofMillis(25).toNanos();
@@ -70,7 +73,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     lowPriorityWorkers =
         cooperative
             ? null
-            : new LowPriorityWorkers(workerCount, expensiveQueue, searchWorkers::enqueue);
+            : new LowPriorityWorkers(workerCount, expensiveQueue, this::enqueueSimple);
     // A long merge and a long export must leave a thread for flushes, even on one core.
     int backgroundThreadCount = workerCount + 2;
     backgroundExecutor =
@@ -165,12 +168,16 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     if (searchWorkers.getQueuedCount() >= SIMPLE_CAPACITY) {
       return false;
     }
-    searchWorkers.enqueue(entry);
+    enqueueSimple(entry);
     return true;
   }
 
+  private void enqueueSimple(TaskEntry entry) {
+    searchWorkers.enqueue(entry, TOLERATED_WAIT_NANOS / Math.max(1, stepNanos.getMean()));
+  }
+
   private boolean offerExpensive(TaskEntry entry) {
-    expensiveQueue.removeCancelled().forEach(searchWorkers::enqueue);
+    expensiveQueue.removeCancelled().forEach(this::enqueueSimple);
     if (!expensiveQueue.offerAdmitted(entry)) {
       return false;
     }
@@ -212,6 +219,9 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
       entry.deliverOutcome();
     } else if (entry.getCpuNanos() < getDemotionThresholdNanos()) {
       searchWorkers.requeue(entry, workerIndex);
+      if (searchWorkers.getQueuedCount() > 1) {
+        searchWorkers.wakeWorker(workerIndex);
+      }
     } else {
       demoteTask(entry);
     }
@@ -247,7 +257,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     TaskEntry entry = turn.entry();
     entry.runSlice(System.nanoTime(), ExpensiveQueue.SLICE_NANOS);
     if (entry.hasEnded()) {
-      searchWorkers.enqueue(entry);
+      enqueueSimple(entry);
     } else {
       expensiveQueue.requeue(turn);
     }

@@ -63,10 +63,8 @@ final class LowPriorityWorkers implements AutoCloseable {
       TaskEntry entry = turn.entry();
       long startNanos = System.nanoTime();
       long cpuNanos = entry.runSlice(startNanos, ExpensiveQueue.SLICE_NANOS);
-      if (idlePriority) {
-        long nowNanos = System.nanoTime();
-        governor.recordIdleSlice(nowNanos - startNanos, cpuNanos, nowNanos);
-      }
+      long nowNanos = System.nanoTime();
+      governor.recordSlice(nowNanos - startNanos, cpuNanos, nowNanos);
       long taskCpuNanos = entry.getCpuNanos();
       if (entry.hasEnded()) {
         endedTaskConsumer.accept(entry);

@@ -7,13 +7,14 @@ import java.time.Duration;
  * Chooses the kernel priority at which expensive slices run.
  *
  * <p>Idle priority leaves simple searches undisturbed, but guarantees nothing, and a thread that
- * gets no CPU also holds up the JVM's safepoints. So it is used only while there are long scans,
- * and given up when the cores turn out to be saturated:
+ * gets no CPU holds up the JVM's safepoints and any lock that it has. So it is used only while
+ * there are long scans and the cores have time to spare, as judged by the share that the slices
+ * get:
  *
  * <pre>
- * WEIGHTED, STARVED -- a long scan, and no recent starvation --&gt; IDLE
- * IDLE -- idle threads get almost no CPU --&gt; STARVED
- * IDLE, STARVED -- no recent long scan --&gt; WEIGHTED
+ * any state -- no recent long scan --&gt; WEIGHTED
+ * any state -- a long scan, and spare CPU --&gt; IDLE
+ * any state -- a long scan, and no spare CPU --&gt; STARVED
  * </pre>
  *
  * <p>Thread-safe.
@@ -21,10 +22,13 @@ import java.time.Duration;
 final class PriorityGovernor {
   static final long LONG_SCAN_CPU_NANOS = Duration.ofMillis(50).toNanos();
   static final long MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
-  static final long SAMPLE_NANOS = Duration.ofMillis(400).toNanos();
+  static final long SAMPLE_NANOS = Duration.ofMillis(200).toNanos();
 
-  /** Idle threads that run for less than this fraction of the time are starved. */
-  private static final double MIN_CPU_FRACTION = 0.03;
+  /** A weighted thread that runs for this fraction of the time has more than its guarantee. */
+  private static final double SPARE_CPU_FRACTION = 0.25;
+
+  /** An idle thread that runs for less than this fraction of the time is starved. */
+  private static final double STARVED_CPU_FRACTION = 0.05;
 
   /** Which threads take expensive slices. */
   enum State {
@@ -47,6 +51,9 @@ final class PriorityGovernor {
   private long starvationExpiryNanos;
 
   @GuardedBy("this")
+  private boolean hasSpareCpu;
+
+  @GuardedBy("this")
   private long sampleElapsedNanos;
 
   @GuardedBy("this")
@@ -61,12 +68,16 @@ final class PriorityGovernor {
     return state;
   }
 
-  /** Records a slice that ran at idle priority. */
-  synchronized void recordIdleSlice(long elapsedNanos, long cpuNanos, long nowNanos) {
+  /** Records the elapsed time and the CPU time of a slice. */
+  synchronized void recordSlice(long elapsedNanos, long cpuNanos, long nowNanos) {
     sampleElapsedNanos += elapsedNanos;
     sampleCpuNanos += cpuNanos;
     if (sampleElapsedNanos >= SAMPLE_NANOS) {
-      if (sampleCpuNanos < MIN_CPU_FRACTION * sampleElapsedNanos) {
+      double fraction = (double) sampleCpuNanos / sampleElapsedNanos;
+      if (state != State.IDLE) {
+        hasSpareCpu = fraction >= SPARE_CPU_FRACTION && nowNanos - starvationExpiryNanos >= 0;
+      } else if (fraction < STARVED_CPU_FRACTION) {
+        hasSpareCpu = false;
         starvationExpiryNanos = nowNanos + MEMORY_NANOS;
       }
       sampleElapsedNanos = 0;
@@ -83,7 +94,7 @@ final class PriorityGovernor {
     if (nowNanos - longScanExpiryNanos >= 0) {
       state = State.WEIGHTED;
     } else {
-      state = nowNanos - starvationExpiryNanos < 0 ? State.STARVED : State.IDLE;
+      state = hasSpareCpu ? State.IDLE : State.STARVED;
     }
     return state != previousState;
   }

@@ -39,6 +39,7 @@ final class WorkerPool implements AutoCloseable {
   private final KernelPriority priority;
   private final Work work;
   private final AtomicInteger queuedCount = new AtomicInteger();
+  private final AtomicInteger awakeCount = new AtomicInteger();
   private volatile boolean closed;
 
   WorkerPool(int workerCount, KernelPriority priority, String threadNamePrefix, Work work) {
@@ -51,11 +52,16 @@ final class WorkerPool implements AutoCloseable {
     }
   }
 
-  /** Queues {@code entry} for the worker with which it has affinity, and wakes a worker. */
-  void enqueue(TaskEntry entry) {
+  /**
+   * Queues {@code entry} for the worker with which it has affinity. Wakes a worker unless those
+   * that are awake have at most {@code toleratedBacklog} queued tasks each.
+   */
+  void enqueue(TaskEntry entry, long toleratedBacklog) {
     int homeIndex = Math.floorMod(entry.getAffinityKey(), workers.length);
     requeue(entry, homeIndex);
-    wakeWorker(homeIndex);
+    if (queuedCount.get() > toleratedBacklog * awakeCount.get()) {
+      wakeWorker(homeIndex);
+    }
   }
 
   /** Queues {@code entry} for the calling worker, which needs no wake-up. */
@@ -126,7 +132,12 @@ final class WorkerPool implements AutoCloseable {
     }
 
     boolean tryActivate(State expectedState) {
-      return state.get() == expectedState && state.compareAndSet(expectedState, State.RUNNING);
+      boolean activated =
+          state.get() == expectedState && state.compareAndSet(expectedState, State.RUNNING);
+      if (activated) {
+        awakeCount.incrementAndGet();
+      }
+      return activated;
     }
 
     @Override
@@ -150,10 +161,11 @@ final class WorkerPool implements AutoCloseable {
 
     private void awaitWork() {
       state.set(State.PARKED);
+      awakeCount.decrementAndGet();
       while (state.get() == State.PARKED && !work.isAvailable(index) && !closed) {
         LockSupport.park(this);
       }
-      state.set(State.RUNNING);
+      tryActivate(State.PARKED);
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -58,7 +59,7 @@ class CoreSchedulerTest {
   @EnumSource
   void demotesAnOverrunningSearchAndCancelsIt(ExpensiveWorkMode mode) {
     try (CoreScheduler scheduler = startScheduler(1, mode)) {
-      FakeTask endless = FakeTask.createEndless();
+      FakeTask endless = FakeTask.createBusy(Integer.MAX_VALUE);
       scheduler.submit(endless, SearchClass.SIMPLE, 0);
       await().until(() -> scheduler.getMetrics(SearchClass.SIMPLE).demotedTasks().sum() == 1);
 
@@ -107,12 +108,12 @@ class CoreSchedulerTest {
   }
 
   @Test
-  void movesALongScanToIdlePriority() {
+  void finishesLongScansAcrossChangesOfPriority() {
     try (CoreScheduler scheduler = startScheduler(2, ExpensiveWorkMode.LOW_PRIORITY_POOL)) {
-      FakeTask scan = new FakeTask(_ -> KernelPriority.getCurrent() == KernelPriority.IDLE);
-      scheduler.submit(scan, SearchClass.EXPENSIVE, 0);
+      List<FakeTask> scans = Stream.generate(() -> FakeTask.createBusy(300)).limit(3).toList();
+      scans.forEach(scan -> scheduler.submit(scan, SearchClass.EXPENSIVE, 0));
 
-      assertThat(scan.outcome).succeedsWithin(TIMEOUT);
+      scans.forEach(scan -> assertThat(scan.outcome).succeedsWithin(TIMEOUT));
     }
   }
 

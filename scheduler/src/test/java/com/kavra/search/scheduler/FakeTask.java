@@ -1,6 +1,7 @@
 package com.kavra.search.scheduler;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /** A task whose slices the test supplies. {@code outcome} holds the thread that completed it. */
@@ -18,14 +19,15 @@ final class FakeTask implements SearchTask {
     return new FakeTask(_ -> true);
   }
 
-  /** Returns a task that uses up every slice and never finishes. */
-  static FakeTask createEndless() {
+  /** Returns a task that uses up {@code sliceCount} slices. */
+  static FakeTask createBusy(int sliceCount) {
+    AtomicInteger remainingCount = new AtomicInteger(sliceCount);
     return new FakeTask(
         slice -> {
           while (!slice.isExpired()) {
             Thread.onSpinWait();
           }
-          return false;
+          return remainingCount.decrementAndGet() == 0;
         });
   }
 

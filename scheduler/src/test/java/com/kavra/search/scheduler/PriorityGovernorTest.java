@@ -13,6 +13,8 @@ class PriorityGovernorTest {
 
   @Test
   void usesIdlePriorityOnlyWhileThereAreLongScans() {
+    governor.recordSlice(SAMPLE_NANOS, SAMPLE_NANOS, 0);
+
     assertThat(updateState(LONG_SCAN_CPU_NANOS - 1, 0)).isEqualTo(State.WEIGHTED);
     assertThat(updateState(LONG_SCAN_CPU_NANOS, 1)).isEqualTo(State.IDLE);
     assertThat(updateState(0, MEMORY_NANOS)).isEqualTo(State.IDLE);
@@ -20,13 +22,23 @@ class PriorityGovernorTest {
   }
 
   @Test
-  void fallsBackToTheGuaranteedShareWhenStarvedAndTriesAgain() {
-    governor.recordIdleSlice(SAMPLE_NANOS, SAMPLE_NANOS / 5, 0);
-    assertThat(updateState(LONG_SCAN_CPU_NANOS, 0)).isEqualTo(State.IDLE);
+  void neverTriesIdlePriorityOnSaturatedCores() {
+    assertThat(recordSample(10, 0)).isEqualTo(State.STARVED);
+    assertThat(recordSample(10, 2 * MEMORY_NANOS)).isEqualTo(State.STARVED);
+  }
 
-    governor.recordIdleSlice(SAMPLE_NANOS, SAMPLE_NANOS / 100, 1);
-    assertThat(updateState(LONG_SCAN_CPU_NANOS, 1)).isEqualTo(State.STARVED);
-    assertThat(updateState(LONG_SCAN_CPU_NANOS, MEMORY_NANOS + 1)).isEqualTo(State.IDLE);
+  @Test
+  void leavesIdlePriorityWhenStarvedAndReturnsLater() {
+    assertThat(recordSample(50, 0)).isEqualTo(State.IDLE);
+    assertThat(recordSample(10, 1)).isEqualTo(State.IDLE);
+    assertThat(recordSample(1, 2)).isEqualTo(State.STARVED);
+    assertThat(recordSample(50, 3)).isEqualTo(State.STARVED);
+    assertThat(recordSample(50, MEMORY_NANOS + 2)).isEqualTo(State.IDLE);
+  }
+
+  private State recordSample(int cpuPercent, long nowNanos) {
+    governor.recordSlice(SAMPLE_NANOS, SAMPLE_NANOS * cpuPercent / 100, nowNanos);
+    return updateState(LONG_SCAN_CPU_NANOS, nowNanos);
   }
 
   private State updateState(long taskCpuNanos, long nowNanos) {

@@ -35,18 +35,25 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Measures what a sub-request costs besides the search itself: transport, read barrier, snapshot,
- * scheduling, merge and pinning. The test plays the coordinators of a large cluster and sends 50,000
- * query sub-requests a second to one of three nodes. The overhead is the CPU time of all three
- * processes, less that of the search tasks.
+ * scheduling, merge and pinning. The test plays the coordinators of a large cluster and sends
+ * 50,000 query sub-requests a second to one of three nodes. The overhead is the CPU time of all
+ * three processes, less that of the search tasks.
  */
 @Tag("long")
 final class SubRequestCostIT {
   private static final int REQUESTS_PER_MILLISECOND = 50;
-  private static final int WARM_UP_SECONDS = 20;
+  private static final int WARM_UP_SECONDS = 30;
   private static final int MEASURED_SECONDS = 5;
   private static final QueryRequest QUERY =
       new QueryRequest(
-          "{\"sort\":[\"price\"]}".getBytes(UTF_8), 0, new long[0], SearchClass.SIMPLE, 0, false, 2000, null);
+          "{\"sort\":[\"price\"]}".getBytes(UTF_8),
+          0,
+          new long[0],
+          SearchClass.SIMPLE,
+          0,
+          false,
+          2000,
+          null);
 
   private final Queue<Long> answeredIds = new ConcurrentLinkedQueue<>();
   private final AtomicLong answeredCount = new AtomicLong();
@@ -57,13 +64,18 @@ final class SubRequestCostIT {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void servesFiftyThousandSubRequestsASecond(int shardCount, @TempDir Path directory) throws Exception {
-    InetSocketAddress localAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), TestCluster.findBasePort(1));
+  void servesFiftyThousandSubRequestsASecond(int shardCount, @TempDir Path directory)
+      throws Exception {
+    InetSocketAddress localAddress =
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), TestCluster.findBasePort(1));
     try (TestCluster cluster = TestCluster.start(directory, 3);
-        NettyTransport transport = NettyTransport.start(new NodeId(1), localAddress, localAddress, null)) {
+        NettyTransport transport =
+            NettyTransport.start(new NodeId(1), localAddress, localAddress, null)) {
       Target target = createIndex(cluster, shardCount);
       transport.setAddress(
-          target.node(), new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.getNode(0).httpPort() + 1000));
+          target.node(),
+          new InetSocketAddress(
+              InetAddress.getLoopbackAddress(), cluster.getNode(0).httpPort() + 1000));
       sendRequests(transport, target, WARM_UP_SECONDS);
       for (int run = 0; run < 3; run++) {
         refusedCount.set(0);
@@ -74,7 +86,9 @@ final class SubRequestCostIT {
         long processNanos = sumStatistic(cluster, "/process/cpu_nanos") - startProcessNanos;
         System.out.printf(
             "%d shards: %.1f µs of overhead and %.1f µs of search tasks for a sub-request%n",
-            shardCount, (processNanos - taskNanos) / requestCount / 1000, taskNanos / requestCount / 1000);
+            shardCount,
+            (processNanos - taskNanos) / requestCount / 1000,
+            taskNanos / requestCount / 1000);
         assertThat(refusedCount).hasValue(0);
       }
     }
@@ -101,12 +115,21 @@ final class SubRequestCostIT {
     }
     ReadRequest<QueryRequest> request =
         new ReadRequest<>(
-            requestId, target.index(), target.schemaEpoch(), 0, 5000, target.shards(), releasedIds, QUERY);
+            requestId,
+            target.index(),
+            target.schemaEpoch(),
+            0,
+            5000,
+            target.shards(),
+            releasedIds,
+            QUERY);
     transport
         .send(target.node(), QueryMessages.QUERY, request, Duration.ofSeconds(5))
         .whenComplete(
             (response, failure) -> {
-              if (failure != null || response.body() == null || response.body().result().hits().size() != 10) {
+              if (failure != null
+                  || response.body() == null
+                  || response.body().result().hits().size() != 10) {
                 refusedCount.incrementAndGet();
               }
               answeredIds.add(requestId);
@@ -135,7 +158,8 @@ final class SubRequestCostIT {
     List<ShardTarget> shards = new ArrayList<>();
     partitionsByShard.forEach(
         (shard, partitions) ->
-            shards.add(new ShardTarget(shard, PartitionSet.copyOf(partitions), ShardTarget.NO_FENCE)));
+            shards.add(
+                new ShardTarget(shard, PartitionSet.copyOf(partitions), ShardTarget.NO_FENCE)));
     return new Target(
         NodeId.parse(status.at("/nodes/0/id").asString()),
         IndexId.parse(index.path("uuid").asString()),
@@ -145,7 +169,8 @@ final class SubRequestCostIT {
 
   private static long sumStatistic(TestCluster cluster, String pointer) {
     return cluster.getLocalCluster().getNodes().stream()
-        .mapToLong(node -> node.getClient().get("/_kavra/stats").requireSuccess().at(pointer).asLong())
+        .mapToLong(
+            node -> node.getClient().get("/_kavra/stats").requireSuccess().at(pointer).asLong())
         .sum();
   }
 }
