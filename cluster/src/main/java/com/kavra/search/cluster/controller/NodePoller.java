@@ -40,7 +40,7 @@ final class NodePoller {
   private final ControllerContext context;
   private final Map<NodeId, PolledNode> nodes = new LinkedHashMap<>();
   private final CoalescedOperation<List<CompletableFuture<Void>>> round;
-  private long nextRoundNanos;
+
   private boolean stopped;
 
   private final class PolledNode {
@@ -90,8 +90,11 @@ final class NodePoller {
 
   NodePoller(ControllerContext context) {
     this.context = context;
-    round = new CoalescedOperation<>(context.getExecutor(), this::startRound);
-    nextRoundNanos = context.getNanos();
+    round =
+        new CoalescedOperation<>(
+            context.getExecutor(),
+            () -> ROUND_SPACING_PER_NODE.multipliedBy(nodes.size()),
+            () -> completedFuture(stopped ? List.of() : pollNodes()));
   }
 
   /** Counts one {@link #POLL_INTERVAL} of silence for every node, and polls them. */
@@ -144,14 +147,9 @@ final class NodePoller {
     return POLL_INTERVAL.multipliedBy(node == null ? 0 : node.silentIntervalCount);
   }
 
-  private CompletableFuture<List<CompletableFuture<Void>>> startRound() {
-    Duration delay = Duration.ofNanos(Math.max(0, nextRoundNanos - context.getNanos()));
-    return context.awaitDelay(delay).thenApply(_ -> stopped ? List.of() : pollNodes());
-  }
-
   private List<CompletableFuture<Void>> pollNodes() {
     ClusterMap map = context.getMap();
-    nextRoundNanos = context.getNanos() + ROUND_SPACING_PER_NODE.toNanos() * map.getNodes().size();
+
     nodes.keySet().stream()
         .filter(nodeId -> map.findNode(nodeId) == null)
         .toList()

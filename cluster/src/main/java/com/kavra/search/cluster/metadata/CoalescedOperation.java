@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,23 @@ import org.jspecify.annotations.Nullable;
 public final class CoalescedOperation<T> {
   private final SerialExecutor executor;
   private final Supplier<CompletableFuture<T>> operation;
+  private final Supplier<Duration> getSpacing;
+  private long earliestStartNanos;
   private boolean running;
   private @Nullable CompletableFuture<T> nextResult;
 
   public CoalescedOperation(SerialExecutor executor, Supplier<CompletableFuture<T>> operation) {
+    this(executor, () -> Duration.ZERO, operation);
+  }
+
+  /** {@code getSpacing} returns the least time from the start of a run to the start of the next. */
+  public CoalescedOperation(
+      SerialExecutor executor,
+      Supplier<Duration> getSpacing,
+      Supplier<CompletableFuture<T>> operation) {
     this.executor = executor;
+    this.getSpacing = getSpacing;
+    earliestStartNanos = executor.getMonotonicNanos();
     this.operation = operation;
   }
 
@@ -30,28 +43,30 @@ public final class CoalescedOperation<T> {
     if (nextResult == null) {
       nextResult = new CompletableFuture<>();
       if (!running) {
-        executor.execute(this::startRun);
+        scheduleRun();
       }
     }
     return nextResult;
   }
 
-  /** Returns whether a run is in progress or about to start. */
-  public boolean isBusy() {
-    return running || nextResult != null;
+  private void scheduleRun() {
+    executor.schedule(
+        Duration.ofNanos(Math.max(0, earliestStartNanos - executor.getMonotonicNanos())),
+        this::startRun);
   }
 
   private void startRun() {
     CompletableFuture<T> result = requireNonNull(nextResult);
     nextResult = null;
     running = true;
+    earliestStartNanos = executor.getMonotonicNanos() + getSpacing.get().toNanos();
     completedFuture(operation)
         .thenCompose(Supplier::get)
         .whenCompleteAsync(
             (value, failure) -> {
               running = false;
               if (nextResult != null) {
-                executor.execute(this::startRun);
+                scheduleRun();
               }
               if (failure == null) {
                 result.complete(value);

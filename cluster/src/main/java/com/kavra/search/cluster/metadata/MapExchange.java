@@ -31,6 +31,7 @@ public final class MapExchange implements ClusterMapSource {
           "map.fetch", Codec.ofRecord(FetchRequest.class), Codec.ofRecord(FetchResponse.class));
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
+  private static final Duration REFRESH_SPACING_PER_NODE = Duration.ofMillis(2);
   private static final int RANDOM_PEER_COUNT = 3;
 
   private final NodeEnvironment environment;
@@ -50,7 +51,8 @@ public final class MapExchange implements ClusterMapSource {
     this.executor = environment.executor();
     this.localMap = localMap;
     this.metadataReplica = metadataReplica;
-    refresh = new CoalescedOperation<>(executor, () -> new Refresh().start());
+    refresh =
+        new CoalescedOperation<>(executor, this::getRefreshSpacing, () -> new Refresh().start());
     environment
         .transport()
         .register(FETCH_MAP, (_, request) -> executor.submit(() -> handleFetch(request)));
@@ -95,6 +97,11 @@ public final class MapExchange implements ClusterMapSource {
   /** Applies whatever {@code peer} has beyond this node's map. Never fails. */
   public CompletableFuture<Void> fetchFromPeer(NodeId peer) {
     return fetchUpdates(peer, false).thenAccept(_ -> {});
+  }
+
+  /** Every waiting read asks for a refresh, so the spacing bounds the controller's total load. */
+  private Duration getRefreshSpacing() {
+    return REFRESH_SPACING_PER_NODE.multipliedBy(getMap().getNodes().size());
   }
 
   /** Returns whether the response was confirmed, after applying it. Never fails. */

@@ -96,7 +96,8 @@ public final class PartitionBalancer {
       loads.addLoad(shard, 1);
       owners.add(shards.get(shard).id());
     }
-    return owners;
+    // Contiguous ranges of slots are easier to read in the status.
+    return owners.stream().sorted().toList();
   }
 
   private List<Unit> createUnits(int slotCount, boolean keepsSlotsWhole, GenerationSizes sizes) {

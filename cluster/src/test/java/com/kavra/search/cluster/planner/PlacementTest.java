@@ -190,7 +190,7 @@ class PlacementTest {
     ShardId target = model.getMap().getRouting(indexId).findShard(new PartitionId(0, 0));
     model.apply(
         List.of(
-            new MapChange.AssignPartition(indexId, new PartitionId(0, 1), target),
+            new MapChange.AssignPartition(indexId, new PartitionId(0, 3), target),
             new MapChange.PutPlacement(
                 indexId,
                 new IndexPlacement(

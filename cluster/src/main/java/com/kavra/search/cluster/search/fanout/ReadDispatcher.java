@@ -125,6 +125,10 @@ public final class ReadDispatcher {
     return transport;
   }
 
+  Watchdog getWatchdog() {
+    return watchdog;
+  }
+
   ReplicaSelector getSelector() {
     return selector;
   }

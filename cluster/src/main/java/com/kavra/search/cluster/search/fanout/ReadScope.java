@@ -1,12 +1,11 @@
 package com.kavra.search.cluster.search.fanout;
 
-import com.kavra.search.transport.Transport;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.Transport;
 import com.kavra.search.transport.TransportException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -106,7 +105,12 @@ public final class ReadScope {
   <Q, R> CompletableFuture<R> send(SubRequest request, MessageType<Q, R> type, Q message) {
     PeerState peer = request.getPeer();
     // The margin lets the watchdog report the deadline, so that no node is blamed for it.
-    Duration sendTimeout = dispatcher.getSelector().isLocal(peer) ? Transport.NO_LOCAL_TIMEOUT : Duration.ofNanos(getRemainingNanos()).plusSeconds(1);
+    boolean isLocal = dispatcher.getSelector().isLocal(peer);
+    long sendNanos = isLocal ? 0 : dispatcher.getNowNanos();
+    Duration sendTimeout =
+        isLocal
+            ? Transport.NO_LOCAL_TIMEOUT
+            : Duration.ofNanos(deadlineNanos - sendNanos).plusSeconds(1);
     peer.addOutstandingReads(1);
     CompletableFuture<R> response =
         dispatcher.getTransport().send(peer.getNodeId(), type, message, sendTimeout);
@@ -114,7 +118,13 @@ public final class ReadScope {
       // The scope may have sent its release before the message.
       sendRelease(request);
     }
-    return response.whenComplete((_, failure) -> recordOutcome(peer, failure));
+    return response.whenComplete(
+        (_, failure) -> {
+          recordOutcome(peer, failure);
+          if (failure == null && !expensive && !isLocal) {
+            dispatcher.getWatchdog().recordReplyTime(dispatcher.getNowNanos() - sendNanos);
+          }
+        });
   }
 
   /** Cancels {@code request} if it is in flight, and frees the snapshots that it has pinned. */

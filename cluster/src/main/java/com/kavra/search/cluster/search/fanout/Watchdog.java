@@ -21,12 +21,20 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * the watchdog probes the node. The request is stalled if the node stays silent, or answers that
  * the request has not passed its read barrier. See journal/hedging.md.
  *
+ * <p>A tick is the median time of a remote sub-request, within bounds. With a fixed tick, a cluster
+ * that is slow everywhere probes and hedges every request, and collapses:
+ * journal/scale-bottlenecks.md.
+ *
  * <p>One timer serves all reads and runs only while there are any. Time is counted in its ticks, so
- * a pause of this node does not make its peers look slow. {@link #watchScope} is thread-safe; the
- * rest is confined to the executor.
+ * a pause of this node does not make its peers look slow. {@link #watchScope} and {@link
+ * #recordReplyTime} are thread-safe; the rest is confined to the executor.
  */
 final class Watchdog {
-  private static final Duration TICK = Duration.ofMillis(4);
+  private static final long MIN_TICK_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_TICK_NANOS = Duration.ofMillis(64).toNanos();
+
+  /** One reply moves the tick by this fraction of itself. */
+  private static final int TICK_STEP_DIVISOR = 128;
 
   /** Probes are sent at this age and each time it has doubled, up to the maximum interval. */
   private static final int FIRST_PROBE_TICKS = 2;
@@ -51,6 +59,7 @@ final class Watchdog {
   private final Queue<ReadScope> newScopes = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean tickScheduled = new AtomicBoolean();
   private final List<ReadScope> scopes = new ArrayList<>();
+  private volatile long tickNanos = MIN_TICK_NANOS;
 
   /** What the watchdog remembers about one sub-request. */
   static final class Watch {
@@ -74,9 +83,19 @@ final class Watchdog {
     scheduleTick();
   }
 
+  /** Moves the tick one step towards {@code replyNanos}. A racing update loses one step. */
+  void recordReplyTime(long replyNanos) {
+    long currentNanos = tickNanos;
+    long stepNanos = Long.signum(replyNanos - currentNanos) * (currentNanos / TICK_STEP_DIVISOR);
+    long newNanos = Math.clamp(currentNanos + stepNanos, MIN_TICK_NANOS, MAX_TICK_NANOS);
+    if (newNanos != currentNanos) {
+      tickNanos = newNanos;
+    }
+  }
+
   private void scheduleTick() {
     if (!tickScheduled.get() && tickScheduled.compareAndSet(false, true)) {
-      executor.schedule(TICK, this::runTick);
+      executor.schedule(Duration.ofNanos(tickNanos), this::runTick);
     }
   }
 
