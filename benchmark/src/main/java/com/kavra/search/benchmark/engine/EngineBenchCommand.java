@@ -109,18 +109,26 @@ public final class EngineBenchCommand implements Callable<Integer> {
       SearchCache.Statistics before,
       SearchTimings timings) {
     SearchCache.Statistics after = searcher.getCacheStatistics();
-    long hitCount = after.hitCount() - before.hitCount();
-    long lookupCount = hitCount + after.missCount() - before.missCount();
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         Locale.ROOT,
-        "Round %d: answer hash %016x, cache hits %.1f%%, cache %d MiB, leaves %s%n%s%n",
+        "Round %d: answer hash %016x, postings hits %s, ranking hits %s, cache %d MiB, leaves %s%n%s%n",
         round,
         searcher.getAnswerHash(),
-        100.0 * (double) hitCount / (double) Math.max(1, lookupCount),
+        formatHitRate(after.hitCount() - before.hitCount(), after.missCount() - before.missCount()),
+        formatHitRate(
+            after.rankingHitCount() - before.rankingHitCount(),
+            after.rankingMissCount() - before.rankingMissCount()),
         after.usedBytes() >> 20,
         snapshot.getLeaves().stream().map(Leaf::getMaxDocument).toList(),
         timings.formatTable(round == roundCount));
     output.flush();
+  }
+
+  private static String formatHitRate(long hitCount, long missCount) {
+    return String.format(
+        Locale.ROOT,
+        "%.1f%%",
+        100.0 * (double) hitCount / (double) Math.max(1, hitCount + missCount));
   }
 }

@@ -1,12 +1,17 @@
 package com.kavra.search.engine.buffer;
 
+import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.search.DocAndFloatFeatureBuffer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over a private copy of one term's {@link Occurrences} entries. */
 final class BufferPostingsEnum extends PostingsEnum {
+  private static final int ENTRIES_PER_BATCH = 256;
+
   private final IntsRefBuilder entries = new IntsRefBuilder();
   private boolean hasPositions;
   private int document;
@@ -63,6 +68,39 @@ final class BufferPostingsEnum extends PostingsEnum {
     return nextDoc();
   }
 
+  @Override
+  public void nextPostings(int upTo, DocAndFloatFeatureBuffer buffer) throws IOException {
+    if (upTo != NO_MORE_DOCS || document == NO_MORE_DOCS) {
+      super.nextPostings(upTo, buffer);
+      return;
+    }
+    int[] values = entries.ints();
+    int end = Math.min(entries.length(), positionIndex + ENTRIES_PER_BATCH);
+    buffer.growNoCopy(end - positionIndex + 1);
+    // Free of branches: whether an entry repeats a document cannot be predicted.
+    int lastIndex = -1;
+    int lastDocument = -1;
+    int count = 0;
+    for (int i = positionIndex; i < end; i++) {
+      int entryDocument = Occurrences.getDocument(values[i]);
+      int isNewDocument = (lastDocument - entryDocument) >>> 31;
+      lastIndex += isNewDocument;
+      lastDocument = Math.max(lastDocument, entryDocument);
+      count = (count & (isNewDocument - 1)) + (~entryDocument >>> 31);
+      buffer.docs[lastIndex] = lastDocument;
+      buffer.features[lastIndex] = count;
+    }
+    for (; end < entries.length() && Occurrences.getDocument(values[end]) <= lastDocument; end++) {
+      buffer.features[lastIndex] += ~values[end] >>> 31;
+    }
+    buffer.size = lastIndex + 1;
+    if (!hasPositions) {
+      Arrays.fill(buffer.features, 0, buffer.size, 1);
+    }
+    nextDocumentIndex = end;
+    nextDoc();
+  }
+
   /** Returns the exact number of documents. */
   @Override
   public long cost() {
@@ -71,7 +109,7 @@ final class BufferPostingsEnum extends PostingsEnum {
     int lastDocument = -1;
     for (int i = 0; i < entries.length(); i++) {
       int entryDocument = Occurrences.getDocument(values[i]);
-      documentCount += entryDocument > lastDocument ? 1 : 0;
+      documentCount += (lastDocument - entryDocument) >>> 31;
       lastDocument = Math.max(lastDocument, entryDocument);
     }
     return documentCount;

@@ -17,6 +17,11 @@ public final class DocumentBits implements Bits {
     return words.get(wordIndex);
   }
 
+  /** Sets {@code values[i] = getWord(wordIndexes[i])} for i below {@code count}. */
+  public void gatherWords(int[] wordIndexes, int count, long[] values) {
+    words.gather(wordIndexes, count, values);
+  }
+
   @Override
   public boolean get(int document) {
     return (words.get(document >>> 6) >>> document & 1) != 0;

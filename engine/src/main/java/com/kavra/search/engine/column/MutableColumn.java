@@ -3,9 +3,12 @@ package com.kavra.search.engine.column;
 import static com.kavra.search.engine.column.VersionedArray.ABSENT;
 
 import java.io.IOException;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of one numeric, date or boolean field in one leaf, as the writer thread sees them.
@@ -37,6 +40,9 @@ public final class MutableColumn {
 
   /** Every live document below this number has a value. */
   private volatile int densePrefixLength;
+
+  /** Created when a search first asks for it. */
+  private final AtomicReference<@Nullable ValueIndex> valueIndex = new AtomicReference<>();
 
   public MutableColumn(UndoLog undoLog) {
     flatValues = new VersionedArray(undoLog, BLOCK_SHIFT, ABSENT);
@@ -106,6 +112,12 @@ public final class MutableColumn {
     widenBounds(document, value);
     flatValues.set(document, value);
     literalFormats.set(document / FORMATS_PER_WORD, computeFormatWord(document, literalFormat));
+    // Either this thread sees a new index, or the thread that builds it sees this value.
+    VarHandle.fullFence();
+    ValueIndex index = valueIndex.get();
+    if (index != null && !index.recordUpdate(document, value)) {
+      valueIndex.set(null);
+    }
   }
 
   /** Like {@link #update}, for a column that no snapshot reads yet. */
@@ -130,11 +142,29 @@ public final class MutableColumn {
    */
   public NumericColumn openReader(long version, int liveDocumentLimit) {
     return new NumericColumn(
-        flatValues.openReader(version), overflow, bounds, densePrefixLength >= liveDocumentLimit);
+        this,
+        version,
+        flatValues.openReader(version),
+        overflow,
+        bounds,
+        densePrefixLength >= liveDocumentLimit);
+  }
+
+  /** Implements {@link NumericColumn#findValueIndex}. Thread-safe. */
+  @Nullable ValueIndex findValueIndex(long version, int documentCount, int buildBudget) {
+    ValueIndex index = valueIndex.get();
+    if (index == null) {
+      valueIndex.compareAndSet(null, new ValueIndex(flatValues, documentCount));
+      return null;
+    }
+    index.continueBuild(buildBudget);
+    return index.isUsable(version) ? index : null;
   }
 
   public long getMemoryBytes() {
-    return flatValues.getMemoryBytes()
+    ValueIndex index = valueIndex.get();
+    return (index == null ? 0 : index.getMemoryBytes())
+        + flatValues.getMemoryBytes()
         + literalFormats.getMemoryBytes()
         + overflow.getMemoryBytes()
         + (long) bounds.length * Long.BYTES;

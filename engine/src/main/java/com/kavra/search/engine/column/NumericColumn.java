@@ -1,5 +1,7 @@
 package com.kavra.search.engine.column;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The order-preserving values of one numeric, date or boolean field in one leaf, as of a snapshot.
  * Cheap to create, and not thread-safe.
@@ -15,6 +17,8 @@ public final class NumericColumn {
   /** The number of documents in a block. */
   public static final int BLOCK_SIZE = 1 << MutableColumn.BLOCK_SHIFT;
 
+  private final MutableColumn column;
+  private final long version;
   private final VersionedArray.Reader flatValues;
   private final OverflowValues overflow;
   private final long[] bounds;
@@ -24,7 +28,14 @@ public final class NumericColumn {
   private int overflowEnd;
 
   NumericColumn(
-      VersionedArray.Reader flatValues, OverflowValues overflow, long[] bounds, boolean isDense) {
+      MutableColumn column,
+      long version,
+      VersionedArray.Reader flatValues,
+      OverflowValues overflow,
+      long[] bounds,
+      boolean isDense) {
+    this.column = column;
+    this.version = version;
     this.flatValues = flatValues;
     this.overflow = overflow;
     this.bounds = bounds;
@@ -96,6 +107,16 @@ public final class NumericColumn {
   /** Returns an upper bound of the values in {@code block}, or Long.MIN_VALUE if it has none. */
   public long getBlockMaximum(int block) {
     return block * 2 < bounds.length ? bounds[block * 2 + 1] : Long.MIN_VALUE;
+  }
+
+  /**
+   * Returns the index of this column's values, or null if there is none for this snapshot yet. The
+   * leaf must not be growing.
+   *
+   * @param buildBudget how many documents the call may visit in order to build the index
+   */
+  public @Nullable ValueIndex findValueIndex(int documentCount, int buildBudget) {
+    return isMultiValued() ? null : column.findValueIndex(version, documentCount, buildBudget);
   }
 
   private void locateOverflow(int document) {

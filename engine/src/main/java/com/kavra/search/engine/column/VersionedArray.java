@@ -3,6 +3,7 @@ package com.kavra.search.engine.column;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A growable flat array of longs that one thread overwrites in place while other threads read it as
@@ -38,6 +39,10 @@ public final class VersionedArray {
   private final UndoLog undoLog;
   private final int blockShift;
   private final long defaultValue;
+
+  /** The position of the newest undo record of any block. Stored before the value, like a head. */
+  private final AtomicLong lastChange = new AtomicLong();
+
   private volatile Storage storage = new Storage(false, NO_INTS, NO_LONGS, NO_LONGS);
 
   /**
@@ -89,7 +94,9 @@ public final class VersionedArray {
     if (oldValue != value) {
       int block = index >>> blockShift;
       int offset = index - (block << blockShift);
-      HEAD.setRelease(current.heads, block, undoLog.append(current.heads[block], offset, oldValue));
+      long position = undoLog.append(current.heads[block], offset, oldValue);
+      HEAD.setRelease(current.heads, block, position);
+      lastChange.setRelease(position);
       VarHandle.storeStoreFence();
       store(current, index, value);
     }
@@ -106,6 +113,12 @@ public final class VersionedArray {
     if (capacity > current.getCapacity()) {
       storage = copy(current, capacity, current.isWide);
     }
+  }
+
+  /** Returns a version from which snapshots see every value that this thread has read so far. */
+  long getSettledVersion() {
+    VarHandle.loadLoadFence();
+    return lastChange.getAcquire() + 1;
   }
 
   /** Returns a reader of the values as of log position {@code version}. */
@@ -168,6 +181,7 @@ public final class VersionedArray {
 
   /** Reads one version of the array. Not thread-safe: it caches the last block that it reverted. */
   public static final class Reader {
+    private final VersionedArray array;
     private final UndoLog undoLog;
     private final int blockShift;
     private final long defaultValue;
@@ -182,6 +196,7 @@ public final class VersionedArray {
 
     private Reader(VersionedArray array, long version) {
       Storage storage = array.storage;
+      this.array = array;
       this.undoLog = array.undoLog;
       this.blockShift = array.blockShift;
       this.defaultValue = array.defaultValue;
@@ -202,11 +217,19 @@ public final class VersionedArray {
 
     /** Sets {@code values[i]} to the entry at {@code indexes[i]}, for i below {@code count}. */
     public void gather(int[] indexes, int count, long[] values) {
-      for (int i = 0; i < count; i++) {
-        values[i] = loadLatest(indexes[i]);
+      // Few instructions an entry and one fence for the batch, so that the cache misses overlap.
+      if (isWide) {
+        for (int i = 0; i < count; i++) {
+          values[i] = indexes[i] < wide.length ? wide[indexes[i]] : defaultValue;
+        }
+      } else {
+        for (int i = 0; i < count; i++) {
+          values[i] = indexes[i] < narrow.length ? widen(narrow[indexes[i]]) : defaultValue;
+        }
       }
-      // One fence for the batch, so that the cache misses above overlap.
-      VarHandle.loadLoadFence();
+      if (array.getSettledVersion() <= version) {
+        return;
+      }
       for (int i = 0; i < count; i++) {
         if (isChanged(indexes[i])) {
           values[i] = getReverted(indexes[i]);

@@ -6,8 +6,10 @@ import com.kavra.search.engine.search.plan.CostEstimator;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.plan.WeightTable;
+import com.kavra.search.engine.search.sort.NumericSortColumn;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.SearchRequest;
@@ -21,6 +23,7 @@ public final class CompiledSearch {
   private final SortPlan sort;
   private final QueryPlan query;
   private final QueryPlan postFilter;
+  private final @Nullable EncodedRange sortedRange;
   private final List<AggregationPlan> aggregations;
   private final WeightTable weights = new WeightTable();
   private final @Nullable Highlighter highlighter;
@@ -39,6 +42,10 @@ public final class CompiledSearch {
         request.postFilter() == null
             ? new QueryPlan.All()
             : compiler.compileFilter(request.postFilter());
+    sortedRange =
+        sort.columns().getFirst() instanceof NumericSortColumn column
+            ? query.findRequiredRange(column.getFieldName())
+            : null;
     aggregations = AggregationPlan.compileAll(request.aggregations(), schema.mapping(), compiler);
     highlighter =
         request.highlight() == null ? null : new Highlighter(request.highlight(), schema, query);
@@ -95,6 +102,11 @@ public final class CompiledSearch {
 
   QueryPlan getQuery() {
     return query;
+  }
+
+  /** Returns the range to which the query restricts the first sort key, if it does. */
+  @Nullable EncodedRange getSortedRange() {
+    return sortedRange;
   }
 
   QueryPlan getPostFilter() {

@@ -22,6 +22,12 @@ final class HitCounter {
     count += hitCount;
   }
 
+  /** Returns whether the count is past the limit, in which case the caller counts no more hits. */
+  boolean skipIfPastLimit() {
+    isExact &= count <= limit;
+    return count > limit;
+  }
+
   /** Records that some hits may have been left uncounted. */
   void markInexact() {
     isExact = false;

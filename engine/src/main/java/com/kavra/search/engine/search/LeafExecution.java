@@ -7,6 +7,7 @@ import com.kavra.search.engine.search.match.DocumentSet;
 import com.kavra.search.engine.search.match.LiveMatcher;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.score.Scorer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The phases, in order:
  *
  * <ol>
- *   <li>{@code TIERS} ranks the best documents of single terms, which often completes the ranking.
+ *   <li>{@code TIERS} ranks the most promising documents, which often completes the ranking.
  *   <li>{@code ALL_MATCHES} enumerates matches for as long as the count or the aggregations need
- *       them, and ranks them unless the ranking is complete.
+ *       them. It ranks them too, for as long as that is cheaper than a pass of its own.
  *   <li>{@code COMPETITIVE_MATCHES} ranks the rest of the leaf, skipping what cannot compete.
  *   <li>{@code ALL_DOCUMENTS} finds the keys of empty buckets, if an aggregation shows them.
  * </ol>
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class LeafExecution {
   private static final float STEP_NANOS = 40_000;
 
-  /** The cost of aggregating one document. */
-  private static final float AGGREGATION_NANOS = 15;
+  /** The cost of adding one document to one aggregation. */
+  private static final float AGGREGATION_NANOS = 10;
 
   private enum Phase {
     TIERS,
@@ -39,38 +40,41 @@ final class LeafExecution {
 
   private final Leaf leaf;
   private final int maxDocument;
-  private final Matcher visibleDocuments;
-  private final Matcher matches;
-  private final Matcher postFilter;
+  private final Conditions conditions;
   private final @Nullable LeafRanker ranker;
   private final HitCounter counter;
   private final AggregationSet aggregations;
 
   private Phase phase = Phase.TIERS;
-  private int nextDocument;
 
-  /** Whether the hits of the whole leaf were counted without a scan. */
-  private boolean isCounted;
+  /** What {@code ALL_MATCHES} enumerates; null until it starts. */
+  private @Nullable Matcher enumerated;
+
+  // Each pass has finished the documents below its number.
+  private int enumeratedEnd;
+  private int rankedEnd;
+  private int emptyTermsEnd;
+
+  private long leafHitCount;
 
   /**
-   * Creates the execution.
+   * What the documents of a leaf must satisfy.
    *
-   * @param matches the documents that match the query, live or not
-   * @param ranker null if the search returns no hits
+   * @param visible the live documents of the partitions that are searched
+   * @param query the matches of the query, visible or not
    */
+  record Conditions(Matcher visible, Matcher query, Matcher postFilter) {}
+
+  /** Creates the execution; {@code ranker} is null if no hits are to be ranked. */
   LeafExecution(
       Leaf leaf,
-      Matcher visibleDocuments,
-      Matcher matches,
-      Matcher postFilter,
+      Conditions conditions,
       @Nullable LeafRanker ranker,
       HitCounter counter,
       AggregationSet aggregations) {
     this.leaf = leaf;
     this.maxDocument = leaf.getMaxDocument();
-    this.visibleDocuments = visibleDocuments;
-    this.matches = matches;
-    this.postFilter = postFilter;
+    this.conditions = conditions;
     this.ranker = ranker;
     this.counter = counter;
     this.aggregations = aggregations;
@@ -78,16 +82,17 @@ final class LeafExecution {
 
   /** Does one step, and returns whether the leaf is finished. */
   boolean advance(Scratch scratch) {
-    switch (phase) {
-      case TIERS -> {
-        if (ranker == null || !ranker.rankTierBatch(scratch)) {
-          phase = Phase.ALL_MATCHES;
-        }
-      }
-      case ALL_MATCHES -> visitMatches(scratch);
-      case COMPETITIVE_MATCHES -> rankCompetitiveMatches(scratch);
-      case ALL_DOCUMENTS -> visitAllDocuments(scratch);
-      case FINISHED -> throw new IllegalStateException("the leaf is finished");
+    if (phase == Phase.TIERS && (ranker == null || !ranker.rankTierBatch(scratch))) {
+      phase = Phase.ALL_MATCHES;
+    }
+    if (phase == Phase.ALL_MATCHES && !enumerateMatches(scratch)) {
+      phase = Phase.COMPETITIVE_MATCHES;
+    }
+    if (phase == Phase.COMPETITIVE_MATCHES && !rankCompetitiveMatches(scratch)) {
+      phase = Phase.ALL_DOCUMENTS;
+    }
+    if (phase == Phase.ALL_DOCUMENTS && !collectEmptyTerms(scratch)) {
+      phase = Phase.FINISHED;
     }
     return phase == Phase.FINISHED;
   }
@@ -97,126 +102,121 @@ final class LeafExecution {
     return ranker == null ? Scorer.NO_MATCH : ranker.getMaxScore();
   }
 
-  private void visitMatches(Scratch scratch) {
-    if (aggregations.isEmpty() && (counter.getRemainingCount() <= 0 || countWithoutScan())) {
-      phase = Phase.COMPETITIVE_MATCHES;
-      return;
+  /** Enumerates one range, and returns whether another is needed. */
+  private boolean enumerateMatches(Scratch scratch) {
+    boolean isCountOnly = aggregations.isEmpty();
+    if (isCountOnly && counter.skipIfPastLimit()) {
+      return false;
     }
-    LeafRanker activeRanker =
-        ranker != null && ranker.matchCandidates() != Matcher.NONE ? ranker : null;
-    int from = nextDocument;
-    if (aggregations.isEmpty()) {
-      Matcher hits = Conjunction.intersect(matches, postFilter, visibleDocuments);
-      // A little more than is expected to reach the limit, so that one step usually does.
-      float expectedWidth = 1.1f * (float) counter.getRemainingCount() / hits.getDensity();
-      int to =
-          takeRange(Math.min(STEP_NANOS / LeafRanker.estimateRankingNanos(hits), expectedWidth));
-      if (activeRanker == null) {
-        counter.addHits(hits.count(from, to, scratch));
-      } else {
-        hits.scan(
-            from,
-            to,
-            scratch,
-            (documents, count) -> addHits(documents, count, activeRanker, scratch));
+    if (enumerated == null) {
+      if (isCountOnly && countWithoutScan()) {
+        return false;
       }
+      enumerated =
+          Conjunction.intersect(
+              conditions.query(),
+              conditions.visible(),
+              isCountOnly ? conditions.postFilter() : Matcher.ALL);
+    }
+    int from = enumeratedEnd;
+    boolean ranks = rankedEnd == from && ranker != null && ranker.prefersEnumeratedHits(enumerated);
+    float documentNanos =
+        aggregations.getSize() * AGGREGATION_NANOS + (ranks ? LeafRanker.KEY_NANOS : 0);
+    float width =
+        STEP_NANOS / (enumerated.getScanNanos() + enumerated.getDensity() * documentNanos);
+    if (isCountOnly) {
+      width = Math.min(width, estimateWidthToLimit(enumerated));
+    }
+    enumeratedEnd = Matcher.findRangeEnd(from, width, maxDocument);
+    rankedEnd = ranks ? enumeratedEnd : rankedEnd;
+    long countBefore = counter.getCount();
+    if (isCountOnly && !ranks) {
+      counter.addHits(enumerated.count(from, enumeratedEnd, scratch));
     } else {
-      Matcher aggregated = Conjunction.intersect(matches, visibleDocuments);
-      float documentNanos = aggregated.getDensity() * AGGREGATION_NANOS * aggregations.getSize();
-      aggregated.scan(
+      enumerated.scan(
           from,
-          takeRange(STEP_NANOS / (aggregated.getScanNanos() + documentNanos)),
+          enumeratedEnd,
           scratch,
-          (documents, count) -> {
-            aggregations.collect(documents, count, scratch);
-            addHits(documents, postFilter.retain(documents, count, scratch), activeRanker, scratch);
-          });
+          (documents, count) -> addMatches(documents, count, ranks, scratch));
     }
-    if (nextDocument == maxDocument) {
-      finishMatches();
-    }
+    leafHitCount += counter.getCount() - countBefore;
+    return enumeratedEnd < maxDocument;
   }
 
-  private void addHits(
-      int[] documents, int count, @Nullable LeafRanker activeRanker, Scratch scratch) {
-    counter.addHits(count);
-    if (activeRanker != null) {
-      activeRanker.rankHits(documents, count, scratch);
+  /** Returns the documents in which the count is expected to pass its limit. */
+  private float estimateWidthToLimit(Matcher hits) {
+    // The first range is shorter, and measures the density.
+    float density =
+        enumeratedEnd == 0 ? 2 * hits.getDensity() : (float) leafHitCount / enumeratedEnd;
+    return (1.02f * (float) counter.getRemainingCount() + 32) / density;
+  }
+
+  private void addMatches(int[] documents, int count, boolean ranks, Scratch scratch) {
+    int hitCount = count;
+    if (!aggregations.isEmpty()) {
+      aggregations.collect(documents, count, scratch);
+      hitCount = conditions.postFilter().retain(documents, count, scratch);
+    }
+    counter.addHits(hitCount);
+    if (ranks && ranker != null) {
+      ranker.rankHits(documents, hitCount, scratch);
     }
   }
 
   /** Counts the leaf, or past the limit, from the sizes of sets. Returns whether it could. */
   private boolean countWithoutScan() {
-    if (nextDocument > 0 || postFilter != Matcher.ALL) {
+    Matcher visible = conditions.visible();
+    if (conditions.postFilter() != Matcher.ALL
+        || !(visible == Matcher.ALL || visible instanceof LiveMatcher)) {
       return false;
     }
-    int size =
-        matches == Matcher.ALL
-            ? maxDocument
-            : matches instanceof DocumentSet set ? set.getSize() : -1;
-    boolean isLiveOnly = visibleDocuments == Matcher.ALL || visibleDocuments instanceof LiveMatcher;
+    Matcher query = conditions.query();
     int deletedCount = maxDocument - leaf.getLiveDocumentCount();
-    boolean isExact = deletedCount == 0 || size == maxDocument;
-    if (size < 0
-        || !isLiveOnly
-        || !(isExact || size - deletedCount >= counter.getRemainingCount())) {
+    int minimumCount = query.getMinimumCount(maxDocument) - deletedCount;
+    boolean isExact = query == Matcher.ALL || (deletedCount == 0 && query instanceof DocumentSet);
+    if (!isExact && minimumCount < counter.getRemainingCount()) {
       return false;
     }
-    counter.addHits(size - deletedCount);
-    isCounted = isExact;
+    counter.addHits(minimumCount);
+    if (!isExact) {
+      counter.markInexact();
+    }
     return true;
   }
 
-  private void rankCompetitiveMatches(Scratch scratch) {
-    if (!isCounted) {
-      counter.markInexact();
+  /** Ranks one range, and returns whether another is needed. */
+  private boolean rankCompetitiveMatches(Scratch scratch) {
+    if (ranker == null || rankedEnd == maxDocument) {
+      return false;
     }
-    Matcher candidates = ranker == null ? Matcher.NONE : ranker.matchCandidates();
-    if (ranker != null && candidates != Matcher.NONE) {
-      int from = nextDocument;
-      // Early steps are short, since the threshold then rises fastest and can narrow the matcher.
-      float stepNanos = STEP_NANOS / 8 + from * LeafRanker.estimateRankingNanos(candidates);
-      int to =
-          takeRange(Math.min(stepNanos, STEP_NANOS) / LeafRanker.estimateRankingNanos(candidates));
-      candidates.scan(
-          from,
-          to,
-          scratch,
-          (documents, count) -> ranker.rankCandidates(documents, count, scratch));
-    }
-    if (candidates == Matcher.NONE || nextDocument == maxDocument) {
-      finishMatches();
-    }
-  }
-
-  private void finishMatches() {
-    nextDocument = 0;
-    phase = Phase.ALL_DOCUMENTS;
-    if (!aggregations.showsEmptyTerms()) {
-      finishLeaf();
-    }
-  }
-
-  private void visitAllDocuments(Scratch scratch) {
-    int from = nextDocument;
-    visibleDocuments.scan(
+    Matcher candidates = ranker.matchCandidates();
+    int from = rankedEnd;
+    float documentNanos = LeafRanker.estimateRankingNanos(candidates);
+    // Early steps are short, since the threshold then rises fastest and can narrow the matcher.
+    float stepNanos = Math.min(STEP_NANOS, STEP_NANOS / 8 + from * documentNanos);
+    rankedEnd = Matcher.findRangeEnd(from, stepNanos / documentNanos, maxDocument);
+    candidates.scan(
         from,
-        takeRange(STEP_NANOS / AGGREGATION_NANOS),
+        rankedEnd,
         scratch,
-        (documents, count) -> aggregations.collectEmptyTerms(documents, count, scratch));
-    if (nextDocument == maxDocument) {
-      finishLeaf();
+        (documents, count) -> ranker.rankCandidates(documents, count, scratch));
+    return rankedEnd < maxDocument;
+  }
+
+  /** Visits one range, and returns whether another is needed. */
+  private boolean collectEmptyTerms(Scratch scratch) {
+    if (!aggregations.showsEmptyTerms()) {
+      return false;
     }
-  }
-
-  private void finishLeaf() {
-    aggregations.finishLeaf();
-    phase = Phase.FINISHED;
-  }
-
-  /** Advances past a range of about {@code width} documents, and returns its end. */
-  private int takeRange(float width) {
-    nextDocument = Matcher.findRangeEnd(nextDocument, width, maxDocument);
-    return nextDocument;
+    int from = emptyTermsEnd;
+    emptyTermsEnd = Matcher.findRangeEnd(from, STEP_NANOS / AGGREGATION_NANOS, maxDocument);
+    conditions
+        .visible()
+        .scan(
+            from,
+            emptyTermsEnd,
+            scratch,
+            (documents, count) -> aggregations.collectEmptyTerms(documents, count, scratch));
+    return emptyTermsEnd < maxDocument;
   }
 }

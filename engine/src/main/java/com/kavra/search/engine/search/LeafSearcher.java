@@ -51,7 +51,8 @@ public final class LeafSearcher implements SnapshotSearcher {
   @Override
   public ResumableTask<QueryResult> startSearch(
       CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
-    return new SearchExecution(search, statistics, cache, snapshot, scope);
+    return new SearchExecution(
+        SearchState.create(search, statistics, snapshot, scope), cache, snapshot);
   }
 
   @Override

@@ -65,7 +65,7 @@ final class StatisticsScan {
 
   StatisticsScan(EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
     for (Leaf leaf : snapshot.getLeaves()) {
-      Matcher visible = SearchExecution.matchVisibleDocuments(leaf, partitions);
+      Matcher visible = LeafSearch.matchVisibleDocuments(leaf, partitions);
       if (visible != Matcher.NONE) {
         leaves.add(new VisibleLeaf(leaf, visible == Matcher.ALL ? null : toBits(visible, leaf)));
       }

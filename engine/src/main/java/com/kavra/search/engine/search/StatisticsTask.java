@@ -60,7 +60,7 @@ final class StatisticsTask implements ResumableTask<long[]> {
     while (!isFinished()) {
       Leaf leaf = snapshot.getLeaves().get(leafIndex);
       if (visibleDocuments == null) {
-        visibleDocuments = SearchExecution.matchVisibleDocuments(leaf, partitions);
+        visibleDocuments = LeafSearch.matchVisibleDocuments(leaf, partitions);
       }
       StatisticsKey key = keys.get(keyIndex);
       if (visibleDocuments == Matcher.NONE || isKnownToSnapshot(key)) {

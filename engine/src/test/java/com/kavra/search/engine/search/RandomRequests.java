@@ -5,6 +5,7 @@ import static com.kavra.search.engine.search.RandomDocuments.NUMBER_FIELDS;
 import static com.kavra.search.engine.search.RandomDocuments.TEXT_FIELDS;
 import static com.kavra.search.engine.search.RandomDocuments.VALUE_FIELDS;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,9 @@ import java.util.stream.Stream;
 
 /** Generates search bodies that use every supported query, sort and aggregation. */
 final class RandomRequests {
+  private static final int RECURRING_TEXT_COUNT = 3;
+
+  private final List<Object> recurringTexts = new ArrayList<>();
   private final RandomGenerator random;
   private final RandomDocuments values;
   private final int idCount;
@@ -25,10 +29,7 @@ final class RandomRequests {
   }
 
   Map<String, Object> generateRequest() {
-    Map<String, Object> request =
-        createObject(
-            "query",
-            random.nextInt(3) == 0 ? generateShopQuery() : generateQuery(random.nextInt(3), true));
+    Map<String, Object> request = createObject("query", generateQuery(random.nextInt(3), true));
     request.put("size", pick(0, 1, 3, 10, 10, 10, 50, 400));
     putSometimes(request, "from", () -> random.nextInt(30));
     request.put("track_total_hits", pick(false, false, true, 0, 20, 300, 10_000));
@@ -41,15 +42,35 @@ final class RandomRequests {
     return request;
   }
 
-  /** Returns the shape of the main job, which has the most specialized execution. */
-  private Object generateShopQuery() {
-    return createObject(
-        "bool",
+  /**
+   * Returns the shape of the main job, which has the most specialized execution. Texts recur, so
+   * that their rankings are cached.
+   */
+  Map<String, Object> generateShopRequest() {
+    if (recurringTexts.size() < RECURRING_TEXT_COUNT || random.nextInt(12) == 0) {
+      recurringTexts.addFirst(
+          pick(
+              generateMatch(), generateMatch(), generateTextQuery(true), createQuery("match_all")));
+    }
+    Object text =
+        recurringTexts.get(random.nextInt(Math.min(recurringTexts.size(), RECURRING_TEXT_COUNT)));
+    Map<String, Object> request =
         createObject(
-            "must",
-            random.nextInt(3) == 0 ? generateTextQuery(true) : generateMatch(),
-            "filter",
-            generateList(0, 2, this::generateValueQuery)));
+            "query",
+                createObject(
+                    "bool",
+                    createObject(
+                        "must", text, "filter", generateList(0, 2, this::generateValueQuery))),
+            "size", pick(1, 5, 10, 50),
+            "track_total_hits", pick(false, 100, 10_000));
+    if (random.nextInt(3) == 0) {
+      request.put(
+          "sort",
+          pick(
+              createObject(pick("price", "price", "rating"), pick("asc", "desc")),
+              generateSortKey()));
+    }
+    return request;
   }
 
   private Object generateQuery(int depth, boolean isScored) {

@@ -34,6 +34,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,12 +56,19 @@ class SearchPropertyTest {
   private final Map<String, NaiveDocument> documents = new LinkedHashMap<>();
   private SplittableRandom random;
   private RandomDocuments generator;
+  private SearchCache cache;
   private SnapshotSearcher searcher;
 
   @ParameterizedTest
-  @CsvSource({"1, 40, 5", "2, 300, 16", "3, 300, 100", "4, 2500, 200", "5, 2500, 1500"})
+  @CsvSource({"1, 40, 5", "2, 300, 16", "3, 300, 100", "4, 2500, 200"})
   void searchesEqualNaiveModel(long seed, int idCount, int chunkDocumentCount) throws IOException {
-    runScenario(seed, idCount, chunkDocumentCount, idCount > 1000 ? 25 : 120);
+    runScenario(seed, idCount, chunkDocumentCount, idCount > 1000 ? 25 : 120, 0.3);
+  }
+
+  @Test
+  void cachedRankingsAndValueIndexesEqualNaiveModel() throws IOException {
+    runScenario(5, 6000, 3000, 60, 1);
+    assertThat(cache.getStatistics().rankingHitCount()).isGreaterThan(20);
   }
 
   @Tag("long")
@@ -72,7 +80,8 @@ class SearchPropertyTest {
         seed,
         idCount,
         Math.min(idCount / (int) (2 + seed % 7), 30_000),
-        idCount > 10_000 ? 20 : 80);
+        idCount > 10_000 ? 40 : 80,
+        seed % 3 == 0 ? 1 : 0.3);
   }
 
   static LongStream listLongSeeds() {
@@ -80,13 +89,13 @@ class SearchPropertyTest {
     return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seed_count", 40));
   }
 
-  private void runScenario(long seed, int idCount, int chunkDocumentCount, int searchesPerRound)
+  private void runScenario(
+      long seed, int idCount, int chunkDocumentCount, int searchesPerRound, double shopShare)
       throws IOException {
     random = new SplittableRandom(seed);
     generator = new RandomDocuments(random);
-    searcher =
-        new LeafSearcher(
-            new SearchCache(List.of(1L << 28, 1L << 28, 1L << 17, 0L).get((int) (seed % 4))));
+    cache = new SearchCache(List.of(1L << 28, 1L << 28, 1L << 17, 0L).get((int) (seed % 4)), true);
+    searcher = new LeafSearcher(cache);
     RandomRequests requests = new RandomRequests(random, idCount);
     EngineSettings settings =
         new EngineSettings(chunkDocumentCount, 1 << 26, 1 << 30, 64, 3, 1_000_000);
@@ -104,8 +113,11 @@ class SearchPropertyTest {
         for (int i = 0; i < searchesPerRound; i++) {
           // The snapshot must not see these.
           applyWrites(harness, idCount, random.nextInt(3));
-          checkPages(
-              requests.generateRequest(), snapshot, model, "seed " + seed + ", round " + round);
+          Map<String, Object> body =
+              random.nextDouble() < shopShare
+                  ? requests.generateShopRequest()
+                  : requests.generateRequest();
+          checkPages(body, snapshot, model, "seed " + seed + ", round " + round);
         }
         checkStatistics(snapshot);
         snapshot.release();

@@ -77,7 +77,7 @@ public final class MemorySearcher implements SnapshotSearcher {
                     search.getIndexId(),
                     isScored ? List.of() : List.of(new SortValue.OfLong(value))));
           }
-          hits.sort(new ResultMerger(request)::compareHits);
+          hits.sort((left, right) -> ResultMerger.compareHits(request.sort(), left, right));
           List<RankedHit> topHits =
               hits.subList(0, Math.min(hits.size(), request.from() + request.size()));
           float maxScore = topHits.isEmpty() ? Float.NaN : topHits.getFirst().score();

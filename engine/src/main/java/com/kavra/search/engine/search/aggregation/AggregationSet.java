@@ -77,13 +77,6 @@ public final class AggregationSet {
     }
   }
 
-  /** Completes the current leaf. */
-  public void finishLeaf() {
-    for (Aggregator aggregator : aggregators) {
-      aggregator.finishLeaf();
-    }
-  }
-
   /** Returns the top-level results. */
   public List<PartialAggregation> build(boolean isOnlyResult) {
     return build(0, isOnlyResult);

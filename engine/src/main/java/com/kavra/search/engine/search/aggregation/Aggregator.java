@@ -24,8 +24,6 @@ abstract class Aggregator {
   /** Notes the terms of live documents, whether or not they match the query. */
   void collectEmptyTerms(int[] documents, int count, Scratch scratch) {}
 
-  void finishLeaf() {}
-
   /**
    * Returns the state of one parent bucket. No document is collected afterwards.
    *

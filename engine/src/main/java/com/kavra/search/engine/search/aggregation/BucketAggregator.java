@@ -23,11 +23,6 @@ abstract class BucketAggregator extends Aggregator {
     children.collectEmptyTerms(documents, count, scratch);
   }
 
-  @Override
-  void finishLeaf() {
-    children.finishLeaf();
-  }
-
   final int getBucketCount() {
     return bucketCount;
   }

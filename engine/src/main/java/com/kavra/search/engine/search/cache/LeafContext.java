@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
@@ -44,6 +46,26 @@ public final class LeafContext {
     this.leafIndex = leafIndex;
     this.leaf = snapshot.getLeaves().get(leafIndex);
     this.scope = leaf.getCacheScope();
+  }
+
+  /** Returns a new context of the same leaf, for another sequence of requests. */
+  public LeafContext createSibling() {
+    return new LeafContext(cache, snapshot, leafIndex);
+  }
+
+  /** Returns a value that searches can do without, if it is cached. */
+  public <V extends LeafValue> @Nullable V findOptionalValue(CacheKey<V> key) {
+    return scope == null ? null : cache.get(scope, key);
+  }
+
+  /** Counts a request for a missing optional value, and returns whether to compute it. */
+  public boolean isRecurring(CacheKey<?> key) {
+    return scope != null && cache.recordRequest(scope, key);
+  }
+
+  /** Caches a value for which {@link #isRecurring} returned true. */
+  public <V extends LeafValue> void putOptionalValue(CacheKey<V> key, V value) {
+    cache.put(requireNonNull(scope), key, value);
   }
 
   public Leaf getLeaf() {

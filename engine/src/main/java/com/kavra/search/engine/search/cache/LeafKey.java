@@ -5,11 +5,8 @@ import com.kavra.search.engine.Leaf;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Identifies a {@link LeafValue} within a leaf, by {@code equals}. The value depends only on the
- * leaf's terms, lengths and ids, never on live documents or columns, so it cannot become stale.
- */
-public interface LeafKey<V extends LeafValue> {
+/** The key of a value that is loaded whenever it is needed and not cached. */
+public interface LeafKey<V extends LeafValue> extends CacheKey<V> {
   /** Computes a value in steps. Not thread-safe. */
   interface Loader<V> {
     /** Does at most about 100 microseconds of work, and returns the value once it is complete. */
@@ -21,7 +18,4 @@ public interface LeafKey<V extends LeafValue> {
 
   /** Returns the value in a leaf that has no documents. */
   V getEmptyValue();
-
-  /** Returns the approximate heap size of this key. */
-  long getMemoryBytes();
 }

@@ -21,6 +21,12 @@ public final class SearchCache {
   /** The system property that sets the capacity in bytes. 0 turns the cache off. */
   public static final String CAPACITY_PROPERTY = "kavra.search.cache_bytes";
 
+  /** The system property that, if false, turns off the cache of rankings alone. */
+  public static final String RANKINGS_PROPERTY = "kavra.search.cache_rankings";
+
+  /** An optional value costs several searches to compute, so it waits for this many requests. */
+  private static final int REQUESTS_BEFORE_ADMISSION = 4;
+
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int MAX_USE_COUNT = 3;
 
@@ -28,24 +34,43 @@ public final class SearchCache {
   private static final int MAX_SECOND_CHANCES = 4096;
 
   private final long capacityBytes;
-  private final ConcurrentHashMap<CacheScope, Map<LeafKey<?>, Entry>> entriesByScope =
+  private final ConcurrentHashMap<CacheScope, Map<CacheKey<?>, Entry>> entriesByScope =
       new ConcurrentHashMap<>();
-  private final LongAdder hitCount = new LongAdder();
-  private final LongAdder missCount = new LongAdder();
+  private final Counter requiredLookups = new Counter();
+  private final Counter optionalLookups = new Counter();
+  private final RepeatDetector repeats;
+  private final boolean storesOptionalValues;
 
   // Guarded by this. The entries form a ring through the sentinel, oldest first.
   private final Entry sentinel = new Entry(null, null, Map.of(), 0);
   private long usedBytes;
   private long evictionCount;
 
-  /** Counters since the cache was created, and its current size. */
+  /**
+   * Counters since the cache was created, and its current size.
+   *
+   * @param hitCount the lookups of postings and ordinals in a leaf that found them
+   * @param rankingHitCount the lookups of a text's ranking in a leaf that found it
+   */
   public record Statistics(
-      long hitCount, long missCount, long evictionCount, long usedBytes, long capacityBytes) {}
+      long hitCount,
+      long missCount,
+      long rankingHitCount,
+      long rankingMissCount,
+      long evictionCount,
+      long usedBytes,
+      long capacityBytes) {}
+
+  private record Counter(LongAdder hits, LongAdder misses) {
+    Counter() {
+      this(new LongAdder(), new LongAdder());
+    }
+  }
 
   private static final class Entry {
-    final @Nullable LeafKey<?> key;
+    final @Nullable CacheKey<?> key;
     final @Nullable LeafValue value;
-    final Map<LeafKey<?>, Entry> owner;
+    final Map<CacheKey<?>, Entry> owner;
     final long memoryBytes;
     Entry previous = this;
     Entry next = this;
@@ -54,9 +79,9 @@ public final class SearchCache {
     int useCount;
 
     Entry(
-        @Nullable LeafKey<?> key,
+        @Nullable CacheKey<?> key,
         @Nullable LeafValue value,
-        Map<LeafKey<?>, Entry> owner,
+        Map<CacheKey<?>, Entry> owner,
         long memoryBytes) {
       this.key = key;
       this.value = value;
@@ -65,45 +90,66 @@ public final class SearchCache {
     }
   }
 
-  /** Creates a cache of at most {@code capacityBytes}; with 0 it stores nothing. */
-  public SearchCache(long capacityBytes) {
+  /**
+   * Creates a cache of at most {@code capacityBytes}; with 0 it stores nothing.
+   *
+   * @param storesOptionalValues whether it stores the rankings of recurring texts
+   */
+  public SearchCache(long capacityBytes, boolean storesOptionalValues) {
     checkArgument(capacityBytes >= 0, "capacityBytes must not be negative, got %s", capacityBytes);
     this.capacityBytes = capacityBytes;
+    this.storesOptionalValues = storesOptionalValues && capacityBytes > 0;
+    this.repeats = new RepeatDetector(Math.clamp(capacityBytes / 4096, 64, 1 << 17));
   }
 
   /** Creates a cache of {@link #CAPACITY_PROPERTY} bytes, by default an eighth of the heap. */
   public static SearchCache createDefault() {
-    return new SearchCache(Long.getLong(CAPACITY_PROPERTY, Runtime.getRuntime().maxMemory() / 8));
+    return new SearchCache(
+        Long.getLong(CAPACITY_PROPERTY, Runtime.getRuntime().maxMemory() / 8),
+        Boolean.parseBoolean(System.getProperty(RANKINGS_PROPERTY, "true")));
   }
 
   public synchronized Statistics getStatistics() {
-    return new Statistics(hitCount.sum(), missCount.sum(), evictionCount, usedBytes, capacityBytes);
+    return new Statistics(
+        requiredLookups.hits().sum(),
+        requiredLookups.misses().sum(),
+        optionalLookups.hits().sum(),
+        optionalLookups.misses().sum(),
+        evictionCount,
+        usedBytes,
+        capacityBytes);
   }
 
   @SuppressWarnings("unchecked") // put stores only values of the key's type.
-  <V extends LeafValue> @Nullable V get(CacheScope scope, LeafKey<V> key) {
-    Map<LeafKey<?>, Entry> entries = entriesByScope.get(scope);
+  <V extends LeafValue> @Nullable V get(CacheScope scope, CacheKey<V> key) {
+    Map<CacheKey<?>, Entry> entries = entriesByScope.get(scope);
     Entry entry = entries == null ? null : entries.get(key);
+    Counter counter = key instanceof LeafKey ? requiredLookups : optionalLookups;
+    (entry == null ? counter.misses() : counter.hits()).increment();
     if (entry == null) {
-      missCount.increment();
       return null;
     }
-    hitCount.increment();
     if (entry.useCount < MAX_USE_COUNT) {
       entry.useCount++;
     }
     return (V) entry.value;
   }
 
+  /** Counts a request for an optional value, and returns whether it is now worth computing. */
+  boolean recordRequest(CacheScope scope, CacheKey<?> key) {
+    return storesOptionalValues
+        && repeats.recordRequest(31 * key.hashCode() + scope.hashCode(), REQUESTS_BEFORE_ADMISSION);
+  }
+
   /** Adds a value. The caller retains a snapshot that has the leaf of {@code scope}. */
-  <V extends LeafValue> void put(CacheScope scope, LeafKey<V> key, V value) {
+  <V extends LeafValue> void put(CacheScope scope, CacheKey<V> key, V value) {
     long memoryBytes = ENTRY_OVERHEAD_BYTES + key.getMemoryBytes() + value.getMemoryBytes();
     if (memoryBytes > capacityBytes / 2) {
       return;
     }
-    Map<LeafKey<?>, Entry> entries = entriesByScope.get(scope);
+    Map<CacheKey<?>, Entry> entries = entriesByScope.get(scope);
     if (entries == null) {
-      Map<LeafKey<?>, Entry> newEntries = new ConcurrentHashMap<>();
+      Map<CacheKey<?>, Entry> newEntries = new ConcurrentHashMap<>();
       entries =
           Objects.requireNonNullElse(entriesByScope.putIfAbsent(scope, newEntries), newEntries);
       if (entries == newEntries) {

@@ -113,12 +113,16 @@ public final class Conjunction extends Matcher {
   }
 
   private static Matcher plan(Matcher[] clauses) {
-    float density = 1;
+    float densityProduct = 1;
+    float minDensity = 1;
     Matcher lead = clauses[0];
     for (Matcher clause : clauses) {
-      density *= clause.getDensity();
+      densityProduct *= clause.getDensity();
+      minDensity = Math.min(minDensity, clause.getDensity());
       lead = estimateLeadNanos(clause) < estimateLeadNanos(lead) ? clause : lead;
     }
+    // Between independence and full correlation: the words of a search tend to occur together.
+    float density = (float) Math.sqrt(densityProduct * minDensity);
     Matcher[] probed = new Matcher[clauses.length - 1];
     int probedCount = 0;
     List<Matcher> wordClauses = null;

@@ -71,6 +71,11 @@ public final class Disjunction extends Matcher {
   }
 
   @Override
+  public int getMinimumCount(int maxDocument) {
+    return clauses[0].getMinimumCount(maxDocument);
+  }
+
+  @Override
   public int retain(int[] documents, int count, Scratch scratch) {
     return retainAtLeast(clauses, 1, documents, count, scratch);
   }

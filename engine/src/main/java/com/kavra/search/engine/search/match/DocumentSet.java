@@ -55,6 +55,11 @@ public abstract sealed class DocumentSet extends Matcher
     return size;
   }
 
+  @Override
+  public final int getMinimumCount(int maxDocument) {
+    return size;
+  }
+
   public abstract long getMemoryBytes();
 
   /**

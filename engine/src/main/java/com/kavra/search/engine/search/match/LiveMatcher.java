@@ -12,7 +12,7 @@ public final class LiveMatcher extends Matcher {
   private final DocumentBits liveDocuments;
 
   private LiveMatcher(Leaf leaf) {
-    super((float) leaf.getLiveDocumentCount() / leaf.getMaxDocument(), 2f, 2f / Long.SIZE);
+    super((float) leaf.getLiveDocumentCount() / leaf.getMaxDocument(), 2f, 1f / Long.SIZE);
     this.liveDocuments = leaf.getLiveDocuments();
   }
 
@@ -42,19 +42,31 @@ public final class LiveMatcher extends Matcher {
 
   @Override
   public int retain(int[] documents, int count, Scratch scratch) {
+    int[] wordIndexes = scratch.borrowInts();
+    long[] words = scratch.borrowLongs();
+    for (int i = 0; i < count; i++) {
+      wordIndexes[i] = documents[i] >>> 6;
+    }
+    liveDocuments.gatherWords(wordIndexes, count, words);
     int keptCount = 0;
     for (int i = 0; i < count; i++) {
       int document = documents[i];
       documents[keptCount] = document;
-      keptCount += (int) (liveDocuments.getWord(document >>> 6) >>> document) & 1;
+      keptCount += (int) (words[i] >>> document) & 1;
     }
+    scratch.release(words);
+    scratch.release(wordIndexes);
     return keptCount;
   }
 
   @Override
   void fillWords(int from, int to, long[] words, Scratch scratch) {
-    for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
-      words[i] = liveDocuments.getWord((from >>> 6) + i);
+    int[] wordIndexes = scratch.borrowInts();
+    int wordCount = countWords(to - from);
+    for (int i = 0; i < wordCount; i++) {
+      wordIndexes[i] = (from >>> 6) + i;
     }
+    liveDocuments.gatherWords(wordIndexes, wordCount, words);
+    scratch.release(wordIndexes);
   }
 }

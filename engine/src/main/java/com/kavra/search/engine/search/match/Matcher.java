@@ -66,6 +66,11 @@ public abstract class Matcher {
     return wordNanos;
   }
 
+  /** Returns a number of documents that certainly match, without enumerating any. */
+  public int getMinimumCount(int maxDocument) {
+    return this == ALL ? maxDocument : 0;
+  }
+
   /** Moves the matching documents of a batch to its start, in order, and returns their number. */
   public abstract int retain(int[] documents, int count, Scratch scratch);
 

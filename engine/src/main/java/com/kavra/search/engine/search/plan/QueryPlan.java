@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.query.ScoreFunction;
@@ -66,6 +67,47 @@ public sealed interface QueryPlan {
    * @param field the field of its field value factor, if it has one and the field is mapped
    */
   record FunctionPlan(ScoreFunction definition, QueryPlan filter, @Nullable FieldMapping field) {}
+
+  /** Returns a score that no document of any leaf exceeds, which may be infinite. */
+  default float computeScoreLimit(TermWeight[] weights) {
+    if (this instanceof Sum sum) {
+      // The additions of a score, in the same order, so rounding cannot put it above the limit.
+      float limit = 0;
+      for (QueryPlan clause : sum.required()) {
+        limit += clause.computeScoreLimit(weights);
+      }
+      for (QueryPlan clause : sum.optional()) {
+        limit += clause.computeScoreLimit(weights);
+      }
+      return limit;
+    }
+    return this instanceof Weighted weighted
+        ? weights[weighted.weightIndex()].weight()
+        : Float.POSITIVE_INFINITY;
+  }
+
+  /**
+   * Returns a range in which every match has a value of {@code field}, if there is an obvious one.
+   */
+  default @Nullable EncodedRange findRequiredRange(String field) {
+    if (this instanceof InRange inRange) {
+      return inRange.field().equals(field) ? inRange.range() : null;
+    }
+    List<QueryPlan> requiredClauses =
+        switch (this) {
+          case Sum sum -> sum.required();
+          case Filtered filtered -> filtered.filters();
+          case Constant constant -> List.of(constant.filter());
+          default -> List.of();
+        };
+    for (QueryPlan clause : requiredClauses) {
+      EncodedRange range = clause.findRequiredRange(field);
+      if (range != null) {
+        return range;
+      }
+    }
+    return null;
+  }
 
   /** Returns the clauses that a document may match in order to match this node. */
   default List<QueryPlan> listPositiveClauses() {

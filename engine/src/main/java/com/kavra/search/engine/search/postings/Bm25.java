@@ -19,6 +19,10 @@ public final class Bm25 {
     }
   }
 
+  public float getAverageLength() {
+    return averageLength;
+  }
+
   /** Returns the inverse document frequency. Lagging statistics are clamped to possible values. */
   public static float computeIdf(long documentFrequency, long documentCount) {
     long frequency = Math.max(documentFrequency, 1);

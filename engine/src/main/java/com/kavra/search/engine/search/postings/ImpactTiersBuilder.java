@@ -37,6 +37,10 @@ final class ImpactTiersBuilder {
 
   /** The first pass. */
   void countRange(char[] impacts, float @Nullable [] exactFrequencies, int start, int end) {
+    if (levels.length == 0 && exactFrequencies == null) {
+      boundRange(impacts, start, end);
+      return;
+    }
     for (int rank = start; rank < end; rank++) {
       float frequency = exactFrequencies == null ? impacts[rank] >>> 8 : exactFrequencies[rank];
       float saturation = frequency * Bm25.computeInverseNorm(impacts[rank] & 0xFF, averageLength);
@@ -52,6 +56,23 @@ final class ImpactTiersBuilder {
         }
       }
     }
+  }
+
+  /** Raises the bound without a division for each document. */
+  private void boundRange(char[] impacts, int start, int end) {
+    // Frequency 1 is bounded apart, since the highest frequency is seldom in the shortest field.
+    int maxImpact = 0;
+    int minNorm = 0xFF;
+    int minRepeatedNorm = 0xFF;
+    for (int rank = start; rank < end; rank++) {
+      int impact = impacts[rank];
+      maxImpact = Math.max(maxImpact, impact);
+      minNorm = Math.min(minNorm, impact & 0xFF);
+      minRepeatedNorm = Math.min(minRepeatedNorm, (impact | (impact - 0x200) >> 31) & 0xFF);
+    }
+    float single = Bm25.computeInverseNorm(minNorm, averageLength);
+    float repeated = (maxImpact >>> 8) * Bm25.computeInverseNorm(minRepeatedNorm, averageLength);
+    maxSaturation = Math.max(maxSaturation, Math.max(single, repeated));
   }
 
   /** The second pass. */

@@ -29,12 +29,12 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
       if (!termsEnum.seekExact(new BytesRef(term))) {
         return this::getEmptyValue;
       }
-      int size = termsEnum.docFreq();
-      PostingsReader reader =
-          PostingsReader.forPostings(termsEnum.postings(null, PostingsEnum.FREQS));
+      PostingsEnum postings = termsEnum.postings(null, PostingsEnum.FREQS);
+      int size = (int) postings.cost();
+      PostingsReader reader = PostingsReader.forPostings(postings);
       return isScored
           ? PostingsLoader.forTextField(reader, size, snapshot, leaf, field)
-          : new PostingsLoader(reader, size, leaf.getMaxDocument(), null, 1);
+          : new PostingsLoader(reader, size, leaf.getMaxDocument(), null, 1, /* isTiered= */ false);
     }
 
     @Override

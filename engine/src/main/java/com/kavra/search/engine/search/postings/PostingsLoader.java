@@ -24,6 +24,7 @@ final class PostingsLoader implements LeafKey.Loader<Postings> {
   private final int maxDocument;
   private final @Nullable FieldLengths lengths;
   private final float averageLength;
+  private final boolean isTiered;
   private final DocAndFloatFeatureBuffer batch = new DocAndFloatFeatureBuffer();
 
   private int[] documents;
@@ -40,13 +41,16 @@ final class PostingsLoader implements LeafKey.Loader<Postings> {
    * Creates a loader.
    *
    * @param lengths null for postings without scores
+   * @param isTiered whether to build tiers, which pay only if the postings are used again
    */
   PostingsLoader(
       PostingsReader reader,
       int expectedSize,
       int maxDocument,
       @Nullable FieldLengths lengths,
-      float averageLength) {
+      float averageLength,
+      boolean isTiered) {
+    this.isTiered = isTiered;
     this.reader = reader;
     this.maxDocument = maxDocument;
     this.lengths = lengths;
@@ -65,7 +69,8 @@ final class PostingsLoader implements LeafKey.Loader<Postings> {
         expectedSize,
         leaf.getMaxDocument(),
         requireNonNull(leaf.getFieldLengths(field)),
-        Bm25.computeAverageLength(statistics.documentCount(), statistics.tokenCount()));
+        Bm25.computeAverageLength(statistics.documentCount(), statistics.tokenCount()),
+        /* isTiered= */ leaf.getCacheScope() != null);
   }
 
   @Override
@@ -81,7 +86,7 @@ final class PostingsLoader implements LeafKey.Loader<Postings> {
         return Postings.EMPTY;
       }
       setBuilder = DocumentSet.createBuilder(documents, size, maxDocument);
-      tiersBuilder = new ImpactTiersBuilder(lengths == null ? 0 : size, averageLength);
+      tiersBuilder = new ImpactTiersBuilder(isTiered ? size : 0, averageLength);
     }
     if (indexedCount < size) {
       int end = Math.min(size, indexedCount + DOCUMENTS_PER_STEP);

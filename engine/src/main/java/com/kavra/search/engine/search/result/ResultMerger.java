@@ -86,9 +86,10 @@ public final class ResultMerger {
     return isReversed ? right.compareTo(left) : left.compareTo(right);
   }
 
-  /** Compares two hits; the result is negative if {@code left} is first. */
-  public int compareHits(RankedHit left, RankedHit right) {
-    List<SortKey> keys = request.sort();
+  /**
+   * Compares two hits by a request's {@code keys}; the result is negative if {@code left} is first.
+   */
+  public static int compareHits(List<SortKey> keys, RankedHit left, RankedHit right) {
     int order = keys.isEmpty() ? Float.compare(right.score(), left.score()) : 0;
     for (int i = 0; order == 0 && i < keys.size(); i++) {
       order = compareSortValues(keys.get(i), left.sortValues().get(i), right.sortValues().get(i));
@@ -108,7 +109,7 @@ public final class ResultMerger {
       boolean isLeftFirst =
           rightIndex == right.size()
               || (leftIndex < left.size()
-                  && compareHits(left.get(leftIndex), right.get(rightIndex)) <= 0);
+                  && compareHits(request.sort(), left.get(leftIndex), right.get(rightIndex)) <= 0);
       merged.add(isLeftFirst ? left.get(leftIndex++) : right.get(rightIndex++));
     }
     return merged;

@@ -40,6 +40,24 @@ public final class NumericSortColumn implements SortColumn {
     }
   }
 
+  public String getFieldName() {
+    return field.name();
+  }
+
+  public boolean isDescending() {
+    return inversion != 0;
+  }
+
+  /** Converts an encoded value to its key. It is its own inverse. */
+  public long toKey(long encodedValue) {
+    return encodedValue ^ inversion;
+  }
+
+  /** Returns the key of a document without a value. */
+  public long getMissingKey() {
+    return toKey(missingValue);
+  }
+
   @Override
   public Reader openReader(LeafContext context) {
     return new ColumnReader(context.getLeaf().getColumn(field.name()));

@@ -44,7 +44,7 @@ record ScoreColumn(boolean descending) implements SortColumn, SortColumn.Reader 
     return key > Integer.MAX_VALUE ? 0 : Math.max(0, NumericUtils.sortableIntToFloat(~(int) key));
   }
 
-  private long encodeScore(float score) {
+  long encodeScore(float score) {
     return NumericUtils.sortableFloatBits(Float.floatToRawIntBits(score)) ^ (descending ? -1 : 0);
   }
 }

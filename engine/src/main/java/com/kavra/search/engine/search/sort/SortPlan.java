@@ -17,12 +17,16 @@ import java.util.List;
  * @param keys the request's keys, or descending score if it has none
  * @param columns parallel to {@code keys}
  * @param searchAfter empty, or parallel to {@code keys}
+ * @param showsValues whether hits carry sort values
+ * @param tracksScores whether the highest score is reported whatever the order
  */
 public record SortPlan(
     List<SortKey> keys,
     List<SortColumn> columns,
     List<SortValue> searchAfter,
-    boolean needsScores) {
+    boolean showsValues,
+    boolean needsScores,
+    boolean tracksScores) {
   private static final SortKey BY_RELEVANCE = new SortKey.Score(/* descending= */ true);
 
   /** Resolves the order of {@code request}, or throws a 400. */
@@ -45,7 +49,13 @@ public record SortPlan(
             key instanceof SortKey.Field field ? field.field() : columns.size(), e.getMessage());
       }
     }
-    return new SortPlan(keys, columns, searchAfter, needsScores);
+    return new SortPlan(
+        keys, columns, searchAfter, !request.sort().isEmpty(), needsScores, request.trackScores());
+  }
+
+  /** Returns whether descending score is the only key, and the page starts at the first hit. */
+  public boolean isPlainRelevance() {
+    return keys.size() == 1 && isLedByRelevance() && searchAfter.isEmpty();
   }
 
   /** Returns whether the first key is descending score. */

@@ -6,7 +6,7 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.IndexId;
-import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,10 +20,10 @@ import java.util.List;
  */
 public final class TopHits {
   private final SortPlan plan;
-  private final ResultMerger merger;
+
   private final IndexId indexId;
   private final List<Leaf> leaves;
-  private final boolean showsSortValues;
+
   private final int limit;
   private final SortColumn firstColumn;
   private final SortColumn.Reader[][] readersByLeaf;
@@ -32,7 +32,14 @@ public final class TopHits {
   private final long[] candidateKeys;
   private final long[] candidateAddresses;
   private final float[] candidateScores;
+  private final long[] candidateTieKeys;
   private int candidateCount;
+
+  /** The candidates below this index have their tie key. */
+  private int tieKeyCount;
+
+  /** Whether equal first-column keys leave only the tie key to compare. */
+  private final boolean hasOneKey;
 
   /** The first of the hits that were resolved, in order. */
   private final List<RankedHit> hits = new ArrayList<>();
@@ -46,21 +53,28 @@ public final class TopHits {
   /** The key of {@code search_after}. */
   private long afterKey = Long.MIN_VALUE;
 
-  /** Creates a selection of the first {@code from + size} hits, of which there is at least one. */
-  public TopHits(SearchRequest request, SortPlan plan, IndexId indexId, List<Leaf> leaves) {
+  /** Creates a selection of the first {@code limit} hits, which is positive. */
+  public TopHits(SortPlan plan, int limit, IndexId indexId, List<Leaf> leaves) {
     this.plan = plan;
-    this.merger = new ResultMerger(request);
+
     this.indexId = indexId;
     this.leaves = leaves;
-    this.showsSortValues = !request.sort().isEmpty();
-    this.limit = request.from() + request.size();
+
+    this.limit = limit;
     this.firstColumn = plan.columns().getFirst();
     this.readersByLeaf = new SortColumn.Reader[leaves.size()][];
     this.heap = new KeyHeap(limit);
-    int capacity = 2 * limit + 128;
+    this.hasOneKey = plan.columns().size() == 1 && firstColumn.hasExactKeys();
+    int capacity = 2 * limit + 64;
+    this.candidateTieKeys = new long[capacity];
     this.candidateKeys = new long[capacity];
     this.candidateAddresses = new long[capacity];
     this.candidateScores = new float[capacity];
+  }
+
+  /** Returns an empty selection of {@code otherLimit} hits in the same order. */
+  public TopHits createSibling(int otherLimit) {
+    return new TopHits(plan, otherLimit, indexId, leaves);
   }
 
   /** Returns the leaf index in the address of a hit. */
@@ -90,6 +104,15 @@ public final class TopHits {
       afterKey = readers[0].encodeValue(plan.searchAfter().getFirst());
     }
     updateLastHitKey();
+  }
+
+  public SortPlan getPlan() {
+    return plan;
+  }
+
+  /** Returns the lowest key that {@code search_after} admits. */
+  public long getLowestKey() {
+    return afterKey;
   }
 
   /** Returns the number of hits that are selected. */
@@ -122,7 +145,10 @@ public final class TopHits {
         && compareValues(document, score, plan.searchAfter(), 0) <= 0) {
       return;
     }
-    if (key == lastHitKey && hits.size() == limit && isAfterLastHit(document, score)) {
+    if (!hasOneKey
+        && key == lastHitKey
+        && hits.size() == limit
+        && isAfterLastHit(document, score)) {
       return;
     }
     candidateKeys[candidateCount] = key;
@@ -131,11 +157,21 @@ public final class TopHits {
     heap.offer(key);
     threshold = Math.min(threshold, heap.getHighest());
     if (candidateCount == candidateKeys.length) {
-      removeCandidatesPastThreshold();
+      removeCandidates(Long.MAX_VALUE);
       if (candidateCount > candidateKeys.length * 3 / 4) {
-        resolveCandidates();
+        if (hasOneKey) {
+          breakTies();
+        }
+        if (candidateCount > candidateKeys.length * 3 / 4) {
+          resolveCandidates();
+        }
       }
     }
+  }
+
+  /** Like {@link #offer}, for an order led by relevance. */
+  public void offerByRelevance(int document, float score) {
+    offer(document, ((ScoreColumn) firstColumn).encodeScore(score), score);
   }
 
   /** Returns the first hits, in order. */
@@ -144,44 +180,60 @@ public final class TopHits {
     return hits;
   }
 
-  private void removeCandidatesPastThreshold() {
+  /** Removes the candidates past the threshold, and those at it with a known, higher tie key. */
+  private void removeCandidates(long maxTieKey) {
     int keptCount = 0;
+    int keptTieKeyCount = 0;
     for (int i = 0; i < candidateCount; i++) {
-      candidateKeys[keptCount] = candidateKeys[i];
-      candidateAddresses[keptCount] = candidateAddresses[i];
-      candidateScores[keptCount] = candidateScores[i];
-      keptCount += candidateKeys[i] <= threshold ? 1 : 0;
+      long key = candidateKeys[i];
+      if (key < threshold || (key == threshold && candidateTieKeys[i] <= maxTieKey)) {
+        candidateKeys[keptCount] = key;
+        candidateAddresses[keptCount] = candidateAddresses[i];
+        candidateScores[keptCount] = candidateScores[i];
+        candidateTieKeys[keptCount++] = candidateTieKeys[i];
+        keptTieKeyCount += i < tieKeyCount ? 1 : 0;
+      }
     }
     candidateCount = keptCount;
+    tieKeyCount = keptTieKeyCount;
+  }
+
+  /** Reads the missing tie keys, and removes the candidates that lose a tie at the threshold. */
+  private void breakTies() {
+    // A loop of its own, so that its cache misses overlap.
+    while (tieKeyCount < candidateCount) {
+      int runLeafIndex = getLeafIndex(candidateAddresses[tieKeyCount]);
+      Leaf leaf = leaves.get(runLeafIndex);
+      int i = tieKeyCount;
+      for (; i < candidateCount && getLeafIndex(candidateAddresses[i]) == runLeafIndex; i++) {
+        candidateTieKeys[i] = leaf.getTieKey(getDocument(candidateAddresses[i]));
+      }
+      tieKeyCount = i;
+    }
+    if (hasOneKey && candidateCount > limit) {
+      removeCandidates(findMaxTieKeyAtThreshold());
+    }
   }
 
   private void resolveCandidates() {
     if (candidateCount == 0) {
       return;
     }
-    removeCandidatesPastThreshold();
-    long[] tieKeys = new long[candidateCount];
+    removeCandidates(Long.MAX_VALUE);
+    breakTies();
     for (int i = 0; i < candidateCount; i++) {
-      long address = candidateAddresses[i];
-      tieKeys[i] = leaves.get(getLeafIndex(address)).getTieKey(getDocument(address));
-    }
-    long maxTieKey = findMaxTieKeyAtThreshold(tieKeys);
-    for (int i = 0; i < candidateCount; i++) {
-      if (candidateKeys[i] < threshold || tieKeys[i] <= maxTieKey) {
-        hits.add(createHit(candidateAddresses[i], candidateScores[i], tieKeys[i]));
-      }
+      hits.add(createHit(candidateAddresses[i], candidateScores[i], candidateTieKeys[i]));
     }
     candidateCount = 0;
-    hits.sort(merger::compareHits);
+    tieKeyCount = 0;
+    List<SortKey> keys = plan.showsValues() ? plan.keys() : List.of();
+    hits.sort((left, right) -> ResultMerger.compareHits(keys, left, right));
     hits.subList(Math.min(limit, hits.size()), hits.size()).clear();
     updateLastHitKey();
   }
 
   /** Returns the highest tie key with which a candidate at the threshold can be a hit. */
-  private long findMaxTieKeyAtThreshold(long[] tieKeys) {
-    if (candidateCount <= limit || plan.columns().size() > 1 || !firstColumn.hasExactKeys()) {
-      return Long.MAX_VALUE;
-    }
+  private long findMaxTieKeyAtThreshold() {
     int remainingCount = limit;
     for (int i = 0; i < candidateCount; i++) {
       remainingCount -= candidateKeys[i] < threshold ? 1 : 0;
@@ -189,7 +241,7 @@ public final class TopHits {
     KeyHeap lowestTieKeys = new KeyHeap(Math.max(remainingCount, 1));
     for (int i = 0; i < candidateCount; i++) {
       if (candidateKeys[i] == threshold) {
-        lowestTieKeys.offer(tieKeys[i]);
+        lowestTieKeys.offer(candidateTieKeys[i]);
       }
     }
     return lowestTieKeys.getHighest();
@@ -197,7 +249,7 @@ public final class TopHits {
 
   private RankedHit createHit(long address, float score, long tieKey) {
     List<SortValue> values = List.of();
-    if (showsSortValues) {
+    if (plan.showsValues()) {
       values = new ArrayList<>(plan.columns().size());
       for (SortColumn.Reader reader : readersByLeaf[getLeafIndex(address)]) {
         values.add(reader.getValue(getDocument(address), score));
@@ -211,7 +263,7 @@ public final class TopHits {
     if (hits.size() == limit) {
       RankedHit last = hits.getLast();
       SortValue value =
-          showsSortValues ? last.sortValues().getFirst() : new SortValue.OfFloat(last.score());
+          plan.showsValues() ? last.sortValues().getFirst() : new SortValue.OfFloat(last.score());
       lastHitKey = readersByLeaf[leafIndex][0].encodeValue(value);
       threshold = Math.min(threshold, lastHitKey);
     }

@@ -17,6 +17,8 @@ public final class NaiveDocument {
   private final JsonNode source;
   private final Map<String, List<List<String>>> tokensByField = new HashMap<>();
 
+  private final Map<String, List<String>> termsByField = new HashMap<>();
+
   public NaiveDocument(String id, PartitionId partition, JsonNode source) {
     this.id = id;
     this.partition = partition;
@@ -48,7 +50,8 @@ public final class NaiveDocument {
   }
 
   List<String> listTerms(FieldMapping field) {
-    return listTokens(field).stream().flatMap(List::stream).toList();
+    return termsByField.computeIfAbsent(
+        field.name(), _ -> listTokens(field).stream().flatMap(List::stream).toList());
   }
 
   /** Returns the values of a numeric, date or boolean field, ascending. */

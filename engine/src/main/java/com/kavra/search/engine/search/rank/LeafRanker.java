@@ -1,5 +1,7 @@
-package com.kavra.search.engine.search;
+package com.kavra.search.engine.search.rank;
 
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.match.ColumnMatcher;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.LiveMatcher;
@@ -8,10 +10,12 @@ import com.kavra.search.engine.search.match.ProbeMatcher;
 import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.score.TermScorer;
+import com.kavra.search.engine.search.sort.NumericSortColumn;
+import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.model.mapping.EncodedRange;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.nio.IntBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,15 +25,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch is cut at the threshold before its <em>late</em> filters are applied. Those are the
  * ones that cost a cache miss a document, such as columns; few documents are left by then.
  */
-final class LeafRanker {
+public final class LeafRanker {
   /** The cost of computing one document's key. */
-  private static final float KEY_NANOS = 6;
+  public static final float KEY_NANOS = 8;
 
-  /** The cost of evaluating a document of a tier, whose data is scattered. */
-  private static final float TIER_DOCUMENT_NANOS = 10;
-
-  /** Tiers may cost this share of the scan that they could save. */
-  private static final float MAX_TIER_COST_SHARE = 0.5f;
+  private static final int FIRST_PART_SIZE = 64;
+  private static final IntBuffer NO_TIER = IntBuffer.allocate(0);
 
   private final TopHits topHits;
   private final @Nullable Scorer scorer;
@@ -39,12 +40,14 @@ final class LeafRanker {
   private final Matcher earlyFilter;
   private final Matcher lateFilter;
 
+  private @Nullable TierSource tiers;
+  private IntBuffer currentTier = NO_TIER;
+  private boolean isComplete;
+
   /** The documents that tiers have offered, which a later tier or the scan may meet again. */
   private @Nullable IntOpenHashSet offeredDocuments;
 
-  private IntBuffer currentTier = IntBuffer.allocate(0);
-  private float tierNanos;
-  private boolean isTakingTiers;
+  private int partSize = FIRST_PART_SIZE;
   private float maxScore = Scorer.NO_MATCH;
 
   /**
@@ -52,19 +55,20 @@ final class LeafRanker {
    *
    * @param scorer null if the order needs no scores
    * @param filter what a hit must match besides the scorer
+   * @param sortedRange the range to which {@code filter} restricts the first sort key, if known
    */
-  LeafRanker(
-      CompiledSearch search,
+  public LeafRanker(
       TopHits topHits,
+      Leaf leaf,
       @Nullable Scorer scorer,
       Matcher filter,
-      int maxDocument) {
+      @Nullable EncodedRange sortedRange) {
+    SortPlan sort = topHits.getPlan();
     this.topHits = topHits;
     this.scorer = scorer;
-    this.maxDocument = maxDocument;
-    this.prunesByScore = scorer != null && search.getSort().isLedByRelevance();
-    this.tracksMaxScore = scorer != null && !prunesByScore && search.getRequest().trackScores();
-    this.isTakingTiers = prunesByScore;
+    this.maxDocument = leaf.getMaxDocument();
+    this.prunesByScore = scorer != null && sort.isLedByRelevance();
+    this.tracksMaxScore = !prunesByScore && sort.tracksScores();
     List<Matcher> clauses = Conjunction.listClauses(filter);
     Matcher[] earlyClauses = new Matcher[clauses.size()];
     Matcher[] lateClauses = new Matcher[clauses.size()];
@@ -76,17 +80,29 @@ final class LeafRanker {
     }
     this.earlyFilter = Conjunction.intersect(earlyClauses);
     this.lateFilter = Conjunction.intersect(lateClauses);
+    if (scorer != null && prunesByScore) {
+      tiers = new ImpactTierSource(scorer, topHits);
+    } else if (!tracksMaxScore
+        && leaf.getCacheScope() != null
+        && sort.columns().getFirst() instanceof NumericSortColumn order) {
+      NumericColumn column = leaf.getColumn(order.getFieldName());
+      float hitDensity = matchCandidates().getDensity() * lateFilter.getDensity();
+      tiers =
+          column == null
+              ? null
+              : new ValueTierSource(column, order, topHits, maxDocument, hitDensity, sortedRange);
+    }
   }
 
   /** Returns the highest score of a hit, if the order is not by relevance but tracks scores. */
-  float getMaxScore() {
+  public float getMaxScore() {
     return maxScore;
   }
 
   /** Returns a matcher of at least the documents that could still be offered with success. */
-  Matcher matchCandidates() {
-    if (scorer == null) {
-      return earlyFilter;
+  public Matcher matchCandidates() {
+    if (isComplete || scorer == null) {
+      return isComplete ? Matcher.NONE : earlyFilter;
     }
     return Conjunction.intersect(
         prunesByScore
@@ -96,26 +112,29 @@ final class LeafRanker {
   }
 
   /** Returns the cost of scanning and ranking {@code candidates}, for each document of the leaf. */
-  static float estimateRankingNanos(Matcher candidates) {
+  public static float estimateRankingNanos(Matcher candidates) {
     return candidates.getScanNanos() + candidates.getDensity() * KEY_NANOS;
   }
 
+  /** Returns whether ranking hits that are enumerated anyway is cheaper than a pass of its own. */
+  public boolean prefersEnumeratedHits(Matcher hits) {
+    return hits.getDensity() * KEY_NANOS < estimateRankingNanos(matchCandidates());
+  }
+
   /**
-   * Ranks one batch of some term's best documents, which raises the threshold and lowers the bound
-   * of all other documents.
+   * Ranks one batch of a tier.
    *
-   * @return false, having done nothing, once further tiers are not worth their cost
+   * @return false, having done nothing, once there are no more tiers
    */
-  boolean rankTierBatch(Scratch scratch) {
-    if (scorer == null || !isTakingTiers || !(currentTier.hasRemaining() || takeTier(scorer))) {
-      isTakingTiers = false;
+  public boolean rankTierBatch(Scratch scratch) {
+    if (!currentTier.hasRemaining() && !takeTier()) {
       return false;
     }
     int[] documents = scratch.borrowInts();
     int count = Math.min(currentTier.remaining(), Scratch.BATCH_SIZE);
     currentTier.get(documents, 0, count);
     count = earlyFilter.retain(documents, count, scratch);
-    if (!(scorer instanceof TermScorer)) {
+    if (scorer != null && !(scorer instanceof TermScorer)) {
       count = scorer.getMatcher().retain(documents, count, scratch);
     }
     rank(documents, count, lateFilter, scratch);
@@ -124,28 +143,29 @@ final class LeafRanker {
   }
 
   /** Ranks a batch from {@link #matchCandidates}. */
-  void rankCandidates(int[] documents, int count, Scratch scratch) {
+  public void rankCandidates(int[] documents, int count, Scratch scratch) {
     rank(documents, count, lateFilter, scratch);
   }
 
   /** Ranks a batch of documents that are known to be hits. */
-  void rankHits(int[] documents, int count, Scratch scratch) {
+  public void rankHits(int[] documents, int count, Scratch scratch) {
     rank(documents, count, Matcher.ALL, scratch);
   }
 
-  private boolean takeTier(Scorer rootScorer) {
-    TermScorer term = rootScorer.selectTerm();
-    if (term == null || rootScorer.getUpperBound() < topHits.getMinCompetitiveScore()) {
+  private boolean takeTier() {
+    if (tiers == null) {
       return false;
     }
-    tierNanos += term.getNextTierSize() * TIER_DOCUMENT_NANOS;
-    if (tierNanos > MAX_TIER_COST_SHARE * maxDocument * estimateRankingNanos(matchCandidates())) {
+    IntBuffer tier = tiers.takeTier(maxDocument * estimateRankingNanos(matchCandidates()));
+    if (tier == null) {
+      isComplete = tiers.isRankingComplete();
+      tiers = null;
       return false;
     }
     if (offeredDocuments == null) {
-      offeredDocuments = new IntOpenHashSet();
+      offeredDocuments = new IntOpenHashSet(4 * Math.min(topHits.getLimit(), FIRST_PART_SIZE));
     }
-    currentTier = term.takeTier();
+    currentTier = tier;
     return true;
   }
 
@@ -159,40 +179,56 @@ final class LeafRanker {
       maxScore = Math.max(maxScore, scores[i]);
     }
     topHits.computeKeys(documents, count, scores, keys);
-    long threshold = topHits.getThreshold();
-    int keptCount = 0;
-    for (int i = 0; i < count; i++) {
-      if (keys[i] <= threshold && (scorer == null || scores[i] != Scorer.NO_MATCH)) {
-        documents[keptCount] = documents[i];
-        scores[keptCount] = scores[i];
-        keys[keptCount++] = keys[i];
-      }
-    }
-    if (keptCount > 0) {
-      offerMatches(documents, keptCount, scores, keys, filter, scratch);
+    // In small parts, so that the threshold is tight before most documents are filtered.
+    int start = 0;
+    while (start < count) {
+      start = offerPart(documents, start, count, scores, keys, filter, scratch);
     }
     scratch.release(keys);
     scratch.release(scores);
   }
 
-  private void offerMatches(
-      int[] documents, int count, float[] scores, long[] keys, Matcher filter, Scratch scratch) {
-    int[] marks = scratch.borrowInts();
-    Arrays.fill(marks, 0, count, filter == Matcher.ALL ? 1 : 0);
-    if (filter != Matcher.ALL) {
-      filter.mark(documents, count, marks, scratch);
-    }
-    for (int i = 0; i < count; i++) {
-      if (marks[i] != 0 && keys[i] <= topHits.getThreshold() && isFirstOffer(documents[i])) {
-        topHits.offer(documents[i], keys[i], scores[i]);
+  /**
+   * Offers the next few documents from {@code start} that pass the threshold; returns their end.
+   */
+  private int offerPart(
+      int[] documents,
+      int start,
+      int end,
+      float[] scores,
+      long[] keys,
+      Matcher filter,
+      Scratch scratch) {
+    int[] indexes = scratch.borrowInts();
+    int[] matches = scratch.borrowInts();
+    long threshold = topHits.getThreshold();
+    int count = 0;
+    int next = start;
+    for (; next < end && count < partSize; next++) {
+      if (keys[next] <= threshold && (scorer == null || scores[next] != Scorer.NO_MATCH)) {
+        matches[count] = documents[next];
+        indexes[count++] = next;
       }
     }
-    scratch.release(marks);
+    int matchCount = count == 0 ? 0 : filter.retain(matches, count, scratch);
+    partSize = Math.min(Scratch.BATCH_SIZE, matchCount * 2 < count ? partSize * 2 : partSize);
+    for (int i = 0, matchIndex = 0; matchIndex < matchCount; i++) {
+      int index = indexes[i];
+      if (documents[index] == matches[matchIndex]) {
+        matchIndex++;
+        if (keys[index] <= topHits.getThreshold() && isFirstOffer(documents[index])) {
+          topHits.offer(documents[index], keys[index], scores[index]);
+        }
+      }
+    }
+    scratch.release(matches);
+    scratch.release(indexes);
+    return next;
   }
 
   private boolean isFirstOffer(int document) {
     return offeredDocuments == null
-        || (isTakingTiers ? offeredDocuments.add(document) : !offeredDocuments.contains(document));
+        || (tiers != null ? offeredDocuments.add(document) : !offeredDocuments.contains(document));
   }
 
   private static boolean isLate(Matcher clause) {

@@ -1,0 +1,130 @@
+package com.kavra.search.engine.search.rank;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.column.ValueIndex;
+import com.kavra.search.engine.search.sort.NumericSortColumn;
+import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.model.mapping.EncodedRange;
+import java.nio.IntBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the buckets of a column's {@link ValueIndex} in the order of the sort. */
+final class ValueTierSource implements TierSource {
+  /** Below this cost, a scan is not worth avoiding. */
+  private static final float MIN_SCAN_NANOS = 2_000;
+
+  /** The cost of visiting a document while the index is built. */
+  private static final float BUILD_DOCUMENT_NANOS = 12;
+
+  /** Bounds the time that one search gives to building the index. */
+  private static final float MAX_BUILD_NANOS = 400_000;
+
+  private final NumericColumn column;
+  private final NumericSortColumn order;
+  private final TopHits topHits;
+  private final int maxDocument;
+  private final float hitDensity;
+
+  /** The values that a hit can have. A document without a value is no hit unless this is null. */
+  private final @Nullable EncodedRange requiredRange;
+
+  private @Nullable ValueIndex index;
+  private int nextBucket;
+  private boolean hasTakenInitialDocuments;
+  private float spentNanos;
+
+  ValueTierSource(
+      NumericColumn column,
+      NumericSortColumn order,
+      TopHits topHits,
+      int maxDocument,
+      float hitDensity,
+      @Nullable EncodedRange requiredRange) {
+    this.column = column;
+    this.order = order;
+    this.topHits = topHits;
+    this.maxDocument = maxDocument;
+    this.hitDensity = hitDensity;
+    this.requiredRange = requiredRange;
+  }
+
+  @Override
+  public @Nullable IntBuffer takeTier(float scanNanos) {
+    if (index == null && !openIndex(scanNanos)) {
+      return null;
+    }
+    ValueIndex buckets = requireNonNull(index);
+    if (hasTakenInitialDocuments) {
+      hasTakenInitialDocuments = false;
+      IntBuffer updated = buckets.getUpdatedDocuments(nextBucket);
+      spentNanos += updated.remaining() * DOCUMENT_NANOS;
+      nextBucket += order.isDescending() ? -1 : 1;
+      return updated;
+    }
+    int competitiveCount = countCompetitiveDocuments(buckets);
+    if (competitiveCount < 0) {
+      return null;
+    }
+    // Once as much was spent as the scan costs, go on only if the end is known to be nearer.
+    IntBuffer initial = buckets.getInitialDocuments(nextBucket);
+    spentNanos += initial.remaining() * DOCUMENT_NANOS;
+    if (spentNanos > scanNanos && competitiveCount * DOCUMENT_NANOS > scanNanos) {
+      return null;
+    }
+    hasTakenInitialDocuments = true;
+    return initial;
+  }
+
+  @Override
+  public boolean isRankingComplete() {
+    return index != null
+        && countCompetitiveDocuments(index) < 0
+        && (column.isDense()
+            || requiredRange != null
+            || order.getMissingKey() > topHits.getThreshold());
+  }
+
+  private boolean openIndex(float scanNanos) {
+    float expectedCount = Math.min(maxDocument, topHits.getLimit() / hitDensity);
+    boolean hasThreshold = topHits.getThreshold() != Long.MAX_VALUE;
+    if (scanNanos < MIN_SCAN_NANOS
+        || (!hasThreshold && expectedCount * DOCUMENT_NANOS > scanNanos)) {
+      return false;
+    }
+    // A search that lacks the index spends on building it about as much as on its scan.
+    ValueIndex buckets =
+        column.findValueIndex(
+            maxDocument, (int) (Math.min(2 * scanNanos, MAX_BUILD_NANOS) / BUILD_DOCUMENT_NANOS));
+    if (buckets == null) {
+      return false;
+    }
+    long firstKey = topHits.getLowestKey();
+    if (requiredRange != null) {
+      firstKey =
+          Math.max(
+              firstKey,
+              order.toKey(order.isDescending() ? requiredRange.max() : requiredRange.min()));
+    }
+    index = buckets;
+    nextBucket = buckets.findBucket(order.toKey(firstKey));
+    return Math.min(expectedCount, countCompetitiveDocuments(buckets)) * DOCUMENT_NANOS
+        <= scanNanos;
+  }
+
+  /** Returns the size of the remaining buckets up to the threshold, or -1 if there is none. */
+  private int countCompetitiveDocuments(ValueIndex buckets) {
+    long lastKey = topHits.getThreshold();
+    if (requiredRange != null) {
+      lastKey =
+          Math.min(
+              lastKey,
+              order.toKey(order.isDescending() ? requiredRange.min() : requiredRange.max()));
+    }
+    int lastBucket = buckets.findBucket(order.toKey(lastKey));
+    int lowBucket = order.isDescending() ? lastBucket : nextBucket;
+    int highBucket = order.isDescending() ? nextBucket : lastBucket;
+    return lowBucket > highBucket ? -1 : buckets.countInitialDocuments(lowBucket, highBucket);
+  }
+}
