@@ -10,5 +10,4 @@ record ChannelContext(
     Transport transport,
     ShardClient shardClient,
     ClusterMapSource mapSource,
-    SerialExecutor executor,
-    WriteSettings settings) {}
+    SerialExecutor executor) {}

@@ -33,8 +33,8 @@ import java.util.function.Predicate;
  * write applies at most once across all shards (I3). Confined to the coordinator's executor.
  */
 final class ShardChannel {
-  /** A queue of this size is sent without waiting for the batch delay. */
-  private static final int TARGET_BATCH_BYTES = 128 << 10;
+  /** Only a batch of a single group is larger. */
+  private static final int MAX_BATCH_BYTES = 256 << 10;
 
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
@@ -53,7 +53,6 @@ final class ShardChannel {
   private final Deque<WriteGroup> queue = new ArrayDeque<>();
   private final SortedMap<Long, OutstandingBatch> outstanding = new TreeMap<>();
   private ShardLocation location;
-  private long queuedBytes;
   private long sessionId = NO_SESSION;
   private long nextSequenceNumber;
   private long lastProbeNanos;
@@ -85,14 +84,11 @@ final class ShardChannel {
 
   void addGroup(WriteGroup group) {
     queue.add(group);
-    queuedBytes += group.computeEncodedBytes();
     scheduleTick();
-    if (outstanding.isEmpty() || queuedBytes >= TARGET_BATCH_BYTES) {
-      flushQueue();
-    } else if (!isFlushScheduled) {
+    if (!isFlushScheduled) {
+      // Deferred, so that the groups which the current task adds leave in one batch.
       isFlushScheduled = true;
-      executor.schedule(
-          context.settings().batchDelay(),
+      executor.execute(
           () -> {
             isFlushScheduled = false;
             flushQueue();
@@ -122,13 +118,12 @@ final class ShardChannel {
     int batchBytes = 0;
     while (!queue.isEmpty() && queue.element().getIndex().schema().epoch() == schemaEpoch) {
       int groupBytes = queue.element().computeEncodedBytes();
-      if (!groups.isEmpty() && batchBytes + groupBytes > 2 * TARGET_BATCH_BYTES) {
+      if (!groups.isEmpty() && batchBytes + groupBytes > MAX_BATCH_BYTES) {
         break;
       }
       groups.add(queue.remove());
       batchBytes += groupBytes;
     }
-    queuedBytes -= batchBytes;
     long sequenceNumber = nextSequenceNumber++;
     long lowWatermark = outstanding.isEmpty() ? sequenceNumber : outstanding.firstKey();
     OutstandingBatch batch =
@@ -166,9 +161,6 @@ final class ShardChannel {
     switch (reply) {
       case LeaderReply.Accepted<BatchResult>(BatchResult result) -> handleResult(batch, result);
       case LeaderReply.Failed<BatchResult> failure -> handleFailure(batch, node, failure);
-    }
-    if (outstanding.isEmpty()) {
-      flushQueue();
     }
   }
 
@@ -313,10 +305,7 @@ final class ShardChannel {
 
   private List<WriteGroup> removeQueuedGroups(Predicate<WriteGroup> filter) {
     List<WriteGroup> removed = queue.stream().filter(filter).toList();
-    if (!removed.isEmpty()) {
-      queue.removeIf(filter);
-      removed.forEach(group -> queuedBytes -= group.computeEncodedBytes());
-    }
+    queue.removeIf(filter);
     return removed;
   }
 

@@ -35,6 +35,7 @@ public final class WriteCoordinator {
   private final WriteSettings settings;
   private final WriteValidator validator;
   private final WriteRouter router;
+  private final BulkInbox inbox;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final LongAdder rejectedWriteCount = new LongAdder();
 
@@ -52,10 +53,11 @@ public final class WriteCoordinator {
     this.mapSource = mapSource;
     this.executor = executor;
     this.settings = settings;
+    inbox = new BulkInbox(executor, settings.batchDelay());
     validator = new WriteValidator(new DocumentIdGenerator(random));
     router =
         new WriteRouter(
-            new ChannelContext(transport, shardClient, mapSource, executor, settings),
+            new ChannelContext(transport, shardClient, mapSource, executor),
             new SchemaResolver(validator, mapSource, admin, executor));
   }
 
@@ -89,7 +91,7 @@ public final class WriteCoordinator {
             router::submitChunk,
             () -> pendingBytes.addAndGet(-admittedBytes));
     validator.validateUntilSchemaChange(bulk.getWrites(), mapSource.getMap());
-    executor.execute(bulk::startNextChunk);
+    inbox.addBulk(bulk);
     return bulk.getResult();
   }
 

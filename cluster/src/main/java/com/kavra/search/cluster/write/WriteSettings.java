@@ -7,8 +7,7 @@ import java.time.Duration;
  *
  * @param maxPendingBytes requests get 429 while admitted writes of this size are unanswered (I12)
  * @param maxChunkBytes a bulk request is sent in consecutive chunks of about this size
- * @param batchDelay while a batch to a shard is unanswered, how long later writes wait to share the
- *     next one
+ * @param batchDelay under load, the longest that a request waits to share a batch with others
  */
 public record WriteSettings(long maxPendingBytes, int maxChunkBytes, Duration batchDelay) {
   public static final WriteSettings DEFAULT =

@@ -1,0 +1,42 @@
+package com.kavra.search.cluster.write;
+
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Hands requests from the HTTP threads to the coordinator's executor, at most once in each batch
+ * delay. An idle node starts a request at once. On a busy one, the requests of one delay share a
+ * thread wake-up and one message to each shard. Thread-safe, and bounded by admission.
+ */
+final class BulkInbox {
+  private final SerialExecutor executor;
+  private final long batchDelayNanos;
+  private final Queue<PendingBulk> bulks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
+  private volatile long lastDrainNanos;
+
+  BulkInbox(SerialExecutor executor, Duration batchDelay) {
+    this.executor = executor;
+    this.batchDelayNanos = batchDelay.toNanos();
+    lastDrainNanos = executor.getMonotonicNanos() - batchDelayNanos;
+  }
+
+  void addBulk(PendingBulk bulk) {
+    bulks.add(bulk);
+    if (!isDrainScheduled.get() && isDrainScheduled.compareAndSet(false, true)) {
+      long remainingNanos = lastDrainNanos + batchDelayNanos - executor.getMonotonicNanos();
+      executor.schedule(Duration.ofNanos(Math.max(0, remainingNanos)), this::drainBulks);
+    }
+  }
+
+  private void drainBulks() {
+    lastDrainNanos = executor.getMonotonicNanos();
+    isDrainScheduled.set(false);
+    for (PendingBulk bulk = bulks.poll(); bulk != null; bulk = bulks.poll()) {
+      bulk.startNextChunk();
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.Scenario.PARTITION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Orders of events around a move that have lost or duplicated data in other systems. */
+@ParameterizedClass(name = "seed {0}")
+@ValueSource(longs = {1, 2, 3})
+final class MoveScenarioTest {
+  private final Scenario scenario;
+  private final ShardId source;
+  private final ShardId target;
+
+  MoveScenarioTest(long seed) {
+    // No checkpoint by log size, so that a restart replays the moves.
+    SimulationSettings defaults = SimulationSettings.DEFAULT;
+    scenario =
+        new Scenario(
+            seed,
+            defaults
+                .withReplication(ReplicationSettings.DEFAULT)
+                .withShard(defaults.shard().withTombstoneRetention(Duration.ofSeconds(1))));
+    source = scenario.source;
+    target = scenario.target;
+  }
+
+  @AfterEach
+  void assertInvariants() {
+    scenario.assertInvariantsAndNoClientError();
+  }
+
+  @Test
+  void logReplayDoesNotBringBackAPartitionThatMovedAway() {
+    scenario.movePartition(target);
+
+    restartAllNodes();
+
+    assertThat(scenario.getPhase(source)).isEqualTo(PartitionPhase.MOVED);
+    assertThat(getStatistics(source)).isEqualTo(PartitionStatistics.EMPTY);
+  }
+
+  @Test
+  void moveThereAndBackSurvivesLogReplay() {
+    String id = scenario.getExistingId();
+    scenario.movePartition(target);
+    scenario.indexDocument(scenario.getFollower(source), id);
+    scenario.movePartition(source);
+
+    restartAllNodes();
+
+    assertThat(scenario.indexDocument(scenario.getFollower(target), id).version()).isEqualTo(3);
+    assertThat(scenario.getPhase(target)).isEqualTo(PartitionPhase.MOVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"move.stage", "Import", "ApplyChanges", "Activate"})
+  void delayedMessageOfAnAbortedMoveDoesNotDisturbTheNextMove(String kind) {
+    Hold delayed = scenario.holdMessages(kind);
+    long moveId = scenario.simulator.waitFor(scenario.startMove(target));
+    scenario.waitUntilHeld(delayed);
+    scenario.simulator.waitFor(scenario.getAdmin().abortMove(moveId));
+    scenario.waitUntilMovesEnd();
+    assertThat(scenario.getMappedOwner()).isEqualTo(source);
+    delayed.stopHolding();
+    scenario.indexDocument(scenario.getFollower(source), scenario.getExistingId());
+    scenario.startClients();
+
+    scenario.startMove(target);
+    scenario.simulator.waitUntil(() -> scenario.getPhase(target) == PartitionPhase.IMPORTING);
+    delayed.release();
+    scenario.waitUntilMovesEnd();
+
+    assertThat(scenario.getMappedOwner()).isEqualTo(target);
+  }
+
+  @Test
+  void abortThatArrivesAfterActivationLeavesOneOwner() {
+    Hold activation = scenario.holdMessages("Activate");
+    Hold abort = scenario.holdMessages("Abort");
+    long moveId = scenario.simulator.waitFor(scenario.startMove(target));
+    scenario.waitUntilHeld(activation);
+    scenario.getAdmin().abortMove(moveId);
+    scenario.waitUntilHeld(abort);
+
+    activation.release();
+    scenario.simulator.waitUntil(() -> scenario.getPhase(target) == PartitionPhase.ACTIVE);
+    abort.release();
+    scenario.waitUntilMovesEnd();
+
+    assertThat(scenario.getMappedOwner()).isEqualTo(target);
+    assertThat(scenario.getPhase(source)).isEqualTo(PartitionPhase.MOVED);
+  }
+
+  @Test
+  void deleteDuringTheCopyOutlivesTheTombstoneRetention() {
+    Hold download = scenario.holdMessages("files.read");
+    scenario.startMove(target);
+    scenario.waitUntilHeld(download);
+    long documentCount = getStatistics(source).documentCount();
+    scenario.awaitSuccess(
+        scenario.workload.deleteDocument(scenario.getFollower(source), scenario.getExistingId()));
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+
+    download.release();
+    scenario.waitUntilMovesEnd();
+
+    assertThat(getStatistics(target).documentCount()).isEqualTo(documentCount - 1);
+  }
+
+  @Test
+  void writeIsRefusedWhileTheNewOwnerCannotBeReached() {
+    SimulatedNode coordinator = scenario.getFollower(source);
+    scenario.movePartition(target);
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      if (node.findReplica(target) != null) {
+        scenario.cluster.getNetwork().cutBothWays(coordinator.getName(), node.getName());
+      }
+    }
+    scenario.workload.setWriteTimeout(Duration.ofSeconds(3));
+
+    WriteOutcome outcome =
+        scenario.simulator.waitFor(
+            scenario.workload.indexDocument(coordinator, scenario.getExistingId()));
+    scenario.cluster.getNetwork().heal();
+
+    assertThat(outcome).isInstanceOf(WriteOutcome.Failure.class);
+    scenario.workload.getFailures().clear();
+    scenario.workload.setWriteTimeout(WriteCoordinator.DEFAULT_TIMEOUT);
+  }
+
+  @Test
+  void writeWhoseAnswerIsLostAcrossAMoveAppliesOnce() {
+    SimulatedNode coordinator = scenario.getFollower(target);
+    String id = scenario.getExistingId();
+    scenario.indexDocument(coordinator, id);
+    scenario
+        .cluster
+        .getNetwork()
+        .cutOneWay(scenario.getLeader(source).getName(), coordinator.getName());
+    CompletableFuture<WriteOutcome> write = scenario.workload.indexDocument(coordinator, id);
+
+    scenario.movePartition(target);
+    assertThat(write).isNotDone();
+    scenario.cluster.getNetwork().heal();
+
+    assertThat(scenario.awaitSuccess(write).version()).isEqualTo(3);
+    assertThat(scenario.indexDocument(coordinator, id).version()).isEqualTo(4);
+  }
+
+  @Test
+  void delayedCopyOfAWriteDoesNotApplyAfterThePartitionHasReturned() {
+    SimulatedNode coordinator = scenario.getFollower(target);
+    String id = scenario.getExistingId();
+    Hold firstAttempt = scenario.holdMessages("shard.write");
+    CompletableFuture<WriteOutcome> write = scenario.workload.indexDocument(coordinator, id);
+    scenario.waitUntilHeld(firstAttempt);
+    firstAttempt.stopHolding();
+    scenario.movePartition(target);
+    assertThat(scenario.awaitSuccess(write).version()).isEqualTo(2);
+    scenario.movePartition(source);
+
+    firstAttempt.release();
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(scenario.indexDocument(coordinator, id).version()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ApplyChanges", "Activate"})
+  void readsCountEachDocumentOnceWhileBothShardsHoldIt(String heldKind) {
+    Hold hold = scenario.holdMessages(heldKind);
+    scenario.startMove(target);
+    scenario.waitUntilHeld(hold);
+    assertThat(getStatistics(target)).isEqualTo(getStatistics(source));
+
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      scenario.simulator.waitFor(scenario.workload.countAll(node));
+      scenario.simulator.waitFor(scenario.workload.searchAll(node));
+    }
+
+    hold.release();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"search.query", "search.fetch"})
+  void searchThatSpansTheCutoverFindsEachDocumentOnce(String heldKind) {
+    Hold subRequests = scenario.holdMessages(heldKind);
+    CompletableFuture<?> search = scenario.workload.searchAll(scenario.getFollower(target));
+    scenario.waitUntilHeld(subRequests);
+    scenario.startMove(target);
+    scenario.simulator.waitUntil(() -> scenario.getPhase(source) == PartitionPhase.MOVED);
+    assertThat(search).isNotDone();
+
+    subRequests.release();
+
+    scenario.simulator.waitFor(search);
+  }
+
+  @Test
+  void replicaThatMissedTheFilesRecoversFromACheckpoint() {
+    SimulatedNode absent = scenario.getFollower(target);
+    scenario.startClients();
+    absent.crash();
+    scenario.movePartition(target);
+
+    absent.ensureRunning();
+    scenario.cluster.waitUntilSettled();
+
+    assertThat(scenario.wasSent("group.lease_checkpoint")).isTrue();
+    assertThat(
+            absent
+                .findReplica(target)
+                .getStateMachine()
+                .getMetadata()
+                .getPartitions()
+                .getOwnedPartitions())
+        .contains(PARTITION);
+  }
+
+  private PartitionStatistics getStatistics(ShardId shard) {
+    return scenario
+        .cluster
+        .findNewestReplica(shard)
+        .orElseThrow()
+        .getStateMachine()
+        .getEngine()
+        .getPartitionStatistics(PARTITION);
+  }
+
+  private void restartAllNodes() {
+    scenario.cluster.getNodes().forEach(SimulatedNode::crash);
+    scenario.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    scenario.cluster.waitUntilSettled();
+  }
+}
