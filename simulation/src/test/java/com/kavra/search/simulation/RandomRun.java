@@ -57,7 +57,7 @@ public final class RandomRun {
     }
     faults.endAllFaults();
     workload.stop();
-    operator.waitForAnswers();
+    operator.stop();
     checkers.checkSettledState();
     return new Summary(
         simulator.getScheduledEventCount(),

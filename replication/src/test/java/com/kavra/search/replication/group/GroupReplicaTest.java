@@ -115,8 +115,7 @@ final class GroupReplicaTest {
   @Test
   void sharesFewRoundsBetweenManyReaders() {
     AtomicInteger questionCount = new AtomicInteger();
-    group.network.dropMessageTypes(
-        type -> type.equals(BARRIER_MESSAGE) && questionCount.incrementAndGet() < 0);
+    group.network.addListener(it -> questionCount.addAndGet(it.typeName().equals(BARRIER_MESSAGE) ? 1 : 0));
     List<CompletableFuture<Void>> barriers = new ArrayList<>();
     for (int i = 0; i < 10_000; i++) {
       barriers.add(follower.getGroup().awaitReadBarrier());

@@ -1,5 +1,7 @@
 package com.kavra.search.replication.simulated;
 
+import java.util.function.Consumer;
+
 import com.kavra.search.model.NodeId;
 import com.kavra.search.transport.Transport;
 import java.net.InetSocketAddress;
@@ -51,7 +53,8 @@ public final class SimulatedNetwork {
   }
 
   private final Simulator simulator;
-  private final List<Hold> holds = new ArrayList<>();
+  private final List<Consumer<Message>> listeners = new ArrayList<>();
+private final List<Hold> holds = new ArrayList<>();
   private final Map<String, SimulatedTransport> transportsByHost = new HashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private Duration maxDelay = Duration.ofMillis(1);
@@ -123,6 +126,11 @@ public final class SimulatedNetwork {
     isDroppedType = isDropped;
   }
 
+  /** Shows {@code listener} every request and one-way message as it is sent. */
+  public void addListener(Consumer<Message> listener) {
+    listeners.add(listener);
+  }
+
   /** Holds back the requests and one-way messages that {@code isHeld} accepts. */
   public Hold holdMessages(Predicate<Message> isHeld) {
     holds.add(new Hold(isHeld));
@@ -135,7 +143,8 @@ public final class SimulatedNetwork {
 
   /** Runs {@code arrival} zero or more times, each after a delay. */
   void transmitMessage(Message message, Runnable arrival) {
-    if (isDroppedType.test(message.typeName)) {
+    listeners.forEach(listener -> listener.accept(message));
+if (isDroppedType.test(message.typeName)) {
       return;
     }
     for (Hold hold : holds) {

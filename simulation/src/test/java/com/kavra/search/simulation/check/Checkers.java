@@ -36,7 +36,7 @@ public final class Checkers {
             new I5FreshSnapshot(cluster, history),
             new I6ExactCover(cluster, history),
             new I8ReplicaContent(cluster, history),
-            new I7PlacementIndependence(cluster, history),
+            new I7PlacementIndependence(cluster),
             new I1MapIsAHint(cluster, workload));
   }
 

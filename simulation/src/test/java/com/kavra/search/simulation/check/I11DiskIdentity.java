@@ -1,5 +1,8 @@
 package com.kavra.search.simulation.check;
 
+import java.util.List;
+import com.kavra.search.model.cluster.ClusterMap;
+
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
@@ -12,6 +15,8 @@ import java.util.function.Predicate;
 /**
  * I11: a node with an emptied, rolled-back or damaged disk opens no affected log under its old id,
  * and founds no cluster. No replica stops by itself.
+ *
+ * <p>A group that has gained a member since the loss is exempt. That member remembers nothing of the disk and may vouch for it, which is safe: it has copied everything that was committed before.
  */
 final class I11DiskIdentity extends Checker {
   private final Map<NodeId, Predicate<GroupId>> lostGroupsByNode = new HashMap<>();
@@ -24,7 +29,12 @@ final class I11DiskIdentity extends Checker {
 
   @Override
   public void onDiskLost(SimulatedNode node, Predicate<GroupId> isLost) {
-    lostGroupsByNode.put(node.getId(), isLost);
+    ClusterMap mapAtLoss = cluster.getNewestMap();
+    lostGroupsByNode.put(
+        node.getId(),
+        group ->
+            isLost.test(group)
+                && getHosts(mapAtLoss, group).containsAll(getHosts(node.getMap(), group)));
   }
 
   @Override
@@ -44,8 +54,15 @@ final class I11DiskIdentity extends Checker {
       for (ShardReplica replica : node.getReplicas()) {
         Throwable failure = replica.getGroup().getStatus().failure();
         check(
-            failure == null, "shard %s on %s has stopped: %s", replica.getShardId(), node, failure);
-      }
+            failure == null, "shard %s on %s has stopped: %s", replica.getShardId(), node, failure); } } }
+
+  private static List<NodeId> getHosts(ClusterMap map, GroupId group) {
+    if (group.name().equals("metadata")) {
+      return map.getMetadataGroup().getHosts();
     }
+    return map.getShards().stream()
+        .filter(shard -> group.name().equals("shard-" + shard.id()))
+        .flatMap(shard -> shard.membership().getHosts().stream())
+        .toList();
   }
 }

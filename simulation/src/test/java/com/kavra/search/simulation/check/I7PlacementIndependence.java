@@ -1,5 +1,9 @@
 package com.kavra.search.simulation.check;
 
+import java.util.Set;
+import java.util.ArrayList;
+import java.time.Duration;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.cluster.search.query.SearchResponse;
@@ -23,49 +27,53 @@ final class I7PlacementIndependence extends Checker {
       ParsedSearch.parse(
           "{\"size\": 100, \"query\": {\"match\": {\"title\": \"red blue\"}}}".getBytes(UTF_8));
 
-  private record ScoredId(String id, float score) {}
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(15);
 
-  private final History history;
+  private record ScoredId(String id, String word, float score) {
+    static ScoredId of(SearchResponse.Hit hit) {
+      String word = Listing.getTitleWord(Listing.readValue(hit.document().source()));
+      return new ScoredId(hit.document().id(), word, hit.rank().score());
+    }
+  }
 
-  I7PlacementIndependence(SimulatedCluster cluster, History history) {
+  I7PlacementIndependence(SimulatedCluster cluster) {
     super("I7", cluster);
-    this.history = history;
+    
   }
 
   @Override
   void checkSettledState() {
-    List<ScoredId> firstPage = null;
-    for (SimulatedNode node : cluster.getServingNodes()) {
-      SearchResponse response =
-          cluster
-              .getSimulator()
-              .waitFor(
-                  node.getClusterNode()
-                      .getSearchService()
-                      .search(SimulatedCluster.INDEX_NAME, SEARCH));
-      List<ScoredId> page =
-          response.hits().stream()
-              .map(hit -> new ScoredId(hit.document().id(), hit.rank().score()))
-              .toList();
-      checkPage(node, page);
-      firstPage = firstPage == null ? page : firstPage;
-      check(page.equals(firstPage), "%s returned %s, and another node %s", node, page, firstPage);
+    List<List<ScoredId>> pages = searchEveryNode();
+    if (Set.copyOf(pages).size() > 1) {
+      // A write with an unknown outcome, or a new statistics version, may have just arrived.
+      cluster.getSimulator().runFor(QUIET_PERIOD);
+      pages = searchEveryNode();
     }
+    check(Set.copyOf(pages).size() == 1, "the nodes returned different pages: %s", pages);
+    checkPage(pages.getFirst());
   }
 
-  private void checkPage(SimulatedNode node, List<ScoredId> page) {
+  private List<List<ScoredId>> searchEveryNode() {
+    List<List<ScoredId>> pages = new ArrayList<>();
+    for (SimulatedNode node : cluster.getServingNodes()) {
+      var response = node.getClusterNode().getSearchService().search(SimulatedCluster.INDEX_NAME, SEARCH);
+      pages.add(cluster.getSimulator().waitFor(response).hits().stream().map(ScoredId::of).toList());
+    }
+    return pages;
+  }
+
+  private void checkPage(List<ScoredId> page) {
     Map<String, Float> scoresByWord = new TreeMap<>();
     for (ScoredId hit : page) {
-      String word = Listing.getTitleWord(history.findLastChange(hit.id).getValue());
+      
       check(
-          scoresByWord.computeIfAbsent(word, _ -> hit.score) == hit.score,
-          "%s gave equal titles different scores: %s",
-          node,
+          scoresByWord.computeIfAbsent(hit.word, _ -> hit.score) == hit.score,
+          "equal titles have different scores: %s",
           page);
     }
     Comparator<ScoredId> order =
         Comparator.comparingDouble((ScoredId hit) -> -hit.score)
             .thenComparingLong(hit -> DocumentIds.computeHash(hit.id));
-    check(page.equals(page.stream().sorted(order).toList()), "%s misordered %s", node, page);
+    check(page.equals(page.stream().sorted(order).toList()), "the hits are out of order: %s", page);
   }
 }

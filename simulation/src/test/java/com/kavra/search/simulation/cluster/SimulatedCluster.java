@@ -107,6 +107,10 @@ public final class SimulatedCluster {
     return nodes;
   }
 
+  public SimulatedNode getNode(String name) {
+    return nodes.stream().filter(node -> node.getName().equals(name)).findFirst().orElseThrow();
+  }
+
   /** Returns the running nodes that know the index. */
   public List<SimulatedNode> getServingNodes() {
     return nodes.stream()

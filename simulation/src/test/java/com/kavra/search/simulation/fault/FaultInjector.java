@@ -1,5 +1,7 @@
 package com.kavra.search.simulation.fault;
 
+import java.util.Set;
+
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
@@ -16,6 +18,10 @@ public final class FaultInjector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
   private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(12);
 
+  private static final Duration MAX_STEP_FAULT_DURATION = Duration.ofSeconds(3);
+  private static final Set<String> STEP_MESSAGE_TYPES =
+      Set.of("shard.command", "shard.change_voters", "group.lease_checkpoint");
+
   /** Peers learn of a disk's newer epoch, and store it, within this time. */
   private static final Duration EPOCH_PROPAGATION_TIME = Duration.ofMillis(3500);
 
@@ -23,16 +29,19 @@ public final class FaultInjector {
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final SplittableRandom random;
+private double stepFaultProbability;
 
   public FaultInjector(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.network = cluster.getNetwork();
     this.random = simulator.getRandom().split();
+network.addListener(this::interruptProtocolStep);
   }
 
-  /** Draws how unreliable the network is until {@link #endAllFaults}. */
+  /** Draws how unreliable the network and protocol steps are until {@link #endAllFaults}. */
   public void degradeNetwork() {
+stepFaultProbability = random.nextInt(3) * 0.03;
     network.setMaxDelay(Duration.ofMillis(1L << random.nextInt(7)));
     network.setLossProbability(random.nextInt(3) == 0 ? 0.01 : 0);
     network.setLateMessages(random.nextBoolean() ? 0.02 : 0, Duration.ofSeconds(8));
@@ -98,8 +107,8 @@ public final class FaultInjector {
 
   public void endAllFaults() {
     LOGGER.info("Ending all faults");
-    network.heal();
-    network.setMaxDelay(Duration.ofMillis(1));
+    stepFaultProbability = 0;
+network.heal(); network.setMaxDelay(Duration.ofMillis(1));
     network.setLossProbability(0);
     network.setLateMessages(0, Duration.ZERO);
     network.setDuplicates(0, _ -> false);
@@ -111,6 +120,28 @@ public final class FaultInjector {
       node.getProcess().setMaxDiskDelay(Duration.ofMillis(3));
       node.getProcess().setMaxTaskDelay(Duration.ofNanos(200_000));
     }
+  }
+
+  /** The steps of a move, rollover or voter change take milliseconds, so random times miss them. */
+  private void interruptProtocolStep(SimulatedNetwork.Message message) {
+    if (!STEP_MESSAGE_TYPES.contains(message.typeName())
+        || random.nextDouble() >= stepFaultProbability) {
+      return;
+    }
+    SimulatedNode node = cluster.getNode(random.nextBoolean() ? message.fromHost() : message.toHost());
+    Duration duration = Duration.ofNanos(simulator.drawSkewedNanos(MAX_STEP_FAULT_DURATION));
+    simulator.schedule(
+        Duration.ofNanos(random.nextInt(3_000_000)),
+        () -> {
+          if (stepFaultProbability > 0) {
+            LOGGER.info("Interrupting {} on {} for {}", message.body(), node, duration);
+            switch (random.nextInt(3)) {
+              case 0 -> crashFor(node, duration);
+              case 1 -> cutLinks(node, duration);
+              default -> transferLeadership(node);
+            }
+          }
+        });
   }
 
   private void crashFor(SimulatedNode node, Duration duration) {

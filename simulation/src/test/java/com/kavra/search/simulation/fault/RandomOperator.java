@@ -1,5 +1,9 @@
 package com.kavra.search.simulation.fault;
 
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages.CommandRequest;
+
 import static com.kavra.search.simulation.cluster.SimulatedCluster.INDEX_NAME;
 
 import com.kavra.search.cluster.ClusterAdmin;
@@ -31,13 +35,17 @@ public final class RandomOperator {
   private final List<BooleanSupplier> requestEndConditions = new ArrayList<>();
   private int rolloverCount;
   private boolean hasDrained;
+private boolean isStopped;
 
   public RandomOperator(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.random = cluster.getSimulator().getRandom().split();
+cluster.getNetwork().addListener(this::abortDuringCutover);
   }
 
-  public void waitForAnswers() {
+  /** Sends nothing more, and runs until the requests so far are answered. */
+ public void stop() {
+isStopped = true;
     requestEndConditions.forEach(cluster.getSimulator()::waitUntil);
   }
 
@@ -88,6 +96,19 @@ public final class RandomOperator {
       Duration delay =
           Duration.ofNanos(cluster.getSimulator().drawSkewedNanos(Duration.ofSeconds(1)));
       moveId.thenAccept(id -> cluster.getSimulator().schedule(delay, () -> admin.abortMove(id)));
+    }
+  }
+
+  /** Makes some aborts race with the activation that they would prevent. */
+  private void abortDuringCutover(SimulatedNetwork.Message message) {
+    if (message.body() instanceof CommandRequest(var _, ShardCommand.Activate activate)
+        && !isStopped
+        && random.nextInt(6) == 0) {
+      SimulatedNode node = selectElement(cluster.getNodes());
+      LOGGER.info("Aborting move {} through {}", activate.move(), node);
+      cluster
+          .getSimulator()
+          .schedule(Duration.ZERO, () -> node.getClusterNode().getAdmin().abortMove(activate.move().epoch()));
     }
   }
 
