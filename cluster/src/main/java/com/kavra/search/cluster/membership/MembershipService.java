@@ -68,7 +68,13 @@ public final class MembershipService {
     epochMonitor = new DiskEpochMonitor(environment, directory, mapExchange, new EpochListener());
     reconciler =
         new ReplicaReconciler(
-            environment, directory, localMap, host, epochMonitor, this::discardIdentity);
+            environment,
+            directory,
+            localMap,
+            mapExchange,
+            host,
+            epochMonitor,
+            this::discardIdentity);
   }
 
   /** Starts taking part in the cluster. {@code getReports} describes the open shard replicas. */

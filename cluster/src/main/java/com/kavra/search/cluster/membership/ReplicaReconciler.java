@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Throwables;
+import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.CorruptStateException;
@@ -51,6 +52,7 @@ final class ReplicaReconciler {
   private final NodeEnvironment environment;
   private final DataDirectory directory;
   private final LocalClusterMap localMap;
+  private final ClusterMapSource mapSource;
   private final ReplicaHost host;
   private final DiskEpochMonitor epochMonitor;
   private final Consumer<String> corruptionListener;
@@ -77,12 +79,14 @@ final class ReplicaReconciler {
       NodeEnvironment environment,
       DataDirectory directory,
       LocalClusterMap localMap,
+      ClusterMapSource mapSource,
       ReplicaHost host,
       DiskEpochMonitor epochMonitor,
       Consumer<String> corruptionListener) {
     this.environment = environment;
     this.directory = directory;
     this.localMap = localMap;
+    this.mapSource = mapSource;
     this.host = host;
     this.epochMonitor = epochMonitor;
     this.corruptionListener = corruptionListener;
@@ -189,10 +193,25 @@ final class ReplicaReconciler {
     return host.closeReplica(groupId).whenCompleteAsync((_, _) -> {}, environment.executor());
   }
 
+  /**
+   * A later map may have added this node again, and the group would then count the replica that is
+   * still open. So it is closed first, and deleted only if the latest map still does not list it.
+   */
   private CompletableFuture<Void> deleteReplica(GroupId groupId, Replica replica) {
-    createdGroups.remove(groupId);
     return closeReplica(groupId, replica)
-        .thenCompose(_ -> store.requestRun())
+        .thenCompose(_ -> mapSource.confirmLatestMap())
+        .thenComposeAsync(
+            map ->
+                host.findHostedGroups(map, environment.getLocalNodeId()).containsKey(groupId)
+                    ? store.requestRun()
+                    : deleteFiles(groupId),
+            environment.executor());
+  }
+
+  private CompletableFuture<Void> deleteFiles(GroupId groupId) {
+    createdGroups.remove(groupId);
+    return store
+        .requestRun()
         .thenCompose(_ -> FileTask.submitTask(environment, () -> directory.deleteGroup(groupId)))
         .thenRun(
             () -> {

@@ -38,7 +38,7 @@ public final class SimulatedCluster {
   private final SimulationSettings settings;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<ClusterObserver> observers = new ArrayList<>();
-  private String lastStatus = "none";
+  private Object lastStatus = "none";
 
   private SimulatedCluster(long seed, SimulationSettings settings) {
     this.simulator = new Simulator(seed);
@@ -162,7 +162,8 @@ public final class SimulatedCluster {
     long deadlineNanos = simulator.getNowNanos() + Duration.ofMinutes(2).toNanos();
     while (!isSettled()) {
       if (simulator.getNowNanos() > deadlineNanos) {
-        throw new AssertionError("the cluster did not settle; last status: " + lastStatus);
+        throw new AssertionError(
+            "the cluster did not settle: " + lastStatus + ", map " + getNewestMap().toUpdate());
       }
       simulator.runFor(STATUS_INTERVAL);
     }
@@ -183,8 +184,7 @@ public final class SimulatedCluster {
     }
     ClusterStatus status = request.join();
     ClusterMap map = getNewestMap();
-    lastStatus =
-        status + ", metadata group " + map.getMetadataGroup() + ", nodes " + map.getNodes();
+    lastStatus = status;
     return status.health() == Health.GREEN
         && !status.rebalancing()
         && status.mapVersion() == map.getVersion()
