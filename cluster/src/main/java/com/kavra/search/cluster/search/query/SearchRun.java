@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadScope;
@@ -17,7 +18,9 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.scheduler.TimeSlice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,8 +44,8 @@ final class SearchRun {
   private static final int MAX_HEDGED_RUN_COUNT = 4;
   private static final int MAX_RUN_COUNT = 8;
 
-  /** The low bits of a source ordinal name a node's shard, and the others name the node's reply. */
-  private static final int SHARD_ORDINAL_BITS = 16;
+  /** A merge of more hits than this, or of any buckets, runs on a worker. */
+  private static final int MAX_INLINE_MERGE_HIT_COUNT = 4096;
 
   private final CoordinatedSearch search;
   private final ReadScope scope;
@@ -134,7 +137,7 @@ final class SearchRun {
                   QueryMessages.QUERY, coversPlan -> createRequest(index, values, coversPlan))));
     }
     return Futures.collectUntilFailure(pending)
-        .thenAccept(replies -> mergeReplies(inputs, replies));
+        .thenCompose(replies -> mergeReplies(inputs, replies));
   }
 
   private QueryRequest createRequest(SearchedIndex index, long[] values, boolean coversPlan) {
@@ -151,7 +154,7 @@ final class SearchRun {
         index.compiled());
   }
 
-  private void mergeReplies(
+  private CompletableFuture<Void> mergeReplies(
       List<IndexStatistics> inputs, List<List<NodeReply<QueryReply>>> repliesByIndex) {
     List<NodeReply<QueryReply>> replies = new ArrayList<>();
     boolean scoresValid = true;
@@ -159,22 +162,42 @@ final class SearchRun {
       replies.addAll(repliesByIndex.get(i));
       scoresValid &= checkStatistics(indices.get(i), inputs.get(i), repliesByIndex.get(i));
     }
-    QueryResult result = mergeResults(replies);
-    boolean hitCountKnown =
-        merger.getTotalHits(result) == null || merger.isHitCountSufficient(result);
-    if (!scoresValid || !hitCountKnown) {
-      startSuccessor(!scoresValid, !hitCountKnown);
+    if (!scoresValid) {
+      startSuccessor(true, false);
+      return completedFuture(null);
+    }
+    ReplyMerge merge = new ReplyMerge(merger, replies);
+    if (isMergeLarge(replies.size())) {
+      search.getService().getEnvironment().scheduler().submit(merge, SearchClass.SIMPLE, 0);
+    } else {
+      merge.runSlice(TimeSlice.UNLIMITED);
+      merge.complete();
+    }
+    return merge.getOutcome().thenAccept(merged -> runFetchPhase(replies, merged));
+  }
+
+  private boolean isMergeLarge(int replyCount) {
+    SearchRequest request = search.getSearch().request();
+    return replyCount > 1
+        && (!request.aggregations().isEmpty()
+            || replyCount * (request.from() + request.size()) > MAX_INLINE_MERGE_HIT_COUNT);
+  }
+
+  private void runFetchPhase(List<NodeReply<QueryReply>> replies, ReplyMerge.Merged merged) {
+    QueryResult result = merged.result();
+    if (merger.getTotalHits(result) != null && !merger.isHitCountSufficient(result)) {
+      startSuccessor(false, true);
       return;
     }
     List<RankedHit> page = merger.getPage(result);
     List<FetchedDocument> fetched =
         replies.size() == 1 ? replies.getFirst().body().documents() : null;
     if (fetched != null) {
-      response.complete(createResponse(result, page, fetched));
+      response.complete(createResponse(merged, page, fetched));
     } else {
-      new HitGroups(page, hit -> hit.sourceOrdinal() >>> SHARD_ORDINAL_BITS)
+      new HitGroups(page, ReplyMerge::getReplyIndex)
           .fetchAll((replyIndex, hits) -> fetchDocuments(replies.get(replyIndex), hits))
-          .thenAccept(documents -> response.complete(createResponse(result, page, documents)))
+          .thenAccept(documents -> response.complete(createResponse(merged, page, documents)))
           .whenComplete((_, failure) -> failUnlessSuperseded(failure));
     }
   }
@@ -191,23 +214,9 @@ final class SearchRun {
     return version == null || statistics.confirmVersion(version, shards);
   }
 
-  private QueryResult mergeResults(List<NodeReply<QueryReply>> replies) {
-    QueryResult merged =
-        replies.isEmpty() ? merger.createEmptyResult() : replies.getFirst().body().result();
-    for (int i = 1; i < replies.size(); i++) {
-      int replyBits = i << SHARD_ORDINAL_BITS;
-      QueryResult result = replies.get(i).body().result();
-      merged = merger.merge(merged, result.mapSourceOrdinals(ordinal -> replyBits | ordinal));
-    }
-    return merged;
-  }
-
   private CompletableFuture<List<FetchedDocument>> fetchDocuments(
       NodeReply<QueryReply> reply, List<RankedHit> hits) {
-    List<RankedHit> nodeHits = new ArrayList<>(hits.size());
-    for (RankedHit hit : hits) {
-      nodeHits.add(hit.withSourceOrdinal(hit.sourceOrdinal() & ((1 << SHARD_ORDINAL_BITS) - 1)));
-    }
+    List<RankedHit> nodeHits = Lists.transform(hits, ReplyMerge::toNodeHit);
     return scope
         .sendFollowUp(
             reply.request(),
@@ -268,7 +277,7 @@ final class SearchRun {
   }
 
   private SearchResponse createResponse(
-      QueryResult result, List<RankedHit> page, List<FetchedDocument> documents) {
+      ReplyMerge.Merged merged, List<RankedHit> page, List<FetchedDocument> documents) {
     List<SearchResponse.Hit> hits = new ArrayList<>(page.size());
     for (int i = 0; i < page.size(); i++) {
       hits.add(new SearchResponse.Hit(getIndexName(page.get(i)), page.get(i), documents.get(i)));
@@ -279,10 +288,10 @@ final class SearchRun {
     }
     return new SearchResponse(
         shardCount,
-        merger.getTotalHits(result),
-        result.maxScore(),
+        merger.getTotalHits(merged.result()),
+        merged.result().maxScore(),
         hits,
-        merger.reduceAggregations(result));
+        merged.aggregations());
   }
 
   private String getIndexName(RankedHit hit) {
