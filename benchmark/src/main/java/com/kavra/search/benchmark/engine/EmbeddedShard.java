@@ -48,7 +48,7 @@ final class EmbeddedShard implements AutoCloseable {
 
   private static final PartitionId PARTITION = new PartitionId(0, 0);
 
-  /** The mean CPU time of a write on the writer thread, and in flushes and merges. */
+  /** The mean CPU time of a write in applying it, analysis included, and in flushes and merges. */
   record WriteCost(double applyMicros, double indexingMicros) {}
 
   private final Queue<Runnable> indexingTasks = new ArrayDeque<>();
@@ -62,7 +62,7 @@ final class EmbeddedShard implements AutoCloseable {
       throws IOException {
     workingDirectory = Files.createTempDirectory(Files.createDirectories(directory), "working-");
     engine =
-        new LuceneEngineFactory(indexingTasks::add, otherTasks::add, settings)
+        new LuceneEngineFactory(Runnable::run, indexingTasks::add, otherTasks::add, settings)
             .open(
                 workingDirectory.resolve("engine"), checkpoint, SCHEMA, otherTasks::add, () -> {});
   }

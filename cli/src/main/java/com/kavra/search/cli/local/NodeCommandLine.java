@@ -33,6 +33,9 @@ final class NodeCommandLine {
     if (coreCount >= MIN_DEDICATED_CORES) {
       command.add(getOptionFileArgument("dedicated-node.options"));
       command.add("-XX:ActiveProcessorCount=" + coreCount);
+      if (settings.heap() != null) {
+        command.add("-Xms" + settings.heap());
+      }
     } else {
       command.add(getOptionFileArgument("shared-node.options"));
     }

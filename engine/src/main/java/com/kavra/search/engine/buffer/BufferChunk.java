@@ -19,9 +19,9 @@ import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One chunk of the write buffer. The shard's writer thread adds a document by calling {@link
- * #startFieldValue} for each text or keyword value and then {@link #addDocument}. Any thread may
- * read the documents added so far.
+ * One chunk of the write buffer. It has two parts with one writer each: {@link #addDocument} adds a
+ * document's id and source, and {@link #startFieldValue} and {@link #finishFields} add its tokens.
+ * Any thread may read the documents for which both parts are complete.
  *
  * <p>A checkpoint stores the chunk in analysed form, so that recovery neither repeats the analysis
  * nor depends on the mapping at that time.
@@ -73,23 +73,27 @@ public final class BufferChunk implements LeafContent {
   }
 
   /** Returns the field that takes the tokens of the next value, until its {@code finishValue}. */
-  public BufferField startFieldValue(int fieldOrdinal, boolean hasPositions) {
+  public BufferField startFieldValue(int document, int fieldOrdinal, boolean hasPositions) {
     BufferField field = getField(fieldOrdinal);
     if (field == null) {
       field = addField(fieldOrdinal, hasPositions);
     }
-    if (field.startDocument(documents.getCount())) {
+    if (field.startDocument(document)) {
       startedFields.add(field);
     }
     return field;
   }
 
-  /** Completes the next document. */
-  public void addDocument(DocumentKey key, int partitionOrdinal, byte[] sourceRecord) {
+  /** Completes the tokens of a document. Documents get their tokens in increasing order. */
+  public void finishFields() {
     for (BufferField field : startedFields) {
       field.finishDocument();
     }
     startedFields.clear();
+  }
+
+  /** Adds the next document. */
+  public void addDocument(DocumentKey key, int partitionOrdinal, byte[] sourceRecord) {
     documents.add(key, partitionOrdinal, sourceRecord, 0);
   }
 
@@ -213,7 +217,7 @@ public final class BufferChunk implements LeafContent {
   @Override
   public void verifyChecksums() {}
 
-  /** Only the writer thread may call this while the chunk grows. */
+  /** An estimate while tokens are being added. */
   @Override
   public long getMemoryBytes() {
     long totalBytes = documents.getMemoryBytes() + pool.getMemoryBytes();

@@ -16,7 +16,7 @@ import org.apache.lucene.util.IntsRefBuilder;
  * which is moved into postings lists when it reaches its limit, so that the cost of reading a term
  * follows its own frequency and not the size of the chunk. See journal/write-buffer.md.
  *
- * <p>The shard's writer thread adds tokens, and any thread may read.
+ * <p>One thread at a time adds tokens, and any thread may read.
  */
 public final class BufferField implements FieldLengths, TokenSink {
   private final boolean hasPositions;

@@ -83,8 +83,8 @@ public final class LeafColumns {
   }
 
   /** Loads what every write reads into the processor's cache. The result has no meaning. */
-  public long touchStatusAndRevision(int document) {
-    return liveDocuments.touch(document) + revisions.touch(document * 2);
+  public long touchRevision(int document) {
+    return revisions.touch(document * 2);
   }
 
   /** Loads what splicing reads first into the processor's cache. The result has no meaning. */

@@ -98,7 +98,7 @@ public final class MutableColumn {
     long[] currentBounds = bounds;
     int index = (document >>> BLOCK_SHIFT) * 2;
     return flatValues.touch(document)
-        + literalFormats.touch(document / FORMATS_PER_WORD)
+        + literalFormats.get(document / FORMATS_PER_WORD)
         + (index < currentBounds.length ? currentBounds[index] : 0);
   }
 

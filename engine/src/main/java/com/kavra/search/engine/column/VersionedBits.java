@@ -20,8 +20,9 @@ public final class VersionedBits {
     return (words.get(document >>> 6, version) >>> document & 1) != 0;
   }
 
-  long touch(int document) {
-    return words.touch(document >>> 6);
+  /** Loads a document's bit into the processor's cache. The result has no meaning. */
+  public long touch(int document) {
+    return words.get(document >>> 6);
   }
 
   /** Returns the first member at or after {@code document} and below {@code limit}, else -1. */

@@ -17,10 +17,14 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
 /**
  * A memory-mapped directory that writes in aligned blocks of 2 MiB, where Lucene writes 8 KiB.
  * Recent Linux file systems then cache the file in huge pages, which makes writing cheaper and
- * saves a TLB miss on each random read. See journal/storage-speed.md.
+ * saves a TLB miss on each random read.
+ *
+ * <p>It also syncs every 8 MiB. One sync of a whole segment would hold up the log's syncs, and so
+ * every write's acknowledgement, for up to half a second. See journal/storage-speed.md.
  */
 final class LargeWriteDirectory extends MMapDirectory {
   private static final int BLOCK_BYTES = 2 << 20;
+  private static final int SYNC_INTERVAL_BYTES = 4 * BLOCK_BYTES;
   private static final int CHECKSUM_BUFFER_BYTES = 16 << 10;
 
   LargeWriteDirectory(Path path) throws IOException {
@@ -56,6 +60,9 @@ final class LargeWriteDirectory extends MMapDirectory {
           block = ByteBuffer.allocate(BLOCK_BYTES).put(block.flip());
         } else if (!block.hasRemaining()) {
           writeBlock();
+          if (channel.position() % SYNC_INTERVAL_BYTES == 0) {
+            channel.force(/* metaData= */ false);
+          }
         }
         int count = Math.min(length - copiedCount, block.remaining());
         block.put(bytes, offset + copiedCount, count);

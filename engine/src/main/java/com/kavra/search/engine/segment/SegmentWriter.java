@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link DocumentSelection} as one segment. Flushes, merges and exports differ only in
- * their selection. Runs on a background thread, and does not fsync: a checkpoint does.
+ * their selection. Runs on a background thread, and leaves durability to checkpoints.
  */
 public final class SegmentWriter {
   private static final String POSTINGS_FORMAT_NAME = "Lucene104";

@@ -6,9 +6,11 @@ import com.kavra.search.model.codec.Json;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.apache.lucene.util.BitUtil;
 
 /** The byte range of one member of a JSON object: its name from {@code start}, then its value. */
 record JsonMember(byte[] json, int start, int valueStart, int end) {
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   /** Returns the members, by name and in order, of the valid object in a range of {@code json}. */
   static Map<String, JsonMember> listMembers(byte[] json, int objectStart, int objectEnd) {
@@ -64,10 +66,26 @@ record JsonMember(byte[] json, int start, int valueStart, int end) {
 
   private static int skipString(byte[] json, int start) {
     int offset = start + 1;
-    while (json[offset] != '"') {
-      offset += json[offset] == '\\' ? 2 : 1;
+    while (true) {
+      while (offset + Long.BYTES <= json.length && !hasQuoteOrBackslash(json, offset)) {
+        offset += Long.BYTES;
+      }
+      while (json[offset] != '"' && json[offset] != '\\') {
+        offset++;
+      }
+      if (json[offset] == '"') {
+        return offset + 1;
+      }
+      offset += 2;
     }
-    return offset + 1;
+  }
+
+  /** Tests 8 bytes at once: XOR turns a match into a zero byte, which a subtraction detects. */
+  private static boolean hasQuoteOrBackslash(byte[] json, int offset) {
+    long word = (long) BitUtil.VH_LE_LONG.get(json, offset);
+    long quotes = word ^ '"' * EACH_BYTE;
+    long backslashes = word ^ '\\' * EACH_BYTE;
+    return (((quotes - EACH_BYTE) | (backslashes - EACH_BYTE)) & ~word & (EACH_BYTE << 7)) != 0;
   }
 
   private static int skipValue(byte[] json, int start) {

@@ -19,7 +19,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * Puts the values of a parsed document into a buffer chunk: text and keywords as tokens, the rest
- * into columns. It cannot fail, so a document is never half added. Confined to the writer thread.
+ * into columns. It cannot fail, so a document is never half added.
  */
 final class DocumentIndexer {
   private static final Comparator<FieldValue> BY_FIELD =
@@ -38,15 +38,23 @@ final class DocumentIndexer {
         schema.mapping().getFields().stream().map(analyzers::getIndexAnalyzer).toList();
   }
 
-  /** Adds the values of the chunk's next document, and returns its source record. */
-  byte[] addValues(ParsedDocument parsed, BufferChunk chunk, LeafColumns columns) {
+  /** Adds the text and keywords of a new document. Called by the {@link AnalysisQueue}. */
+  void addTokens(ParsedDocument parsed, BufferChunk chunk, int document) {
+    for (FieldValue value : parsed.values()) {
+      if (!value.field().type().isNumeric()) {
+        addValueTokens(value.field(), value.text(), chunk, document);
+      }
+    }
+    chunk.finishFields();
+  }
+
+  /** Adds the other values of a new document, and returns its source record. Writer thread only. */
+  byte[] addColumnValues(ParsedDocument parsed, LeafColumns columns, int document) {
     numericValues.clear();
     splicedValues.clear();
     for (FieldValue value : parsed.values()) {
       if (value.field().type().isNumeric()) {
         numericValues.add(value);
-      } else {
-        addTokens(value.field(), value.text(), chunk);
       }
     }
     numericValues.sort(BY_FIELD);
@@ -56,15 +64,16 @@ final class DocumentIndexer {
           && BY_FIELD.compare(numericValues.get(start), numericValues.get(end)) == 0) {
         end++;
       }
-      addColumnValues(numericValues.subList(start, end), chunk.getDocumentCount(), columns);
+      addFieldValues(numericValues.subList(start, end), document, columns);
     }
     splicedValues.sort(BY_OFFSET);
     return SourceRecords.encode(parsed.source(), splicedValues);
   }
 
-  private void addTokens(FieldMapping field, String text, BufferChunk chunk) {
+  private void addValueTokens(FieldMapping field, String text, BufferChunk chunk, int document) {
     boolean isText = field.type() == FieldType.TEXT;
-    BufferField target = chunk.startFieldValue(field.ordinal(), /* hasPositions= */ isText);
+    BufferField target =
+        chunk.startFieldValue(document, field.ordinal(), /* hasPositions= */ isText);
     if (isText) {
       int trailingPositions = analyzersByOrdinal.get(field.ordinal()).analyze(text, target);
       target.finishValue(trailingPositions + TextAnalyzer.POSITION_GAP);
@@ -76,7 +85,7 @@ final class DocumentIndexer {
   }
 
   /** A value is flat, and so updatable in place, only if a patch would replace exactly it. */
-  private void addColumnValues(List<FieldValue> values, int document, LeafColumns columns) {
+  private void addFieldValues(List<FieldValue> values, int document, LeafColumns columns) {
     FieldValue first = values.getFirst();
     MutableColumn column = columns.getOrCreateColumn(first.field().ordinal());
     if (values.size() > 1 || !first.hasPlainPath()) {

@@ -35,6 +35,7 @@ final class DocumentStore {
     EQUAL_LITERALS
   }
 
+  private final AnalysisQueue analysisQueue;
   private final LeafSet leaves;
   private final PartitionTotals totals;
   private final Runnable freezeListener;
@@ -43,11 +44,13 @@ final class DocumentStore {
   private long textChangeCount;
 
   DocumentStore(
+      AnalysisQueue analysisQueue,
       LeafSet leaves,
       PartitionTotals totals,
       IndexSchema schema,
       long textChangeCount,
       Runnable freezeListener) {
+    this.analysisQueue = analysisQueue;
     this.leaves = leaves;
     this.totals = totals;
     this.freezeListener = freezeListener;
@@ -79,8 +82,10 @@ final class DocumentStore {
     OpenLeaf leaf = leaves.getGrowingLeaf();
     BufferChunk chunk = (BufferChunk) leaf.getContent();
     int document = chunk.getDocumentCount();
-    byte[] sourceRecord = indexer.addValues(parsed, chunk, leaf.getColumns());
+    byte[] sourceRecord = indexer.addColumnValues(parsed, leaf.getColumns(), document);
     chunk.addDocument(key, partitionOrdinal, sourceRecord);
+    DocumentIndexer currentIndexer = indexer;
+    analysisQueue.submit(() -> currentIndexer.addTokens(parsed, chunk, document));
     totals.addDocument(chunk, document, 1);
     activate(leaf, document, DocumentStatus.LIVE, version, seqNo);
   }

@@ -16,6 +16,7 @@ record EngineContext(
     EngineSettings settings,
     WorkingDirectory workingDirectory,
     UndoLog undoLog,
+    AnalysisQueue analysisQueue,
     Executor writerExecutor,
     Executor indexingExecutor,
     Executor backgroundExecutor,

@@ -87,22 +87,24 @@ final class LeafSet {
 
   /**
    * Freezes the growing chunk if the document just added has filled it, and returns whether it did.
-   * The limits grow with the backlog, so the number of chunks grows only with its logarithm.
+   * A search pays for each chunk, and for each document of the growing one, which it cannot cache.
+   * Limits that grow with the square root of the backlog minimize the sum.
    */
   boolean freezeIfFull(int addedBytes) {
     EngineSettings settings = context.settings();
     BufferChunk chunk = (BufferChunk) getGrowingLeaf().getContent();
-    long documentLimit =
-        Math.clamp(
-            frozenDocumentCount, settings.chunkDocumentCount(), BufferChunk.MAX_DOCUMENT_COUNT);
-    boolean isFull = chunk.getDocumentCount() >= documentLimit;
+    double scale =
+        Math.max(1, Math.sqrt((double) frozenDocumentCount / 4 / settings.chunkDocumentCount()));
+    boolean isFull =
+        chunk.getDocumentCount()
+            >= Math.min(scale * settings.chunkDocumentCount(), BufferChunk.MAX_DOCUMENT_COUNT);
     uncheckedBytes += addedBytes;
     if (uncheckedBytes >= MEMORY_CHECK_INTERVAL_BYTES) {
       uncheckedBytes = 0;
-      long backlogBytes = Math.min(frozenBytes, settings.bufferLimitBytes() / 8);
-      isFull |= chunk.getMemoryBytes() >= Math.max(settings.chunkBytes(), backlogBytes);
+      isFull |= chunk.getMemoryBytes() >= (long) (scale * (double) settings.chunkBytes());
     }
     if (isFull) {
+      context.analysisQueue().finishTasks();
       chunk.freeze();
       getGrowingLeaf().markFrozen();
       growingLeaf = null;
@@ -120,6 +122,7 @@ final class LeafSet {
 
   /** Removes and releases a leaf. */
   void remove(OpenLeaf leaf) {
+    context.analysisQueue().finishTasks();
     leaves.remove(leaf);
     if (leaf == growingLeaf) {
       growingLeaf = null;

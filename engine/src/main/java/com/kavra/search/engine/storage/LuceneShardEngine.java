@@ -38,7 +38,7 @@ final class LuceneShardEngine implements ShardEngine {
 
   private final EngineContext context;
   private final LeafSet leaves;
-  private final PartitionTotals totals = new PartitionTotals();
+  private final PartitionTotals totals;
   private final DocumentStore store;
   private final MergeScheduler mergeScheduler;
   private final ResourceMeter meter;
@@ -57,8 +57,15 @@ final class LuceneShardEngine implements ShardEngine {
       Runnable layoutListener) {
     this.context = context;
     leaves = new LeafSet(context);
+    totals = new PartitionTotals(context.analysisQueue());
     store =
-        new DocumentStore(leaves, totals, schema, content.textChangeCount(), this::onLayoutChange);
+        new DocumentStore(
+            context.analysisQueue(),
+            leaves,
+            totals,
+            schema,
+            content.textChangeCount(),
+            this::onLayoutChange);
     meter = new ResourceMeter(context, leaves, nodeFrozenBytes);
     mergeScheduler =
         new MergeScheduler(
@@ -114,6 +121,7 @@ final class LuceneShardEngine implements ShardEngine {
       mergeScheduler.startDueTasks();
     }
     mergeScheduler.retryFailedTasks();
+    context.analysisQueue().finishTasks();
     long version = context.undoLog().getPosition();
     List<LeafView> views = new ArrayList<>(leaves.getLeaves().size());
     for (OpenLeaf leaf : leaves.getLeaves()) {
@@ -153,18 +161,19 @@ final class LuceneShardEngine implements ShardEngine {
 
   @Override
   public CompletableFuture<Void> writeCheckpoint(Path directory, byte[] state) {
+    LeafSnapshot snapshot = createSnapshot();
     List<PartitionCounters> partitions =
         totals.getAll().stream().map(PartitionCounters::copy).toList();
-    return write(
-        CheckpointWriter.forShard(context, createSnapshot(), partitions, state), directory);
+    return write(CheckpointWriter.forShard(context, snapshot, partitions, state), directory);
   }
 
   @Override
   public CompletableFuture<Void> exportPartition(PartitionId partition, Path directory) {
+    LeafSnapshot snapshot = createSnapshot();
     PartitionCounters counters = totals.getOrCreate(partition.toOrdinal()).copy();
     return write(
         CheckpointWriter.forPartition(
-            context, createSnapshot(), counters, mergeScheduler.findSharedDictionary()),
+            context, snapshot, counters, mergeScheduler.findSharedDictionary()),
         directory);
   }
 

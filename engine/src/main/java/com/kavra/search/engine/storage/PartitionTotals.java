@@ -9,12 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The counters of every partition, and their field totals over the whole shard. Confined to the
- * writer thread.
+ * writer thread, except that field totals are changed by tasks of the {@link AnalysisQueue}.
  */
 final class PartitionTotals {
   private final Int2ObjectMap<PartitionCounters> countersByOrdinal = new Int2ObjectOpenHashMap<>();
   private final FieldTotals shardTotals = new FieldTotals();
+  private final AnalysisQueue analysisQueue;
   private @Nullable FieldTotals publishedTotals;
+
+  PartitionTotals(AnalysisQueue analysisQueue) {
+    this.analysisQueue = analysisQueue;
+  }
 
   @Nullable PartitionCounters find(int partitionOrdinal) {
     return countersByOrdinal.get(partitionOrdinal);
@@ -35,12 +40,14 @@ final class PartitionTotals {
 
   /** Adds a partition that is not present. */
   void add(PartitionCounters counters) {
+    analysisQueue.finishTasks();
     countersByOrdinal.put(counters.getPartitionOrdinal(), counters);
     shardTotals.addAll(counters.getFieldTotals(), 1);
     publishedTotals = null;
   }
 
   void remove(int partitionOrdinal) {
+    analysisQueue.finishTasks();
     PartitionCounters counters = countersByOrdinal.remove(partitionOrdinal);
     if (counters != null) {
       shardTotals.addAll(counters.getFieldTotals(), -1);
@@ -52,18 +59,22 @@ final class PartitionTotals {
   void addDocument(LeafContent content, int document, int sign) {
     PartitionCounters counters = getOrCreate(content.getPartitionOrdinal(document));
     counters.addDocument(content.getSourceRecordLength(document), sign);
+    analysisQueue.submit(() -> addTokenCounts(content, document, sign, counters.getFieldTotals()));
+    publishedTotals = null;
+  }
+
+  private void addTokenCounts(LeafContent content, int document, int sign, FieldTotals totals) {
     for (int fieldOrdinal : content.getInvertedFields()) {
       FieldLengths lengths = content.getFieldLengths(fieldOrdinal);
       int tokenCount = lengths == null ? 0 : lengths.get(document);
       if (tokenCount > 0) {
-        counters.getFieldTotals().addDocument(fieldOrdinal, tokenCount, sign);
+        totals.addDocument(fieldOrdinal, tokenCount, sign);
         shardTotals.addDocument(fieldOrdinal, tokenCount, sign);
       }
     }
-    publishedTotals = null;
   }
 
-  /** Returns a copy of the shard's totals that is never modified. */
+  /** Returns a copy of the shard's totals that is never modified. No task may be pending. */
   FieldTotals publishShardTotals() {
     if (publishedTotals == null) {
       publishedTotals = shardTotals.copy();

@@ -1,7 +1,8 @@
 package com.kavra.search.engine.storage;
 
+import static com.kavra.search.engine.column.VersionedArray.LATEST;
+
 import com.kavra.search.engine.ColumnValue;
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.column.MutableColumn;
 import com.kavra.search.engine.leaf.LeafContent;
@@ -25,27 +26,40 @@ final class WritePrefetcher {
     for (int i = 0; i < idHashes.length; i++) {
       idHashes[i] = DocumentIds.computeHash(operations.get(i).id());
     }
-    List<Candidate> candidates = new ArrayList<>();
+    List<Candidate> guesses = new ArrayList<>();
     int[] documents = new int[idHashes.length];
     for (OpenLeaf leaf : leaves) {
       leaf.getContent().guessDocuments(idHashes, documents);
       for (int i = 0; i < documents.length; i++) {
         if (documents[i] != LeafContent.NOT_FOUND) {
-          candidates.add(new Candidate(leaf, documents[i], operations.get(i)));
+          guesses.add(new Candidate(leaf, documents[i], operations.get(i)));
         }
       }
     }
+    List<Candidate> candidates = selectLive(guesses);
     long sum = 0;
     for (Candidate candidate : candidates) {
       sum += candidate.leaf.getContent().getPartitionOrdinal(candidate.document);
     }
     for (Candidate candidate : candidates) {
-      sum += candidate.leaf.getColumns().touchStatusAndRevision(candidate.document);
+      sum += candidate.leaf.getColumns().touchRevision(candidate.document);
     }
     for (Candidate candidate : candidates) {
       sum += touchValues(candidate);
     }
     Prefetch.consume(sum);
+  }
+
+  /** An id that changes often has a dead document in most leaves. */
+  private static List<Candidate> selectLive(List<Candidate> guesses) {
+    long sum = 0;
+    for (Candidate guess : guesses) {
+      sum += guess.leaf.getColumns().getLiveDocuments().touch(guess.document);
+    }
+    Prefetch.consume(sum);
+    guesses.removeIf(
+        guess -> !guess.leaf.getColumns().getLiveDocuments().contains(guess.document, LATEST));
+    return guesses;
   }
 
   private static long touchValues(Candidate candidate) {
@@ -55,12 +69,8 @@ final class WritePrefetcher {
       sum += column == null ? 0 : column.touch(candidate.document);
     }
     if (candidate.operation.columnValues().isEmpty()) {
-      LeafContent content = candidate.leaf.getContent();
-      sum += content.touchSourceRecord(candidate.document);
-      for (int fieldOrdinal : content.getInvertedFields()) {
-        FieldLengths lengths = content.getFieldLengths(fieldOrdinal);
-        sum += lengths == null ? 0 : lengths.get(candidate.document);
-      }
+      sum += candidate.leaf.getContent().touchSourceRecord(candidate.document);
+      sum += candidate.leaf.getColumns().touchLiteralFormats(candidate.document);
     }
     return sum;
   }

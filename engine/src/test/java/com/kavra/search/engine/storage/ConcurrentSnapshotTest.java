@@ -43,7 +43,7 @@ final class ConcurrentSnapshotTest {
   void everySnapshotIsConsistent(@TempDir Path directory) throws Exception {
     try (ExecutorService threads = Executors.newFixedThreadPool(6);
         ShardEngine engine =
-            new LuceneEngineFactory(threads, threads, EngineHarness.createSettings(500))
+            new LuceneEngineFactory(threads, threads, threads, EngineHarness.createSettings(500))
                 .open(directory, null, EngineHarness.SCHEMA, writerTasks::add, () -> {})) {
       for (int number = 0; number < DOCUMENT_COUNT; number++) {
         addStock(engine, number, INITIAL_STOCK, /* isRewritten= */ true);
@@ -67,11 +67,15 @@ final class ConcurrentSnapshotTest {
 
   private void transferStock(ShardEngine engine) {
     SplittableRandom random = new SplittableRandom(1);
+    // Batches are in turn single transfers, and large enough for the analysis thread to help.
     for (int i = 0; i < TRANSFER_COUNT; i++) {
       // Late amounts exceed an int, which widens the columns under the readers.
       long amount = random.nextLong(1, i < TRANSFER_COUNT / 2 ? 100 : 1L << 33);
       addStock(engine, random.nextInt(DOCUMENT_COUNT), amount, random.nextInt(10) == 0);
       addStock(engine, random.nextInt(50), -amount, /* isRewritten= */ false);
+      if (random.nextInt(i % 10_000 < 5_000 ? 1 : 500) != 0) {
+        continue;
+      }
       EngineHarness.runTask(writerTasks);
       EngineSnapshot previous = published;
       published = engine.createSnapshot();
@@ -124,6 +128,7 @@ final class ConcurrentSnapshotTest {
       }
     }
     assertThat(matchCount).isEqualTo(DOCUMENT_COUNT);
+    assertThat(snapshot.getFieldStatistics("title").tokenCount()).isEqualTo(2L * DOCUMENT_COUNT);
     assertThat(totalStock).isEqualTo((long) DOCUMENT_COUNT * INITIAL_STOCK);
     assertThat(snapshot.getDocument("7", _ -> true)).isNotNull();
   }

@@ -45,7 +45,9 @@ public final class EngineHarness implements AutoCloseable {
 
   public EngineHarness(Path directory, EngineSettings settings) throws IOException {
     this.directory = directory;
-    this.factory = new LuceneEngineFactory(indexingTasks::add, backgroundTasks::add, settings);
+    this.factory =
+        new LuceneEngineFactory(
+            backgroundTasks::add, indexingTasks::add, backgroundTasks::add, settings);
     this.engine = factory.open(getWorkingDirectory(), null, schema, writerTasks::add, () -> {});
   }
 

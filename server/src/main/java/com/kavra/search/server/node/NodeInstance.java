@@ -64,6 +64,10 @@ final class NodeInstance implements Closeable {
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("kavra-file-", 0).daemon().factory());
     closer.register(fileExecutor::shutdown);
+    ExecutorService analysisExecutor =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("kavra-analysis-", 0).daemon().factory());
+    closer.register(analysisExecutor::shutdown);
     ThreadExecutorFactory executors = new ThreadExecutorFactory();
     closer.register(executors::close);
     CoreScheduler scheduler = CoreScheduler.start(config.scheduler());
@@ -85,6 +89,7 @@ final class NodeInstance implements Closeable {
             scheduler,
             config.logLibrary().createLogFactory(transport, executors, fileExecutor, random),
             new LuceneEngineFactory(
+                analysisExecutor,
                 scheduler.getIndexingExecutor(),
                 scheduler.getBackgroundExecutor(),
                 EngineSettings.createDefault()),

@@ -207,7 +207,8 @@ final class TestShard implements AutoCloseable {
 
   private ShardStateMachine openStateMachine() {
     EngineFactory engineFactory =
-        new LuceneEngineFactory(tasks::add, tasks::add, EngineSettings.createDefault());
+        new LuceneEngineFactory(
+            Runnable::run, tasks::add, tasks::add, EngineSettings.createDefault());
     return awaitResult(ShardStateMachine.open(directory, engineFactory, tasks::add, tasks::add));
   }
 
