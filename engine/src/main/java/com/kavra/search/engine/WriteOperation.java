@@ -45,7 +45,8 @@ public record WriteOperation(
         && update.upsert() == null;
   }
 
-  private static List<ColumnValue> extractColumnValues(ParsedDocument patch) {
+  /** Returns the whole content of {@code patch} if it changes only columns, else an empty list. */
+  public static List<ColumnValue> extractColumnValues(ParsedDocument patch) {
     if (!patch.hasOnlyMappedScalars()) {
       return List.of();
     }

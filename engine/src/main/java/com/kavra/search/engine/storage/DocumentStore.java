@@ -5,6 +5,8 @@ import static com.kavra.search.engine.column.VersionedArray.LATEST;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.ColumnValue;
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
@@ -12,6 +14,8 @@ import com.kavra.search.engine.column.MutableColumn;
 import com.kavra.search.engine.column.VersionedBits;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.source.SourceDifference;
+import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
@@ -146,6 +150,33 @@ final class DocumentStore {
     current.leaf().recordChange(current.document());
   }
 
+  /**
+   * Stores {@code state}. If only columns differ from the current document, no text is analysed.
+   */
+  void putState(int partitionOrdinal, DocumentState state) {
+    DocumentKey key = DocumentKey.of(state.id());
+    CurrentDocument current = find(key, partitionOrdinal);
+    byte[] source = state.source();
+    if (source != null
+        && current != null
+        && current.isLive()
+        && tryUpdateColumns(current, source, state)) {
+      return;
+    }
+    remove(current);
+    if (source == null) {
+      addTombstone(
+          key, partitionOrdinal, state.deletedAtMillis(), state.version(), state.sequenceNumber());
+    } else {
+      addDocument(
+          key,
+          partitionOrdinal,
+          DocumentParser.parseStored(mapping, source),
+          state.version(),
+          state.sequenceNumber());
+    }
+  }
+
   void expireTombstones(IntPredicate partitionFilter, long limitMillis) {
     for (OpenLeaf leaf : leaves.getLeaves()) {
       LeafContent content = leaf.getContent();
@@ -160,6 +191,19 @@ final class DocumentStore {
         }
       }
     }
+  }
+
+  private boolean tryUpdateColumns(CurrentDocument current, byte[] source, DocumentState state) {
+    byte[] patch = SourceDifference.findValuePatch(current.readSource(mapping), source);
+    List<ColumnValue> values =
+        patch == null
+            ? List.of()
+            : WriteOperation.extractColumnValues(DocumentParser.parseStored(mapping, patch));
+    if (values.isEmpty() || compareColumns(current, values) == ColumnComparison.NOT_UPDATABLE) {
+      return false;
+    }
+    updateColumns(current, values, state.version(), state.sequenceNumber());
+    return true;
   }
 
   private void activate(

@@ -11,7 +11,6 @@ import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.engine.storage.CheckpointReader.LoadedContent;
 import com.kavra.search.model.PartitionId;
-import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -221,21 +220,8 @@ final class LuceneShardEngine implements ShardEngine {
 
   @Override
   public void putDocumentState(PartitionId partition, DocumentState state) {
-    DocumentKey key = DocumentKey.of(state.id());
-    int ordinal = partition.toOrdinal();
-    long seqNo = state.sequenceNumber();
-    store.remove(store.find(key, ordinal));
-    if (state.source() == null) {
-      store.addTombstone(key, ordinal, state.deletedAtMillis(), state.version(), seqNo);
-    } else {
-      store.addDocument(
-          key,
-          ordinal,
-          DocumentParser.parseStored(store.getMapping(), state.source()),
-          state.version(),
-          seqNo);
-    }
-    advanceSequenceNumber(partition, seqNo + 1);
+    store.putState(partition.toOrdinal(), state);
+    advanceSequenceNumber(partition, state.sequenceNumber() + 1);
   }
 
   @Override

@@ -166,6 +166,18 @@ final class MoveApplierTest {
   }
 
   @Test
+  void priceChangeReachesTheTargetWithoutAnalysingText() {
+    importPartition(MOVE, source, target);
+    source.applyWrite(PARTITION, "a", createPriceUpdate(2));
+    byte[] expectedSource = source.getDocument(PARTITION, "a").source();
+
+    cutOver(MOVE, source, target);
+
+    assertThat(target.getDocument(PARTITION, "a").source()).isEqualTo(expectedSource);
+    assertThat(target.getStateMachine().getEngine().getStatistics().bufferDocumentCount()).isZero();
+  }
+
+  @Test
   void delayedChangesDoNotOverwriteNewerOnes() {
     importPartition(MOVE, source, target);
     source.applyWrite(PARTITION, "a", createPriceUpdate(2));
