@@ -95,7 +95,7 @@ class BadInputIT {
           POST /shop/_search | {'query': {'match': {'title': {'query': 'a', 'analyzer': 'z9'}}}} | 400 | z9
           POST /shop/_search | {'sort': 'title'} | 400 | title
           POST /shop/_search | {'sort': 'colour'} | 400 | colour
-          POST /shop/_search | {'sort': 'stock', 'search_after': ['many']} | 400 | stock
+          POST /shop/_search | {'sort': 'stock', 'search_after': ['many']} | 400 | many
           POST /shop/_search | {'aggs': {'a': {'avg': {'field': 'brand'}}}} | 400 | brand
           POST /shop/_search | {'aggs': {'a': {'histogram': {'field': 'stock', 'interval': 1e-9, 'extended_bounds': {'min': 0, 'max': 9}}}}} | 400 | buckets
           POST /shop/_search?size=ten | {} | 400 | ten

@@ -1,5 +1,6 @@
 package com.kavra.search.acceptance.api;
 
+import tools.jackson.databind.node.ObjectNode;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.net.JarURLConnection;
@@ -20,6 +21,8 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 record YamlSuite(Map<String, JsonNode> apis, List<YamlSuite.Case> cases) {
   static final YAMLMapper YAML = new YAMLMapper();
 
+  private static final List<String> UNSUPPORTED_TYPES = List.of("ip", "binary", "geo_point", "half_float");
+  private static final List<String> UNSUPPORTED_SETTINGS = List.of("number_of_routing_shards", "index.max_docvalue_fields_search", "index.max_script_fields");
   private static final String API_PREFIX = "rest-api-spec/api/";
   private static final String TEST_PREFIX = "rest-api-spec/test/";
 
@@ -32,6 +35,29 @@ record YamlSuite(Map<String, JsonNode> apis, List<YamlSuite.Case> cases) {
   record Case(String name, List<JsonNode> steps) {
     String getDirectory() {
       return name.substring(0, name.indexOf('/'));
+    }
+
+    /** Returns this case without routing, and without unsupported field types and settings. */
+    Case adaptSetup() {
+      List<JsonNode> adapted = steps.stream().map(JsonNode::deepCopy).toList();
+      for (JsonNode step : adapted) {
+        if (step.at("/do/index") instanceof ObjectNode write) {
+          write.remove("routing");
+        }
+        JsonNode definition = step.at("/do/indices.create/body");
+        for (JsonNode settings : List.of(definition.path("settings"), definition.at("/settings/index"))) {
+          if (settings instanceof ObjectNode object) {
+            object.remove(UNSUPPORTED_SETTINGS);
+          }
+        }
+        for (JsonNode field : definition.findParents("type")) {
+          
+          if (UNSUPPORTED_TYPES.contains(field.get("type").asString(""))) {
+            ((ObjectNode) field).removeAll().put("enabled", false);
+          }
+        }
+      }
+      return new Case(name, adapted);
     }
 
     /** Returns whether the case's own {@code skip} section excludes OpenSearch 3. */

@@ -1,5 +1,7 @@
 package com.kavra.search.model.search;
 
+import java.util.Map;
+import java.util.IdentityHashMap;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
@@ -32,12 +34,18 @@ final class AggregationParser {
 
   private final JsonCursor cursor;
   private final QueryParser queryParser;
+  private final IdentityHashMap<Aggregation, byte[]> metadata = new IdentityHashMap<>(0);
   private int aggregationCount;
   private int depth;
 
   AggregationParser(JsonCursor cursor, QueryParser queryParser) {
     this.cursor = cursor;
     this.queryParser = queryParser;
+  }
+
+  /** Returns the {@code meta} object of each aggregation that has one. */
+  Map<Aggregation, byte[]> getMetadata() {
+    return metadata;
   }
 
   List<Aggregation> readAggregations() {
@@ -60,19 +68,24 @@ final class AggregationParser {
 
   private Aggregation readAggregation(String name) {
     Builder builder = null;
+ byte[] meta = null;
     List<Aggregation> children = List.of();
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       if (key.equals("aggs") || key.equals("aggregations")) {
         children = readAggregations();
       } else if (key.equals("meta")) {
-        throw rejectField(name, key);
+        meta = cursor.readRawObject();
       } else if (builder != null) {
         throw createError("aggregation [%s] has a second type definition, [%s]", name, key);
       } else {
         builder = readDefinition(name, key);
       }
     }
-    return require(builder, name, "an aggregation type").apply(children);
+    Aggregation aggregation = require(builder, name, "an aggregation type").apply(children);
+    if (meta != null) {
+      metadata.put(aggregation, meta);
+    }
+    return aggregation;
   }
 
   private Builder readDefinition(String name, String type) {

@@ -59,7 +59,7 @@ final class BucketOrderParser {
     if (path.equals("_count")) {
       return new BucketOrder.Count(criterion.descending());
     }
-    if (path.equals("_key")) {
+    if (path.equals("_key") || path.equals("_term")) {
       return new BucketOrder.Key(criterion.descending());
     }
     for (int index = 0; index < children.size(); index++) {

@@ -1,13 +1,16 @@
 package com.kavra.search.model.search;
 
+import java.util.Map;
 /**
  * A search together with its JSON form, which sub-requests carry to other nodes. {@link
  * SearchRequestParser#parse} of {@code json} equals {@code request}.
+ *
+ * @param aggregationMetadata the {@code meta} objects that the response echoes, by identity
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would cost each search.
-public record ParsedSearch(SearchRequest request, byte[] json) {
+public record ParsedSearch(SearchRequest request, byte[] json, Map<Aggregation, byte[]> aggregationMetadata) {
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
-    return new ParsedSearch(SearchRequestParser.parse(json), json);
+    return SearchRequestParser.parseSearch(json);
   }
 }

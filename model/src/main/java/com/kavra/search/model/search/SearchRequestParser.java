@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import java.util.Map;
 import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import static com.kavra.search.model.ErrorType.TOO_LARGE;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
@@ -34,6 +35,7 @@ public final class SearchRequestParser {
   private boolean version;
   private boolean seqNoPrimaryTerm;
   private List<Aggregation> aggregations = List.of();
+  private Map<Aggregation, byte[]> aggregationMetadata = Map.of();
   private @Nullable Highlight highlight;
   private @Nullable Duration timeout;
 
@@ -44,8 +46,18 @@ public final class SearchRequestParser {
 
   /** Parses a JSON object, and throws a 4xx {@code KavraException} if it is not a valid search. */
   public static SearchRequest parse(byte[] json) {
+    return parseSearch(json).request();
+  }
+
+  static ParsedSearch parseSearch(byte[] json) {
     checkBodySize(json.length);
-    return JsonCursor.parse(json, cursor -> new SearchRequestParser(cursor).readRequest());
+    return JsonCursor.parse(
+        json,
+        cursor -> {
+          SearchRequestParser parser = new SearchRequestParser(cursor);
+          SearchRequest request = parser.readRequest();
+          return new ParsedSearch(request, json, parser.aggregationMetadata);
+        });
   }
 
   /** Fails if {@code byteCount} is past {@link #MAX_BODY_BYTES}. */
@@ -81,8 +93,11 @@ public final class SearchRequestParser {
       case "_source" -> source = SourceFilter.read(cursor);
       case "version" -> version = cursor.readBoolean();
       case "seq_no_primary_term" -> seqNoPrimaryTerm = cursor.readBoolean();
-      case "aggs", "aggregations" ->
-          aggregations = new AggregationParser(cursor, queryParser).readAggregations();
+      case "aggs", "aggregations" -> {
+        AggregationParser parser = new AggregationParser(cursor, queryParser);
+        aggregations = parser.readAggregations();
+        aggregationMetadata = parser.getMetadata();
+      }
       case "highlight" -> highlight = HighlightParser.readHighlight(cursor);
       case "timeout" -> timeout = TimeValues.parse(key, cursor.readString());
       case "explain", "profile" -> cursor.readConstant("false");

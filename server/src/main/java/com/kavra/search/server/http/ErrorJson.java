@@ -1,5 +1,8 @@
 package com.kavra.search.server.http;
 
+import com.kavra.search.model.ErrorType;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import com.kavra.search.model.KavraException;
 import tools.jackson.core.JsonGenerator;
 
@@ -7,6 +10,8 @@ import tools.jackson.core.JsonGenerator;
 public final class ErrorJson {
   /** A message may quote the client's input, which may be megabytes long. */
   private static final int MAX_REASON_LENGTH = 2000;
+
+  private static final Pattern BRACKETED_NAME = Pattern.compile("\\[([^\\]]{1,255})]");
 
   private ErrorJson() {}
 
@@ -34,5 +39,12 @@ public final class ErrorJson {
         reason.length() > MAX_REASON_LENGTH
             ? reason.substring(0, MAX_REASON_LENGTH) + "..."
             : reason);
+    if (error.getType() == ErrorType.INDEX_NOT_FOUND) {
+      // Only the type and the message of an error cross the transport.
+      Matcher matcher = BRACKETED_NAME.matcher(reason);
+      if (matcher.find()) {
+        json.writeStringProperty("index", matcher.group(1));
+      }
+    }
   }
 }

@@ -49,7 +49,8 @@ abstract sealed class TermKeys {
 
     OfNumbers(FieldValues values, Aggregation.Terms definition) {
       this.values = values;
-      boolean selectsAll = definition.include() == null && definition.exclude().isEmpty();
+      // An unmapped field has no values, and no type by which the lists could be parsed.
+      boolean selectsAll = values.format().equals(ValueFormat.UNMAPPED) || (definition.include() == null && definition.exclude().isEmpty());
       this.selector = selectsAll ? null : createSelector(definition, values::encodeValue);
     }
 

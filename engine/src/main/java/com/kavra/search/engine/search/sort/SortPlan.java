@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.sort;
 
+import com.kavra.search.model.query.Scalar;
+import org.jspecify.annotations.Nullable;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -45,8 +47,8 @@ public record SortPlan(
         columns.add(column);
       } catch (IllegalArgumentException e) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
-            "invalid [search_after] or [missing] value for sort key [%s]: %s",
-            key instanceof SortKey.Field field ? field.field() : columns.size(), e.getMessage());
+            "invalid [search_after] or [missing] value for sort key [%s]: %s, got %s",
+            key instanceof SortKey.Field field ? field.field() : columns.size(), e.getMessage(), describeValue(request, key, columns.size()));
       }
     }
     return new SortPlan(
@@ -106,5 +108,16 @@ public record SortPlan(
     }
     throw ErrorType.ILLEGAL_ARGUMENT.createException(
         "unsupported [unmapped_type] [%s] for [%s]", key.unmappedType(), key.field());
+  }
+
+  private static String describeValue(SearchRequest request, SortKey key, int keyIndex) {
+    List<@Nullable Scalar> values = new ArrayList<>();
+    if (key instanceof SortKey.Field field && field.missingValue() != null) {
+      values.add(field.missingValue());
+    }
+    if (!request.searchAfter().isEmpty()) {
+      values.add(request.searchAfter().get(keyIndex));
+    }
+    return values.stream().map(value -> value == null ? "null" : value.asText()).toList().toString();
   }
 }

@@ -73,7 +73,10 @@ final class BulkParser {
   }
 
   private WriteBuilder readAction(JsonCursor cursor) {
-    String actionName = JsonCursor.require(cursor.firstField(), "bulk", "an action");
+    String actionName = cursor.firstField();
+    if (actionName == null) {
+      throw JsonCursor.createError("expected FIELD_NAME but found [END_OBJECT]");
+    }
     WriteKind kind =
         switch (actionName) {
           case "index" -> WriteKind.INDEX;
@@ -107,6 +110,11 @@ final class BulkParser {
       case "if_primary_term" -> write.ifPrimaryTerm = cursor.readLong();
       case "version" -> write.version = cursor.readLong();
       case "version_type" -> write.versionType = cursor.readString();
+      case "op_type" -> {
+        if (cursor.readChoice("index", "create") && write.kind == WriteKind.INDEX) {
+          write.kind = WriteKind.CREATE;
+        }
+      }
       // An update is one log entry, so it has no conflict to retry.
       case "retry_on_conflict" -> cursor.readInt(0, Integer.MAX_VALUE);
       case "require_alias", "_source" -> cursor.readConstant("false");

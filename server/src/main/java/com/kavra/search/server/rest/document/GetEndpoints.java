@@ -114,9 +114,12 @@ public final class GetEndpoints {
     List<Item> items =
         JsonCursor.parse(
             request.getRequiredBody(), cursor -> readItems(cursor, defaultIndex, defaultFilter));
-    if (items.isEmpty() || items.size() > MAX_DOCUMENT_COUNT) {
+    if (items.isEmpty()) {
+      throw ErrorType.VALIDATION.createException("[mget] has no documents to get");
+    }
+    if (items.size() > MAX_DOCUMENT_COUNT) {
       throw ErrorType.VALIDATION.createException(
-          "[mget] requires 1 to %d documents, got %d", MAX_DOCUMENT_COUNT, items.size());
+          "[mget] may have at most %d documents, got %d", MAX_DOCUMENT_COUNT, items.size());
     }
     return coordinator
         .getDocuments(items.stream().map(Item::request).toList())
@@ -159,7 +162,7 @@ public final class GetEndpoints {
   private static Item createItem(@Nullable String index, @Nullable String id, SourceFilter filter) {
     if (index == null || id == null) {
       throw ErrorType.VALIDATION.createException(
-          "%s is missing for a document of [mget]", index == null ? "index" : "id");
+          "in a document of [mget], the %s is missing", index == null ? "index" : "id");
     }
     return new Item(new GetRequest(index, id), filter);
   }

@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.document;
 
+import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import static com.kavra.search.model.ErrorType.VALIDATION;
 
 import com.kavra.search.model.codec.JsonCursor;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects one write from a URL or a bulk action line, and then from its body. */
 final class WriteBuilder {
-  final WriteKind kind;
+  WriteKind kind;
   String index;
   @Nullable String id;
   @Nullable Long ifSeqNo;
@@ -39,6 +40,9 @@ final class WriteBuilder {
     WriteCondition condition = buildCondition();
     if (id == null && (kind == WriteKind.UPDATE || kind == WriteKind.DELETE)) {
       throw VALIDATION.createException("[%s] requires an [_id]", kind.getActionName());
+    }
+    if (id != null && id.isEmpty()) {
+      throw ILLEGAL_ARGUMENT.createException("if _id is specified it must not be empty");
     }
     if (condition != WriteCondition.NONE) {
       checkCondition(action);
@@ -110,6 +114,10 @@ final class WriteBuilder {
     String parameter = version == null ? "if_seq_no" : "version";
     if (id == null) {
       throw VALIDATION.createException("[%s] requires an [_id]", parameter);
+    }
+    if (kind == WriteKind.CREATE && version != null) {
+      throw VALIDATION.createException(
+          "Validation Failed: 1: create operations only support internal versioning. use index instead;");
     }
     if (kind == WriteKind.CREATE || (kind == WriteKind.UPDATE && version != null)) {
       throw VALIDATION.createException(

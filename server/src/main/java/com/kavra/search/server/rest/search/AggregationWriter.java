@@ -1,5 +1,8 @@
 package com.kavra.search.server.rest.search;
 
+import java.util.Map;
+import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.server.http.RawJson;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.AggregationResult.Bucket;
 import com.kavra.search.engine.search.result.AggregationResult.FilterResult;
@@ -16,8 +19,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Writes aggregation results in OpenSearch's shape. */
-record AggregationWriter(JsonGenerator json, boolean typedKeys) {
+/**
+ * Writes the aggregation results of one level in OpenSearch's shape.
+ *
+ * @param requests the aggregations of this level, in the order of their results
+ */
+record AggregationWriter(JsonGenerator json, boolean typedKeys, Map<Aggregation, byte[]> metadata, List<Aggregation> requests) {
   /** Returns the buckets at all levels. */
   static int countBuckets(List<AggregationResult> results) {
     int count = 0;
@@ -46,9 +53,22 @@ record AggregationWriter(JsonGenerator json, boolean typedKeys) {
 
   /** Writes one field for each result into an open object. */
   void writeAll(List<AggregationResult> results) {
-    for (AggregationResult result : results) {
+    for (int index = 0; index < results.size(); index++) {
+      AggregationResult result = results.get(index);
+      Aggregation request = requests.get(index);
       json.writeObjectPropertyStart(
           typedKeys ? result.getTypeName() + "#" + result.name() : result.name());
+      byte[] meta = metadata.get(request);
+      if (meta != null) {
+        RawJson.writeValue(json.writeName("meta"), meta);
+      }
+      new AggregationWriter(json, typedKeys, metadata, request.subAggregations()).writeFields(result);
+      json.writeEndObject();
+    }
+  }
+
+  /** Writes the fields of the result whose sub-aggregations are this level. */
+  private void writeFields(AggregationResult result) {
       switch (result) {
         case TermsResult terms -> {
           json.writeNumberProperty("doc_count_error_upper_bound", 0)
@@ -66,10 +86,7 @@ record AggregationWriter(JsonGenerator json, boolean typedKeys) {
                 range.keyed() ? RangeBucket::key : null,
                 bucket -> writeRangeBucket(bucket, range.keyed()));
         case FilterResult filter -> writeContent(filter.docCount(), filter.subAggregations());
-        case MetricResult metric -> writeMetric(metric);
-      }
-      json.writeEndObject();
-    }
+        case MetricResult metric -> writeMetric(metric); }
   }
 
   /** Writes an array of buckets or, given {@code keyFunction}, an object. */

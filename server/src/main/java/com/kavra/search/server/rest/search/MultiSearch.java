@@ -85,7 +85,7 @@ final class MultiSearch {
                     ? new Outcome.Failure(KavraException.from(failure))
                     : new Outcome.Success(
                         new SearchResponseWriter(
-                            item.search().request(),
+                            item.search(),
                             format,
                             response,
                             Responses.computeTookMillis(searchStartNanos))));

@@ -75,7 +75,7 @@ public final class SearchEndpoints {
             response -> {
               SearchResponseWriter writer =
                   new SearchResponseWriter(
-                      search.request(), format, response, Responses.computeTookMillis(startNanos));
+                      search, format, response, Responses.computeTookMillis(startNanos));
               return RestResponse.ofJson(
                       200,
                       json -> {

@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.search;
 
+import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.cluster.search.query.SearchResponse;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.SortValue;
@@ -14,7 +15,7 @@ import tools.jackson.core.JsonGenerator;
 
 /** Writes the result of one search in OpenSearch's shape. {@code _source} is copied as bytes. */
 record SearchResponseWriter(
-    SearchRequest request, ResponseFormat format, SearchResponse response, long tookMillis) {
+    ParsedSearch search, ResponseFormat format, SearchResponse response, long tookMillis) {
 
   /** Writing this many hits of 1 KB takes about 0.1 ms. */
   private static final int MAX_INLINE_HIT_COUNT = 200;
@@ -39,7 +40,7 @@ record SearchResponseWriter(
     json.writeEndArray().writeEndObject();
     if (!response.aggregations().isEmpty()) {
       json.writeObjectPropertyStart("aggregations");
-      new AggregationWriter(json, format.typedKeys()).writeAll(response.aggregations());
+      new AggregationWriter(json, format.typedKeys(), search.aggregationMetadata(), search.request().aggregations()).writeAll(response.aggregations());
       json.writeEndObject();
     }
   }
@@ -57,7 +58,8 @@ record SearchResponseWriter(
   }
 
   private void writeHit(JsonGenerator json, SearchResponse.Hit hit) {
-    FetchedDocument document = hit.document();
+    SearchRequest request = search.request();
+FetchedDocument document = hit.document();
     json.writeStartObject()
         .writeStringProperty("_index", hit.index())
         .writeStringProperty("_id", document.id());
