@@ -18,7 +18,7 @@ excluded:
       - "*nsigned Long*"
       - "*match_only_text*"
       - "*geo_point*"
-      - "*nested*"
+      - "*_nested*: *"
       - "*date_nanos*"
       - "*half float*"
       - "index/115_constant_keyword: *"
@@ -37,6 +37,7 @@ excluded:
     cases:
       - "msearch/20_typed_keys: *"
       - "*date_histogram*"
+      - "search.aggregation/10_histogram: Deprecated _time order"
       - "*extended_stats*"
       - "*cardinality*"
       - "*percentile*"
@@ -52,7 +53,6 @@ excluded:
       - "search.aggregation/310_date_agg_per_day_of_week: *"
       - "search.aggregation/320_missing: *"
       - "search.aggregation/340_geo_distance: *"
-      - "search.aggregation/350_variable_width_histogram: *"
       - "search.aggregation/370_multi_terms: *"
       - "search.aggregation/400_inner_hits: *"
       - "search.aggregation/40_range: IP *"
@@ -104,7 +104,6 @@ excluded:
       - "search.aggregation/10_histogram: Format test"
       - "search.aggregation/20_terms: Partitioned*"
       - "search.aggregation/20_terms: Unmapped*"
-      - "search.aggregation/380_doc_count_field: *"
       - "search.aggregation/50_filter: Sorting terms"
   - reason: "Other write options: routing, pipelines, `require_alias`, write aliases, `_source` in an update's response"
     cases:

@@ -64,6 +64,10 @@ final class BulkParser {
   }
 
   private WriteBuilder readActionLine() {
+    WriteBuilder compact = new CompactLineScanner(body, lines.getOffset(), lines.getLength()).scanAction(defaultIndex);
+    if (compact != null) {
+      return compact;
+    }
     try {
       return JsonCursor.parse(body, lines.getOffset(), lines.getLength(), this::readAction);
     } catch (KavraException e) {

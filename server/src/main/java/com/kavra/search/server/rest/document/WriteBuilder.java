@@ -34,7 +34,7 @@ final class WriteBuilder {
         switch (kind) {
           case INDEX -> new WriteAction.Index(copyRange(bytes, offset, length));
           case CREATE -> new WriteAction.Create(copyRange(bytes, offset, length));
-          case UPDATE -> JsonCursor.parse(bytes, offset, length, this::readUpdate);
+          case UPDATE -> parseUpdate(bytes, offset, length);
           case DELETE -> new WriteAction.Delete();
         };
     WriteCondition condition = buildCondition();
@@ -52,6 +52,13 @@ final class WriteBuilder {
 
   private static byte[] copyRange(byte[] bytes, int offset, int length) {
     return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
+  }
+
+  private WriteAction parseUpdate(byte[] bytes, int offset, int length) {
+    byte[] patch = new CompactLineScanner(bytes, offset, length).scanPatch();
+    return patch != null
+        ? new WriteAction.Update(patch, null, /* detectNoop= */ true)
+        : JsonCursor.parse(bytes, offset, length, this::readUpdate);
   }
 
   private WriteAction readUpdate(JsonCursor cursor) {
