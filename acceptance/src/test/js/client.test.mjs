@@ -68,8 +68,9 @@ test('manages indices and aliases', async () => {
 });
 
 test('writes and reads documents', async () => {
-  const address = { index: 'documents', id: 'a/b c+é' };
+  const address = { index: 'documents', id: 'a/b c+é"\\\n' };
   const created = (await client.create({ ...address, body: { price: 1.5, size: { width: 2 } } })).body;
+  assert.equal(created._id, address.id);
   const condition = { if_seq_no: created._seq_no, if_primary_term: created._primary_term };
   await client.update({ ...address, ...condition, body: { doc: { price: 19.99, size: { height: 3 } } } });
   await assert.rejects(client.index({ ...address, ...condition, body: {} }), { statusCode: 409 });

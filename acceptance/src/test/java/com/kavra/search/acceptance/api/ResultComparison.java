@@ -67,8 +67,21 @@ record ResultComparison(RestClient kavra, RestClient openSearch, String index) {
   }
 
   private RestResponse send(RestClient client, ObjectNode body) {
-    return client.post(
-        "/" + index + "/_search", body.deepCopy().put("track_total_hits", true).toString());
+    ObjectNode exact = body.deepCopy().put("track_total_hits", true);
+    requestExactBuckets(exact.path("aggs"));
+    return client.post("/" + index + "/_search", exact.toString());
+  }
+
+  /**
+   * By default OpenSearch cuts the buckets of each slice of a shard, which makes counts inexact.
+   */
+  private static void requestExactBuckets(JsonNode aggregations) {
+    for (JsonNode aggregation : aggregations) {
+      if (aggregation.path("terms") instanceof ObjectNode terms) {
+        terms.put("shard_size", 65_535);
+      }
+      requestExactBuckets(aggregation.path("aggs"));
+    }
   }
 
   private static Optional<String> compareAt(

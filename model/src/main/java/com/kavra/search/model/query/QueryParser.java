@@ -162,6 +162,21 @@ public final class QueryParser {
     if (field == null || field.isEmpty()) {
       throw createError("[%s] requires a field name", type);
     }
+    return checkSearchable(type, field);
+  }
+
+  /** Rejects the metadata fields that would otherwise match nothing, like an unmapped field. */
+  static String checkSearchable(String type, String field) {
+    boolean isUnsupported =
+        switch (field) {
+          case "_source", "_routing", "_ignored", "_field_names" -> true;
+          case "_index", "_seq_no", "_version" -> !type.equals("exists");
+          default -> false;
+        };
+    if (isUnsupported) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "[%s] does not support field [%s]", type, field);
+    }
     return field;
   }
 

@@ -70,7 +70,7 @@ final class TermQueryParser {
       } else if (field != null) {
         throw QueryParser.rejectSecondField("terms", field, key);
       } else {
-        field = key;
+        field = QueryParser.checkSearchable("terms", key);
         values = checkValueCount("terms", cursor.readArray(() -> Scalar.read(cursor)));
       }
     }
@@ -103,7 +103,7 @@ final class TermQueryParser {
     float boost = 1;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       if (key.equals("field")) {
-        field = cursor.readString();
+        field = QueryParser.checkSearchable("exists", cursor.readString());
       } else {
         boost = readBoost(cursor, "exists", key);
       }

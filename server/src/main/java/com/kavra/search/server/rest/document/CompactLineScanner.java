@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class CompactLineScanner {
   private static final WriteKind[] KINDS = WriteKind.values();
   private static final byte[][] ACTION_PREFIXES =
-      Arrays.stream(KINDS).map(kind -> encode("{\"" + kind.getActionName() + "\":{")).toArray(byte[][]::new);
+      Arrays.stream(KINDS)
+          .map(kind -> encode("{\"" + kind.getActionName() + "\":{"))
+          .toArray(byte[][]::new);
   private static final byte[] INDEX_KEY = encode("\"_index\":\"");
   private static final byte[] ID_KEY = encode("\"_id\":\"");
   private static final byte[] RETRY_KEY = encode("\"retry_on_conflict\":");
+  private static final byte[] ACTION_SUFFIX = encode("}}");
   private static final byte[] DOC_PREFIX = encode("{\"doc\":{");
 
   private final byte[] bytes;
@@ -31,8 +34,8 @@ final class CompactLineScanner {
   }
 
   /**
-   * Reads an action with no whitespace, and with some of {@code _index}, {@code _id} and a one-digit
-   * {@code retry_on_conflict}, whose strings are ASCII without escapes.
+   * Reads an action with no whitespace, and with some of {@code _index}, {@code _id} and a
+   * one-digit {@code retry_on_conflict}, whose strings are ASCII without escapes.
    */
   @Nullable WriteBuilder scanAction(String defaultIndex) {
     WriteKind kind = scanKind();
@@ -61,7 +64,7 @@ final class CompactLineScanner {
     } while (skip(','));
     WriteBuilder write = new WriteBuilder(kind, index == null ? defaultIndex : index);
     write.id = id;
-    return skip('}') && skip('}') && position == end && !write.index.isEmpty() ? write : null;
+    return skip(ACTION_SUFFIX) && position == end && !write.index.isEmpty() ? write : null;
   }
 
   /**
@@ -99,7 +102,10 @@ final class CompactLineScanner {
   private @Nullable String scanString() {
     int start = position;
     // Bytes are signed, so the comparison with a space also stops at any non-ASCII byte.
-    while (position < end && bytes[position] >= ' ' && bytes[position] != '"' && bytes[position] != '\\') {
+    while (position < end
+        && bytes[position] >= ' '
+        && bytes[position] != '"'
+        && bytes[position] != '\\') {
       position++;
     }
     return skip('"') ? new String(bytes, start, position - 1 - start, ISO_8859_1) : null;
@@ -113,7 +119,10 @@ final class CompactLineScanner {
   }
 
   private boolean skipDigit() {
-    return position < end && bytes[position] >= '0' && bytes[position] <= '9' && skip((char) bytes[position]);
+    return position < end
+        && bytes[position] >= '0'
+        && bytes[position] <= '9'
+        && skip((char) bytes[position]);
   }
 
   private boolean skip(char expected) {
@@ -125,7 +134,8 @@ final class CompactLineScanner {
   private boolean skip(byte[] expected) {
     int expectedEnd = position + expected.length;
     boolean matches =
-        expectedEnd <= end && Arrays.equals(bytes, position, expectedEnd, expected, 0, expected.length);
+        expectedEnd <= end
+            && Arrays.equals(bytes, position, expectedEnd, expected, 0, expected.length);
     position = matches ? expectedEnd : position;
     return matches;
   }

@@ -1,12 +1,17 @@
 package com.kavra.search.server.rest.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.server.http.ErrorJson;
+import com.kavra.search.server.http.RawJson;
 import com.kavra.search.server.http.RestResponse;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * Renders the outcomes of writes. {@code _shards} counts the one replicated shard that a write goes
@@ -16,6 +21,15 @@ final class WriteResponses {
   /** Rendering this many items takes about 0.2 ms. */
   private static final int MAX_INLINE_ITEM_COUNT = 1000;
 
+  private static final String ONE_SHARD = "\"_shards\":{\"total\":1,\"successful\":1,\"failed\":0}";
+  private static final String NO_SHARD = ONE_SHARD.replace('1', '0');
+  private static final List<String> ITEM_PREFIXES =
+      Stream.of(WriteKind.values()).map(kind -> "{\"" + kind.getActionName() + "\":{").toList();
+  private static final List<String> ITEM_SUFFIXES =
+      Stream.of(WriteResult.values())
+          .map(result -> ",\"status\":" + getStatus(result) + "}}")
+          .toList();
+
   private WriteResponses() {}
 
   static RestResponse renderSingle(WriteOutcome outcome, boolean forcedRefresh) {
@@ -24,10 +38,7 @@ final class WriteResponses {
       case WriteOutcome.Success success ->
           RestResponse.ofJson(
               getStatus(success.result()),
-              json -> {
-                writeSuccess(json.writeStartObject(), success, forcedRefresh);
-                json.writeEndObject();
-              });
+              json -> writeSuccess(json, "{", success, forcedRefresh, "}"));
     };
   }
 
@@ -52,39 +63,62 @@ final class WriteResponses {
 
   private static void writeItem(
       JsonGenerator json, BulkItem item, WriteOutcome outcome, boolean forcedRefresh) {
-    json.writeStartObject().writeObjectPropertyStart(item.kind().getActionName());
     switch (outcome) {
-      case WriteOutcome.Success success -> {
-        writeSuccess(json, success, forcedRefresh);
-        json.writeNumberProperty("status", getStatus(success.result()));
-      }
+      case WriteOutcome.Success success ->
+          writeSuccess(
+              json,
+              ITEM_PREFIXES.get(item.kind().ordinal()),
+              success,
+              forcedRefresh,
+              ITEM_SUFFIXES.get(success.result().ordinal()));
       case WriteOutcome.Failure failure -> {
-        json.writeStringProperty("_index", item.index())
+        json.writeStartObject()
+            .writeObjectPropertyStart(item.kind().getActionName())
+            .writeStringProperty("_index", item.index())
             .writeStringProperty("_id", item.id())
             .writeNumberProperty("status", failure.error().getType().getHttpStatus());
         ErrorJson.writeError(json, failure.error());
+        json.writeEndObject().writeEndObject();
       }
     }
-    json.writeEndObject().writeEndObject();
   }
 
+  /** One concatenation replaces a dozen calls of the generator (journal/http-layer.md). */
   private static void writeSuccess(
-      JsonGenerator json, WriteOutcome.Success success, boolean forcedRefresh) {
-    int shardCount = success.result() == WriteResult.NOOP ? 0 : 1;
-    json.writeStringProperty("_index", success.index())
-        .writeStringProperty("_id", success.id())
-        .writeNumberProperty("_version", success.version())
-        .writeStringProperty("result", getResultName(success.result()));
-    if (forcedRefresh) {
-      json.writeBooleanProperty("forced_refresh", true);
+      JsonGenerator json,
+      String prefix,
+      WriteOutcome.Success success,
+      boolean forcedRefresh,
+      String suffix) {
+    String text =
+        prefix
+            + "\"_index\":\""
+            + escape(success.index())
+            + "\",\"_id\":\""
+            + escape(success.id())
+            + "\",\"_version\":"
+            + success.version()
+            + ",\"result\":\""
+            + getResultName(success.result())
+            + (forcedRefresh ? "\",\"forced_refresh\":true," : "\",")
+            + (success.result() == WriteResult.NOOP ? NO_SHARD : ONE_SHARD)
+            + ",\"_seq_no\":"
+            + success.seqNo()
+            + ",\"_primary_term\":"
+            + WriteCondition.PRIMARY_TERM
+            + suffix;
+    RawJson.writeValue(json, text.getBytes(UTF_8));
+  }
+
+  /** Returns {@code text} as the content of a JSON string. */
+  private static String escape(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      char next = text.charAt(index);
+      if (next < ' ' || next == '"' || next == '\\') {
+        return new String(JsonStringEncoder.getInstance().quoteAsCharArray(text));
+      }
     }
-    json.writeObjectPropertyStart("_shards")
-        .writeNumberProperty("total", shardCount)
-        .writeNumberProperty("successful", shardCount)
-        .writeNumberProperty("failed", 0)
-        .writeEndObject()
-        .writeNumberProperty("_seq_no", success.seqNo())
-        .writeNumberProperty("_primary_term", WriteCondition.PRIMARY_TERM);
+    return text;
   }
 
   private static String getResultName(WriteResult result) {
