@@ -32,6 +32,7 @@ import java.util.random.RandomGenerator;
  */
 public final class ClusterNode {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeEnvironment environment;
   private final MapExchange mapSource;
@@ -162,12 +163,22 @@ public final class ClusterNode {
     return membership.getIdentityLoss();
   }
 
-  /** Hands over the groups that this node leads, then closes its replicas. Never fails. */
+  /**
+   * Hands over the groups that this node leads, writes checkpoints so that the next start replays
+   * little, and closes the replicas. The first two steps have time limits. Never fails.
+   */
   public CompletableFuture<Void> stop() {
-    SerialExecutor executor = environment.executor();
-    CompletableFuture<Void> handover =
-        executor.submit(() -> replicas.handOverLeadership(mapSource.getMap()));
-    executor.schedule(HANDOVER_TIMEOUT, () -> handover.complete(null));
-    return handover.thenComposeAsync(_ -> membership.stop(), executor);
+    return runOptionalStep(HANDOVER_TIMEOUT, () -> replicas.handOverLeadership(mapSource.getMap()))
+        .thenCompose(_ -> runOptionalStep(CHECKPOINT_TIMEOUT, replicas::writeCheckpoints))
+        .thenComposeAsync(_ -> membership.stop(), environment.executor());
+  }
+
+  /** Completes when {@code step} has succeeded, has failed, or has run for {@code timeout}. */
+  private CompletableFuture<Void> runOptionalStep(
+      Duration timeout, Supplier<CompletableFuture<Void>> step) {
+    CompletableFuture<Void> completion =
+        environment.executor().submit(step).exceptionally(_ -> null);
+    environment.executor().schedule(timeout, () -> completion.complete(null));
+    return completion;
   }
 }

@@ -9,7 +9,9 @@ import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardReport;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -24,10 +26,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +114,7 @@ final class LocalReplicas implements ReplicaHost {
     return shardService.getReports().stream().map(LocalReplicas::summarizeReport).toList();
   }
 
-  /**
-   * Asks the most advanced follower of each group that this node leads to take over. Never fails.
-   */
+  /** Asks the most advanced follower of each group that this node leads to take over. */
   CompletableFuture<Void> handOverLeadership(ClusterMap map) {
     List<CompletableFuture<Void>> transfers = new ArrayList<>();
     for (GroupId groupId : findHostedGroups(map, environment.getLocalNodeId()).keySet()) {
@@ -125,13 +126,17 @@ final class LocalReplicas implements ReplicaHost {
                     group.getStatus().voters().contains(follower.node())
                         && map.isReachable(follower.node()))
             .max(Comparator.comparingLong(FollowerProgress::appliedIndex))
-            .ifPresent(
-                follower ->
-                    transfers.add(
-                        group.transferLeadership(follower.node()).exceptionally(_ -> null)));
+            .ifPresent(follower -> transfers.add(group.transferLeadership(follower.node())));
       }
     }
     return CompletableFuture.allOf(transfers.toArray(CompletableFuture[]::new));
+  }
+
+  CompletableFuture<Void> writeCheckpoints() {
+    return CompletableFuture.allOf(
+        shardService.getReplicas().stream()
+            .map(replica -> replica.getGroup().writeCheckpoint())
+            .toArray(CompletableFuture[]::new));
   }
 
   private @Nullable ReplicatedGroup<?> findGroup(GroupId groupId) {
@@ -151,26 +156,10 @@ final class LocalReplicas implements ReplicaHost {
   }
 
   private static ReplicaReport summarizeReport(ShardReport report) {
-    SortedMap<Integer, GenerationLoad> loads = new TreeMap<>();
-    report
-        .partitions()
-        .forEach(
-            (partition, size) -> {
-              boolean isRetirable =
-                  report.sealedPartitions().contains(partition)
-                      && size.documentCount() == 0
-                      && size.tombstoneCount() == 0;
-              GenerationLoad load =
-                  new GenerationLoad(
-                      partition.generation(),
-                      1,
-                      isRetirable ? 1 : 0,
-                      size.documentCount(),
-                      size.sourceBytes(),
-                      size.documentCount(),
-                      size.sourceBytes());
-              loads.merge(partition.generation(), load, GenerationLoad::add);
-            });
+    Map<Integer, List<PartitionId>> partitionsByGeneration =
+        report.partitions().keySet().stream()
+            .collect(
+                Collectors.groupingBy(PartitionId::generation, TreeMap::new, Collectors.toList()));
     GroupStatus status = report.group();
     return new ReplicaReport(
         report.shardId(),
@@ -178,6 +167,33 @@ final class LocalReplicas implements ReplicaHost {
         status.isLeader(),
         status.isRecovered() && status.failure() == null,
         report.appliedIndex(),
-        List.copyOf(loads.values()));
+        partitionsByGeneration.values().stream()
+            .map(partitions -> summarizeGeneration(report, partitions))
+            .toList());
+  }
+
+  private static GenerationLoad summarizeGeneration(
+      ShardReport report, List<PartitionId> partitions) {
+    LongSummaryStatistics documentCounts = new LongSummaryStatistics();
+    LongSummaryStatistics byteCounts = new LongSummaryStatistics();
+    List<Integer> retirableSlots = new ArrayList<>();
+    for (PartitionId partition : partitions) {
+      PartitionStatistics size = requireNonNull(report.partitions().get(partition));
+      documentCounts.accept(size.documentCount());
+      byteCounts.accept(size.sourceBytes());
+      if (size.documentCount() == 0
+          && size.tombstoneCount() == 0
+          && report.sealedPartitions().contains(partition)) {
+        retirableSlots.add(partition.slot());
+      }
+    }
+    return new GenerationLoad(
+        partitions.getFirst().generation(),
+        partitions.size(),
+        retirableSlots,
+        documentCounts.getSum(),
+        byteCounts.getSum(),
+        documentCounts.getMax(),
+        byteCounts.getMax());
   }
 }

@@ -168,9 +168,7 @@ final class GenerationCoordinator {
   }
 
   private void startRetiringIfEmpty(IndexMetadata index, Step step, @Nullable GenerationLoad load) {
-    if (load != null
-        && load.retirableCount() == load.partitionCount()
-        && load.partitionCount() == index.slotCount()) {
+    if (load != null && new HashSet<>(load.retirableSlots()).size() == index.slotCount()) {
       context.commitIfNeeded(
           step.toString(),
           map -> {

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.membership;
 
 import com.kavra.search.model.ShardId;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the controller needs to know about one shard replica.
@@ -26,7 +27,7 @@ public record ReplicaReport(
   public record GenerationLoad(
       int generation,
       int partitionCount,
-      int retirableCount,
+      List<Integer> retirableSlots,
       long documentCount,
       long sizeBytes,
       long maxPartitionDocuments,
@@ -36,7 +37,7 @@ public record ReplicaReport(
       return new GenerationLoad(
           generation,
           partitionCount + other.partitionCount,
-          retirableCount + other.retirableCount,
+          Stream.concat(retirableSlots.stream(), other.retirableSlots.stream()).toList(),
           documentCount + other.documentCount,
           sizeBytes + other.sizeBytes,
           Math.max(maxPartitionDocuments, other.maxPartitionDocuments),

@@ -70,6 +70,7 @@ final class NodeInstance implements Closeable {
     closer.register(analysisExecutor::shutdown);
     ThreadExecutorFactory executors = new ThreadExecutorFactory();
     closer.register(executors::close);
+    IdleMemoryReleaser.startIfEnabled(executors);
     CoreScheduler scheduler = CoreScheduler.start(config.scheduler());
     closer.register(scheduler::close);
     NettyTransport transport =
