@@ -195,7 +195,9 @@ final class Leader implements Role {
       nextFreeSpaceCheckNanos = nowNanos + FREE_SPACE_CHECK_NANOS;
       store.checkFreeSpace();
     }
-    return context.settings().heartbeatInterval().toNanos();
+    // All groups of a node use the same instants, so their heartbeats share wake-ups and writes.
+    long intervalNanos = context.settings().heartbeatInterval().toNanos();
+    return intervalNanos - Math.floorMod(nowNanos, intervalNanos);
   }
 
   @Override
