@@ -26,7 +26,7 @@ public record ReplicationSettings(
           200_000,
           32L << 20,
           ReadBarrierMode.LEADERLESS,
-          Duration.ofNanos(500_000),
+          Duration.ofMillis(1),
           200L << 20);
 
   /** How a replica learns that it is up to date. */
@@ -34,9 +34,9 @@ public record ReplicationSettings(
     /** Asks a majority of the voters for their applied index. */
     LEADERLESS,
     /**
-     * Asks the leader for its commit index, which the leader confirms with a majority. It gains one
-     * fewer message type to reason about, and is off because every search stalls while any shard
-     * elects a leader. Turn it on only to repeat the comparison in journal/read-barrier.md.
+     * Asks the leader for its commit index, which the leader confirms with a majority. It sends no
+     * question to a follower, and is off because every search stalls while any shard elects a
+     * leader. Turn it on only to repeat the comparison in journal/read-barrier.md.
      */
     READ_INDEX
   }

@@ -180,6 +180,7 @@ final class Leader implements Role {
   @Override
   public void onSynced() {
     advanceCommitIndex();
+    completeReads();
   }
 
   @Override
@@ -248,7 +249,8 @@ final class Leader implements Role {
   }
 
   private void completeReads() {
-    if (pendingReads.isEmpty()) {
+    // Until this term has a committed entry, the read index may name one that is later overwritten.
+    if (pendingReads.isEmpty() || member.getCommitIndex() < firstIndexOfTerm) {
       return;
     }
     long confirmedRound = computeMajorityValue(round, Replicator::getAcknowledgedRound);

@@ -115,14 +115,15 @@ final class GroupReplicaTest {
   @Test
   void sharesFewRoundsBetweenManyReaders() {
     AtomicInteger questionCount = new AtomicInteger();
-    group.network.addListener(it -> questionCount.addAndGet(it.typeName().equals(BARRIER_MESSAGE) ? 1 : 0));
+    group.network.addListener(
+        it -> questionCount.addAndGet(it.typeName().equals(BARRIER_MESSAGE) ? 1 : 0));
     List<CompletableFuture<Void>> barriers = new ArrayList<>();
     for (int i = 0; i < 10_000; i++) {
       barriers.add(follower.getGroup().awaitReadBarrier());
       simulator.runFor(Duration.ofNanos(10_000));
     }
     barriers.forEach(simulator::waitFor);
-    assertThat(questionCount.get()).isBetween(1, 220);
+    assertThat(questionCount.get()).isBetween(1, 120);
   }
 
   @Test

@@ -15,6 +15,7 @@ import com.kavra.search.replication.ratis.RatisLogFactory;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -67,7 +68,7 @@ final class ReplicationCostTest {
   void measuresBarriers() {
     ReplicatedGroup<Integer> leader = startGroups();
     byte[] command = ListStateMachine.createCommand(1, 8 << 10);
-    for (int rate : new int[] {30_000, 30_000, 3_000, 300}) {
+    for (int rate : new int[] {30_000, 30_000, 30_000, 3_000}) {
       int barriersPerEntry = Math.max(1, rate / 300);
       measure("entries alone", rate, i -> appendSometimes(leader, command, i % barriersPerEntry));
       measure(
@@ -89,9 +90,17 @@ final class ReplicationCostTest {
     environment =
         new LogEnvironment.Real(
             directory, Boolean.getBoolean("kavra.ratis") ? RatisLogFactory::new : null);
+    ReplicationSettings defaults = ReplicationSettings.DEFAULT;
     ReplicationSettings settings =
-        ReplicationSettings.DEFAULT.withReadBarrierMode(
-            ReadBarrierMode.valueOf(System.getProperty("kavra.read.barrier", "LEADERLESS")));
+        new ReplicationSettings(
+            defaults.checkpointLogBytes(),
+            defaults.checkpointLogEntries(),
+            defaults.retainedLogBytes(),
+            ReadBarrierMode.valueOf(System.getProperty("kavra.read.barrier", "LEADERLESS")),
+            Duration.parse(
+                System.getProperty(
+                    "kavra.barrier.interval", defaults.readBarrierInterval().toString())),
+            defaults.fileCopyBytesPerSecond());
     List<NodeId> voters = List.of(new NodeId(0), new NodeId(1), new NodeId(2));
     for (int number = 0; number < voters.size(); number++) {
       Host host = environment.startHost(number);
