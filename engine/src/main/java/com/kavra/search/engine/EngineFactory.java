@@ -27,6 +27,7 @@ public interface EngineFactory {
    * @param layoutListener runs on the writer thread after a flush or merge has replaced leaves. It
    *     should replace the published snapshot, so that the old leaves are freed.
    * @throws IOException if a file is missing or fails its checksum
+   * @throws IllegalStateException if an intact file has a format that this release cannot read
    */
   ShardEngine open(
       Path workingDirectory,

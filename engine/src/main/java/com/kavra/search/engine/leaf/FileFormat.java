@@ -1,5 +1,8 @@
 package com.kavra.search.engine.leaf;
 
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.IndexFormatTooOldException;
+import org.apache.lucene.index.IndexFormatTooNewException;
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ChecksumIndexInput;
@@ -32,9 +35,21 @@ public record FileFormat(String name, int version) {
     }
   }
 
-  /** Reads the header, and throws unless it names this format and version. */
+  /**
+   * Reads the header of a file whose checksum is known to be right.
+   *
+   * @throws IllegalStateException if it names another format or version. That is no damage, so it
+   *     is not an {@link IOException}, on which a node would discard its data.
+   */
   public void checkHeader(IndexInput input) throws IOException {
-    CodecUtil.checkHeader(input, name, version, version);
+    try {
+      CodecUtil.checkHeader(input, name, version, version);
+    } catch (CorruptIndexException | IndexFormatTooOldException | IndexFormatTooNewException e) {
+      throw new IllegalStateException(
+          "%s is intact, but is not version %d of format %s; start the release that wrote it"
+              .formatted(input, version, name),
+          e);
+    }
   }
 
   /** Verifies the footer of any framed file, Lucene's own included. */

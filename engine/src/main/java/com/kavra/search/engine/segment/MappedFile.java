@@ -22,7 +22,7 @@ record MappedFile(IndexInput input, RandomAccessInput body) implements Closeable
       format.checkHeader(input);
       long start = input.getFilePointer();
       return new MappedFile(input, input.randomAccessSlice(start, input.length() - start));
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(input);
       throw e;
     }

@@ -1,5 +1,8 @@
 package com.kavra.search.engine.storage;
 
+import org.apache.lucene.store.Directory;
+import com.kavra.search.engine.leaf.FileFormat;
+import com.kavra.search.engine.leaf.WorkingDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -118,6 +121,18 @@ final class EngineLifecycleTest {
 
       harness.reopen(checkpoint);
       assertThat(harness.getSource("14")).contains("listing 14");
+    }
+  }
+
+  @Test
+  void newerFormatIsNotReportedAsDamage() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(10));
+        Directory checkpoint = WorkingDirectory.openDirectory(directory.resolve("checkpoint"))) {
+      new FileFormat("KavraManifest", 2).write(checkpoint, "manifest", _ -> {});
+
+      assertThatThrownBy(() -> harness.reopen(directory.resolve("checkpoint")))
+          .isInstanceOf(IllegalStateException.class)
+          .hasMessageContaining("not version 1 of format KavraManifest");
     }
   }
 
