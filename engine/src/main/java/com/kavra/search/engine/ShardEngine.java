@@ -59,6 +59,11 @@ public interface ShardEngine extends AutoCloseable {
    */
   CompletableFuture<Void> writeCheckpoint(Path directory, byte[] state);
 
+  /** Returns whether the last checkpoint keeps much disk space in segments that were replaced. */
+  default boolean isCheckpointWasteful() {
+    return false;
+  }
+
   /** Like {@link #writeCheckpoint}, for the content of one partition. */
   CompletableFuture<Void> exportPartition(PartitionId partition, Path directory);
 
@@ -78,9 +83,6 @@ public interface ShardEngine extends AutoCloseable {
    * Stores {@code state} as it is, and advances the partition's counter past its sequence number.
    */
   void putDocumentState(PartitionId partition, DocumentState state);
-
-  /** Removes the document or tombstone with {@code id}, leaving no tombstone. */
-  void removeDocumentState(PartitionId partition, String id);
 
   /** Returns the {@code _seq_no} that the next change to {@code partition} gets. */
   long getNextSequenceNumber(PartitionId partition);

@@ -55,6 +55,11 @@ public interface StateMachine<R> {
    */
   CompletableFuture<byte[]> installCheckpoint(Path directory);
 
+  /** Returns whether a new checkpoint would free much disk space, even with no new command. */
+  default boolean isCheckpointWasteful() {
+    return false;
+  }
+
   /** Returns how much unindexed data this replica holds. Followers report it to the leader. */
   default long getBacklogBytes() {
     return 0;

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * the writer thread.
  */
 final class WriteBatcher {
-  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+  /** Enough for sending, syncing and applying full entries to overlap in a bulk load. */
+  private static final int MAX_FULL_ENTRIES_IN_FLIGHT = 6;
 
   private final ReplicatedGroup<EntryResult> group;
   private final BooleanSupplier isLocalBufferFull;
@@ -82,10 +83,7 @@ final class WriteBatcher {
   }
 
   private void appendEntries() {
-    while (!queue.isEmpty()
-        && (entriesInFlight == 0
-            || (entriesInFlight < MAX_ENTRIES_IN_FLIGHT
-                && queuedBytes >= settings.pipelineThresholdBytes()))) {
+    while (!queue.isEmpty() && entriesInFlight < getPipelineDepth()) {
       List<QueuedBatch> members = pollEntryMembers();
       ShardEntry entry =
           new ShardEntry.Writes(
@@ -98,6 +96,13 @@ final class WriteBatcher {
               .append(entry.encode())
               .whenComplete((result, failure) -> finishEntry(members, result, failure));
     }
+  }
+
+  private int getPipelineDepth() {
+    if (queuedBytes >= settings.maxEntryBytes()) {
+      return MAX_FULL_ENTRIES_IN_FLIGHT;
+    }
+    return queuedBytes >= settings.pipelineThresholdBytes() ? 2 : 1;
   }
 
   private List<QueuedBatch> pollEntryMembers() {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceDictionary {
   /** The sample size past which training no longer improves the dictionary. */
-  public static final int MAX_SAMPLE_BYTES = 16 << 20;
+  public static final int MAX_SAMPLE_BYTES = 8 << 20;
 
   /** The bytes that {@link #decompress} may read past the end of a compressed record. */
   public static final int PADDING_BYTES = 16;
@@ -37,7 +37,10 @@ public final class SourceDictionary {
   static final int FIRST_PIECE_CODE = MAX_PIECE_LENGTH + 1;
 
   private static final int ENTRY_BYTES = 16;
-  private static final int MAX_CODE_COUNT = 1 << Short.SIZE;
+
+  /** A table of 256 KiB. All 65,536 codes save 14% of the disk, and slow a fetch by a half. */
+  private static final int MAX_CODE_COUNT = 16_384;
+
   private static final long HIGH_BITS = 0x8080808080808080L;
 
   /** Segments share a dictionary, and so its lines in the processor's cache. */

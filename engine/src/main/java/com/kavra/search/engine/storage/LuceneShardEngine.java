@@ -76,6 +76,7 @@ final class LuceneShardEngine implements ShardEngine {
               layoutListener.run();
             });
     addContent(content);
+    meter.recordCheckpoint();
     meter.measure();
   }
 
@@ -160,10 +161,16 @@ final class LuceneShardEngine implements ShardEngine {
 
   @Override
   public CompletableFuture<Void> writeCheckpoint(Path directory, byte[] state) {
+    meter.recordCheckpoint();
     LeafSnapshot snapshot = createSnapshot();
     List<PartitionCounters> partitions =
         totals.getAll().stream().map(PartitionCounters::copy).toList();
     return write(CheckpointWriter.forShard(context, snapshot, partitions, state), directory);
+  }
+
+  @Override
+  public boolean isCheckpointWasteful() {
+    return meter.isCheckpointWasteful();
   }
 
   @Override
@@ -222,11 +229,6 @@ final class LuceneShardEngine implements ShardEngine {
   public void putDocumentState(PartitionId partition, DocumentState state) {
     store.putState(partition.toOrdinal(), state);
     advanceSequenceNumber(partition, state.sequenceNumber() + 1);
-  }
-
-  @Override
-  public void removeDocumentState(PartitionId partition, String id) {
-    store.remove(store.find(DocumentKey.of(id), partition.toOrdinal()));
   }
 
   @Override

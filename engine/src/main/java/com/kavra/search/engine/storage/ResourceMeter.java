@@ -1,17 +1,23 @@
 package com.kavra.search.engine.storage;
 
 import com.kavra.search.engine.EngineStatistics;
+import com.kavra.search.engine.leaf.LeafContent;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Publishes one engine's resource use, and counts its frozen chunks against the node's buffer
- * limit. The writer thread measures, and any thread may read.
+ * limit. The writer thread measures, and any thread may read the statistics and the limit.
  */
 final class ResourceMeter {
   private record Measurement(EngineStatistics statistics, boolean hasBacklog, long backlogNanos) {}
 
+  private static final long MIN_WASTED_BYTES = 16 << 20;
+
   private final EngineContext context;
+  private final Map<LeafContent, Long> checkpointedSegments = new HashMap<>();
   private final LeafSet leaves;
   private final AtomicLong nodeFrozenBytes;
   private long countedFrozenBytes;
@@ -40,6 +46,27 @@ final class ResourceMeter {
         statistics.segmentCount(),
         statistics.columnBytes(),
         statistics.diskBytes());
+  }
+
+  /** Records that a checkpoint has hard links to the current segments. */
+  void recordCheckpoint() {
+    checkpointedSegments.clear();
+    for (OpenLeaf leaf : leaves.getLeaves()) {
+      if (!leaf.isBuffered()) {
+        checkpointedSegments.put(leaf.getContent(), leaf.getContent().getDiskBytes());
+      }
+    }
+  }
+
+  /**
+   * Returns whether replaced segments in the checkpoint are a fifth of the size of current ones.
+   */
+  boolean isCheckpointWasteful() {
+    long replacedBytes = checkpointedSegments.values().stream().mapToLong(Long::longValue).sum();
+    for (OpenLeaf leaf : leaves.getLeaves()) {
+      replacedBytes -= checkpointedSegments.getOrDefault(leaf.getContent(), 0L);
+    }
+    return replacedBytes > Math.max(MIN_WASTED_BYTES, measurement.statistics.diskBytes() / 5);
   }
 
   void measure() {

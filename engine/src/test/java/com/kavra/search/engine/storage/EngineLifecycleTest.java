@@ -1,21 +1,23 @@
 package com.kavra.search.engine.storage;
 
-import org.apache.lucene.store.Directory;
-import com.kavra.search.engine.leaf.FileFormat;
-import com.kavra.search.engine.leaf.WorkingDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.leaf.FileFormat;
+import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.apache.lucene.store.Directory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,6 +83,27 @@ final class EngineLifecycleTest {
       Path linkedSource = harness.export(LARGE).resolve("0.source");
 
       assertThat((int) Files.getAttribute(linkedSource, "unix:nlink")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void checkpointIsWastefulOnceItsSegmentsAreGone() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(20))) {
+      for (int number = 0; number < 20; number++) {
+        byte[] noise = new byte[900_000];
+        new SplittableRandom(number).nextBytes(noise);
+        harness.index(
+            "id" + number, "{\"blob\":\"" + Base64.getEncoder().encodeToString(noise) + "\"}");
+      }
+      harness.runAllTasks();
+      harness.writeCheckpoint();
+      assertThat(harness.getEngine().isCheckpointWasteful()).isFalse();
+
+      harness.getEngine().dropPartition(EngineHarness.PARTITION);
+      assertThat(harness.getEngine().isCheckpointWasteful()).isTrue();
+
+      harness.writeCheckpoint();
+      assertThat(harness.getEngine().isCheckpointWasteful()).isFalse();
     }
   }
 

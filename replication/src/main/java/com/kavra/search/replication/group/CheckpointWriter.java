@@ -102,8 +102,9 @@ final class CheckpointWriter {
         truncateLog();
       }
     }
-    if (nowNanos - lastApplyNanos > IDLE_DELAY_NANOS
-        && bytesSinceCheckpoint > settings.checkpointLogBytes() / IDLE_THRESHOLD_DIVISOR) {
+    boolean isIdle = nowNanos - lastApplyNanos > IDLE_DELAY_NANOS;
+    if ((isIdle && bytesSinceCheckpoint > settings.checkpointLogBytes() / IDLE_THRESHOLD_DIVISOR)
+        || (lastOperation.isDone() && stateMachine.isCheckpointWasteful())) {
       startBackgroundCheckpoint();
     }
   }
@@ -165,7 +166,7 @@ final class CheckpointWriter {
     if (!lastOperation.isDone() || context.getMonotonicNanos() - nextAttemptNanos < 0) {
       return;
     }
-    ensureCheckpoint(appliedState.get().getIndex())
+    enqueueOperation(this::writeCheckpoint)
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null && !isClosed) {
@@ -177,9 +178,12 @@ final class CheckpointWriter {
   }
 
   private CompletableFuture<GroupCheckpoint> writeUnlessCovered(long minimumIndex) {
-    if (durableCheckpoint.getIndex() >= minimumIndex) {
-      return CompletableFuture.completedFuture(durableCheckpoint);
-    }
+    return durableCheckpoint.getIndex() >= minimumIndex
+        ? CompletableFuture.completedFuture(durableCheckpoint)
+        : writeCheckpoint();
+  }
+
+  private CompletableFuture<GroupCheckpoint> writeCheckpoint() {
     GroupCheckpoint checkpoint = appliedState.get();
     long coveredBytes = bytesSinceCheckpoint;
     return stateMachine

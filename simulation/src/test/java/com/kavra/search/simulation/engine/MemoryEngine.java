@@ -183,11 +183,6 @@ final class MemoryEngine implements ShardEngine {
   }
 
   @Override
-  public void removeDocumentState(PartitionId partition, String id) {
-    putPartition(getPartition(partition).withoutStates(state -> state.id().equals(id)));
-  }
-
-  @Override
   public long getNextSequenceNumber(PartitionId partition) {
     return getPartition(partition).nextSequenceNumber();
   }

@@ -185,6 +185,11 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   }
 
   @Override
+  public boolean isCheckpointWasteful() {
+    return getEngine().isCheckpointWasteful();
+  }
+
+  @Override
   public FileSet pinCheckpoint() {
     return checkpoints.pinNewest();
   }
