@@ -20,8 +20,10 @@ import java.util.Set;
  * <p>Thread-safe. Barriers are called, and messages sent, outside the lock.
  */
 final class BarrierRoundScheduler {
-  /** How often unfinished rounds are checked for hedging and timeouts. */
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
+  private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int HEDGE_MULTIPLE_OF_MEDIAN = 4;
+  private static final int HEDGE_STEP_DIVISOR = 32;
 
   /** A request for one peer's applied index, on behalf of one round. */
   record Question(LeaderlessBarrier barrier, BarrierRound round, NodeId peer) {}
@@ -36,6 +38,9 @@ final class BarrierRoundScheduler {
   private long lastStartNanos;
   private boolean isStartScheduled;
   private boolean isCheckScheduled;
+
+  /** Also the interval between checks. Racing updates may be lost, which only slows adaptation. */
+  private volatile long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS;
 
   BarrierRoundScheduler(Transport transport, SerialExecutor timerExecutor, Duration roundInterval) {
     this.transport = transport;
@@ -80,7 +85,7 @@ final class BarrierRoundScheduler {
     activeBarriers.addAll(barriers);
     if (!isCheckScheduled && !activeBarriers.isEmpty()) {
       isCheckScheduled = true;
-      timerExecutor.schedule(CHECK_INTERVAL, this::checkRounds);
+      timerExecutor.schedule(Duration.ofNanos(hedgeDelayNanos), this::checkRounds);
     }
   }
 
@@ -93,9 +98,22 @@ final class BarrierRoundScheduler {
     }
     long nowNanos = timerExecutor.getMonotonicNanos();
     List<Question> questions = new ArrayList<>();
-    barriers.removeIf(barrier -> !barrier.checkRounds(nowNanos, questions));
+    barriers.removeIf(barrier -> !barrier.checkRounds(nowNanos, hedgeDelayNanos, questions));
     scheduleCheck(barriers);
     sendQuestions(questions);
+  }
+
+  /**
+   * Steps towards a multiple of the median, so that a slow network does not make every round hedge.
+   */
+  private void recordAnswerTime(long answerNanos) {
+    long currentNanos = hedgeDelayNanos;
+    long direction = Long.signum(HEDGE_MULTIPLE_OF_MEDIAN * answerNanos - currentNanos);
+    hedgeDelayNanos =
+        Math.clamp(
+            currentNanos + direction * (currentNanos / HEDGE_STEP_DIVISOR),
+            MIN_HEDGE_DELAY_NANOS,
+            MAX_HEDGE_DELAY_NANOS);
   }
 
   private void sendQuestions(List<Question> questions) {
@@ -112,10 +130,14 @@ final class BarrierRoundScheduler {
   private void sendToPeer(NodeId peer, List<Question> questions) {
     List<GroupId> groupIds = new ArrayList<>(questions.size());
     questions.forEach(question -> groupIds.add(question.barrier().getGroupId()));
+    long sendNanos = timerExecutor.getMonotonicNanos();
     transport
         .send(peer, GroupMessages.APPLIED_INDEXES, groupIds, LeaderlessBarrier.TIMEOUT)
         .whenComplete(
             (indexes, failure) -> {
+              if (failure == null) {
+                recordAnswerTime(timerExecutor.getMonotonicNanos() - sendNanos);
+              }
               List<Question> furtherQuestions = new ArrayList<>();
               for (int i = 0; i < questions.size(); i++) {
                 long index = failure == null ? indexes[i] : GroupMessages.NO_INDEX;

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class LeaderlessBarrier implements ReadBarrier {
   static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  /** A round that is this old asks the remaining voters. */
-  private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(4).toNanos();
+  /** With this many rounds unfinished, new readers gather in one that starts when there is room. */
+  private static final int MAX_ROUND_COUNT = 16;
 
   /** A replica that has been behind a peer for this long, applying nothing, names that peer. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofMillis(20).toNanos();
@@ -43,6 +43,7 @@ final class LeaderlessBarrier implements ReadBarrier {
   private @Nullable CompletableFuture<Void> unsentFuture;
   private int unsentWaiterCount;
   private int lastWaiterCount;
+  private boolean isStartDeferred;
   private @Nullable NodeId preferredPeer;
   private long stalledIndex = -1;
   private long stalledSinceNanos;
@@ -108,7 +109,8 @@ final class LeaderlessBarrier implements ReadBarrier {
   void startRound(long nowNanos, List<Question> questions) {
     boolean needsNoPeer;
     synchronized (this) {
-      if (unsentFuture == null) {
+      isStartDeferred = rounds.size() >= MAX_ROUND_COUNT;
+      if (unsentFuture == null || isStartDeferred) {
         return;
       }
       BarrierRound round =
@@ -145,9 +147,10 @@ final class LeaderlessBarrier implements ReadBarrier {
   }
 
   /** Fails the rounds that cannot pass, hedges slow ones, and returns whether any is left. */
-  boolean checkRounds(long nowNanos, List<Question> questions) {
+  boolean checkRounds(long nowNanos, long hedgeDelayNanos, List<Question> questions) {
     List<Runnable> failures = new ArrayList<>();
     boolean hasRounds;
+    boolean hasDeferredRound;
     synchronized (this) {
       long appliedIndex = publishedState.get().appliedIndex();
       for (Iterator<BarrierRound> iterator = rounds.iterator(); iterator.hasNext(); ) {
@@ -158,14 +161,18 @@ final class LeaderlessBarrier implements ReadBarrier {
             || (peerAhead != null && isStalled(appliedIndex, nowNanos))) {
           iterator.remove();
           failures.add(() -> round.getFuture().completeExceptionally(createFailure(peerAhead)));
-        } else if (ageNanos >= HEDGE_DELAY_NANOS) {
+        } else if (ageNanos >= hedgeDelayNanos) {
           addQuestions(round, round.selectRemainingPeers(), questions);
         }
       }
       hasRounds = !rounds.isEmpty();
+      hasDeferredRound = isStartDeferred;
     }
     failures.forEach(Runnable::run);
-    return hasRounds;
+    if (hasDeferredRound) {
+      startRound(nowNanos, questions);
+    }
+    return hasRounds || hasDeferredRound;
   }
 
   private boolean isStalled(long appliedIndex, long nowNanos) {

@@ -127,6 +127,33 @@ final class GroupReplicaTest {
   }
 
   @Test
+  void stopsHedgingOnANetworkThatIsAlwaysSlow() {
+
+    group.network.setMinDelay(Duration.ofMillis(5));
+    AtomicInteger questionCount = new AtomicInteger();
+    group.network.addListener(
+        it -> questionCount.addAndGet(it.typeName().equals(BARRIER_MESSAGE) ? 1 : 0));
+    for (int i = 0; i < 200; i++) {
+      simulator.waitFor(follower.getGroup().awaitReadBarrier());
+    }
+    assertThat(questionCount.get()).isBetween(200, 240);
+  }
+
+  @Test
+  void answersEveryReaderWhenRoundsPileUp() {
+    Hold questions = group.network.holdMessages(it -> it.typeName().equals(BARRIER_MESSAGE));
+    List<CompletableFuture<Void>> barriers = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      barriers.add(follower.getGroup().awaitReadBarrier());
+      simulator.runFor(Duration.ofMillis(2));
+    }
+    assertThat(questions.getHeldCount()).isLessThanOrEqualTo(32);
+
+    questions.release();
+    barriers.forEach(simulator::waitFor);
+  }
+
+  @Test
   void publishesACheckpointThatCoversTheWholeLog() {
     simulator.waitFor(leader.append(1));
     simulator.runFor(Duration.ofMillis(100));

@@ -1,7 +1,5 @@
 package com.kavra.search.replication.simulated;
 
-import java.util.function.Consumer;
-
 import com.kavra.search.model.NodeId;
 import com.kavra.search.transport.Transport;
 import java.net.InetSocketAddress;
@@ -12,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -19,7 +18,6 @@ import java.util.function.Predicate;
  * on request with losses, duplicates and one-way cuts. Hosts are identified by host name.
  */
 public final class SimulatedNetwork {
-  private static final long MIN_DELAY_NANOS = 50_000;
 
   private record Link(String fromHost, String toHost) {}
 
@@ -54,9 +52,10 @@ public final class SimulatedNetwork {
 
   private final Simulator simulator;
   private final List<Consumer<Message>> listeners = new ArrayList<>();
-private final List<Hold> holds = new ArrayList<>();
+  private final List<Hold> holds = new ArrayList<>();
   private final Map<String, SimulatedTransport> transportsByHost = new HashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
+  private Duration minDelay = Duration.ofNanos(50_000);
   private Duration maxDelay = Duration.ofMillis(1);
   private double lossProbability;
   private double lateProbability;
@@ -101,6 +100,11 @@ private final List<Hold> holds = new ArrayList<>();
     cutLinks.clear();
   }
 
+  public void setMinDelay(Duration delay) {
+    minDelay = delay;
+  }
+
+  /** Sets the most that a message takes beyond the minimum. */
   public void setMaxDelay(Duration delay) {
     maxDelay = delay;
   }
@@ -144,7 +148,7 @@ private final List<Hold> holds = new ArrayList<>();
   /** Runs {@code arrival} zero or more times, each after a delay. */
   void transmitMessage(Message message, Runnable arrival) {
     listeners.forEach(listener -> listener.accept(message));
-if (isDroppedType.test(message.typeName)) {
+    if (isDroppedType.test(message.typeName)) {
       return;
     }
     for (Hold hold : holds) {
@@ -165,7 +169,7 @@ if (isDroppedType.test(message.typeName)) {
         || drawEvent(lossProbability)) {
       return;
     }
-    long delayNanos = MIN_DELAY_NANOS + simulator.drawSkewedNanos(maxDelay);
+    long delayNanos = minDelay.toNanos() + simulator.drawSkewedNanos(maxDelay);
     if (drawEvent(lateProbability)) {
       delayNanos += simulator.drawSkewedNanos(maxLateDelay);
     }
