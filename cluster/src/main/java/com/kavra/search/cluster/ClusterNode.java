@@ -69,7 +69,7 @@ public final class ClusterNode {
     mapSource = new MapExchange(environment, localMap, metadataReplica);
     admin = new ControllerClient(environment, mapSource);
 
-    ShardClient shardClient = new ShardClient(transport, timerExecutor);
+    ShardClient shardClient = new ShardClient(transport, mapSource, timerExecutor);
     shardService =
         new ShardService(
             transport,

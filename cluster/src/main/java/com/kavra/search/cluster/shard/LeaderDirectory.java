@@ -1,11 +1,12 @@
 package com.kavra.search.cluster.shard;
 
+import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.cluster.shard.protocol.ShardMessages.LeaderView;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
-import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -25,12 +26,15 @@ public final class LeaderDirectory {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Transport transport;
+  private final ClusterMapSource mapSource;
   private final Map<ShardId, Leader> leaders = new ConcurrentHashMap<>();
 
   /** A node that reported itself the leader of {@code term}, and the voters that it counted. */
   public record Leader(NodeId node, long term, List<NodeId> voters) {}
 
-  public LeaderDirectory(Transport transport) {
+  LeaderDirectory(Transport transport, ClusterMapSource mapSource) {
+    this.mapSource = mapSource;
+    mapSource.addListener(map -> leaders.keySet().removeIf(map::isShardDeleted));
     this.transport = transport;
   }
 
@@ -44,19 +48,18 @@ public final class LeaderDirectory {
     leaders.computeIfPresent(shardId, (_, leader) -> leader.node().equals(node) ? null : leader);
   }
 
-  /** Forgets the shards that {@code map} no longer has. */
-  public void removeDeletedShards(ClusterMap map) {
-    leaders.keySet().removeIf(map::isShardDeleted);
-  }
-
   /**
-   * Asks every replica of {@code location}, and every further node that they name. Completes as
-   * soon as one of them reports itself the leader, and with an empty result if none does. Never
-   * fails.
+   * Asks every replica that {@code location} or the cluster map names, since either may be stale,
+   * and every further node that they name. Completes as soon as one of them reports itself the
+   * leader, and with an empty result if none does. Never fails.
    */
   public CompletableFuture<Optional<Leader>> probeLeader(ShardLocation location) {
     Probe probe = new Probe(location.shardId());
     probe.askNodes(location.replicas());
+    ShardInfo mappedShard = mapSource.getMap().findShard(location.shardId());
+    if (mappedShard != null) {
+      probe.askNodes(mappedShard.membership().getHosts());
+    }
     probe.finishRequest();
     return probe.result;
   }

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard;
 
+import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MoveStatus;
@@ -47,10 +48,10 @@ public final class ShardClient {
   private final SerialExecutor executor;
   private final LeaderDirectory leaderDirectory;
 
-  public ShardClient(Transport transport, SerialExecutor executor) {
+  public ShardClient(Transport transport, ClusterMapSource mapSource, SerialExecutor executor) {
     this.transport = transport;
     this.executor = executor;
-    this.leaderDirectory = new LeaderDirectory(transport);
+    this.leaderDirectory = new LeaderDirectory(transport, mapSource);
   }
 
   public LeaderDirectory getLeaderDirectory() {

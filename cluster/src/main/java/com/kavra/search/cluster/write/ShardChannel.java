@@ -13,7 +13,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
-import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
@@ -52,7 +51,7 @@ final class ShardChannel {
   private final Listener listener;
   private final Deque<WriteGroup> queue = new ArrayDeque<>();
   private final SortedMap<Long, OutstandingBatch> outstanding = new TreeMap<>();
-  private ShardLocation location;
+  private final ShardLocation location;
   private long sessionId = NO_SESSION;
   private long nextSequenceNumber;
   private long lastProbeNanos;
@@ -229,10 +228,7 @@ final class ShardChannel {
       return;
     }
     lastProbeNanos = nowNanos;
-    ShardInfo shard = context.mapSource().getMap().findShard(shardId);
-    if (shard != null) {
-      location = ShardLocation.of(shard);
-    }
+
     var _ =
         leaderDirectory
             .probeLeader(location)

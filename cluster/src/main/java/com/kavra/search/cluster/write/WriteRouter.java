@@ -172,6 +172,5 @@ final class WriteRouter implements ShardChannel.Listener {
   private void removeDeletedShards(ClusterMap map) {
     // A removed channel still finishes what it holds.
     channels.keySet().removeIf(map::isShardDeleted);
-    context.shardClient().getLeaderDirectory().removeDeletedShards(map);
   }
 }

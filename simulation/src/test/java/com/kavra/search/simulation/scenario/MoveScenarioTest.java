@@ -3,9 +3,13 @@ package com.kavra.search.simulation.scenario;
 import static com.kavra.search.simulation.scenario.Scenario.PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.replication.ReplicationSettings;
@@ -13,6 +17,7 @@ import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -232,6 +237,16 @@ final class MoveScenarioTest {
                 .getPartitions()
                 .getOwnedPartitions())
         .contains(PARTITION);
+  }
+
+  @Test
+  void moveFindsATargetWhoseLoggedReplicasHaveAllLeft() {
+    MoveId move = new MoveId(PARTITION, scenario.cluster.getNewestMap().getNextOperationId());
+    ShardCommand begin =
+        new ShardCommand.BeginMove(move, new ShardLocation(target, List.of(new NodeId(1))));
+    scenario.simulator.waitFor(scenario.getLeader(source).findReplica(source).appendCommand(begin));
+
+    scenario.movePartition(target);
   }
 
   private PartitionStatistics getStatistics(ShardId shard) {
