@@ -59,18 +59,24 @@ final class DiskEpochMonitor {
   /** The peers that have answered or failed since this start, and whether they confirmed it. */
   private final Map<NodeId, Boolean> confirmations = new HashMap<>();
 
+  /** The peers that answered the last announcement, and then ran all their replicas. */
+  private final Set<NodeId> intactPeers = new HashSet<>();
+
   private final Set<NodeId> peersInFlight = new HashSet<>();
   private Set<NodeId> peers = Set.of();
   private DiskHistory history;
   private @Nullable DiskHistory durableHistory;
   private boolean stopped;
 
-  /** Receives the outcome of the check. */
+  /** The rest of the node, as the check sees it. */
   interface Listener {
     /** {@link #isConfirmedBy} may have become true for some group. */
     void onConfirmationChanged();
 
     void onRollbackDetected(String reason);
+
+    /** Returns whether every replica that this node should host is open and has not failed. */
+    boolean isRunningAllReplicas();
   }
 
   /**
@@ -79,7 +85,7 @@ final class DiskEpochMonitor {
    */
   record Announcement(DiskEpoch epoch, @Nullable DiskEpoch checkedEpoch, long mapVersion) {}
 
-  record Acknowledgement(DiskEpoch rememberedEpoch, long mapVersion) {}
+  record Acknowledgement(DiskEpoch rememberedEpoch, long mapVersion, boolean runsAllReplicas) {}
 
   DiskEpochMonitor(
       NodeEnvironment environment,
@@ -131,6 +137,12 @@ final class DiskEpochMonitor {
         && group.getHosts().stream()
             .allMatch(host -> host.equals(localNodeId) || confirmations.containsKey(host))
         && (hasConfirmedMajority(group.voters()) || hasConfirmedMajority(group.nextVoters()));
+  }
+
+  /** Returns whether a group could rebuild this node's replica from a majority of intact peers. */
+  boolean hasIntactMajorityElsewhere(GroupMembership group) {
+    return group.voters().stream().filter(intactPeers::contains).count()
+        > group.voters().size() / 2;
   }
 
   private boolean hasConfirmedMajority(List<NodeId> voters) {
@@ -201,6 +213,7 @@ final class DiskEpochMonitor {
         .send(peer, ANNOUNCE_EPOCH, announcement, ANNOUNCEMENT_TIMEOUT)
         .handleAsync(
             (acknowledgement, failure) -> {
+              intactPeers.remove(peer);
               if (failure == null) {
                 return handleAcknowledgement(peer, acknowledgement);
               }
@@ -222,6 +235,9 @@ final class DiskEpochMonitor {
     }
     if (!remembered.isSameBoot(history.getCurrentEpoch())) {
       return announceEpoch(peer, remembered);
+    }
+    if (acknowledgement.runsAllReplicas()) {
+      intactPeers.add(peer);
     }
     recordConfirmation(peer, true);
     return acknowledgement.mapVersion() > mapExchange.getMap().getVersion()
@@ -251,6 +267,7 @@ final class DiskEpochMonitor {
     if (peers.contains(sender) && !confirmations.getOrDefault(sender, false)) {
       announceUnlessInFlight(sender);
     }
-    return new Acknowledgement(remembered.epoch(), mapExchange.getMap().getVersion());
+    return new Acknowledgement(
+        remembered.epoch(), mapExchange.getMap().getVersion(), listener.isRunningAllReplicas());
   }
 }

@@ -215,5 +215,10 @@ public final class MembershipService {
     public void onRollbackDetected(String reason) {
       discardIdentity("its disk was rolled back: " + reason);
     }
+
+    @Override
+    public boolean isRunningAllReplicas() {
+      return reconciler.isRunningAllReplicas();
+    }
   }
 }

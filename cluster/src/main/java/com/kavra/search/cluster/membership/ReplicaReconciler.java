@@ -106,6 +106,15 @@ final class ReplicaReconciler {
     reconcileReplicas();
   }
 
+  boolean isRunningAllReplicas() {
+    return expectedGroups.keySet().stream()
+        .allMatch(
+            groupId -> {
+              Replica replica = replicas.get(groupId);
+              return replica != null && replica.open && host.findFailure(groupId) == null;
+            });
+  }
+
   /** Closes every replica and opens no more. */
   CompletableFuture<Void> stop() {
     stopped = true;
@@ -220,7 +229,11 @@ final class ReplicaReconciler {
             });
   }
 
-  /** Gives up the disk for corruption, unless some group has no other copy to recover from. */
+  /**
+   * Gives up the disk for corruption, but only while every group has an intact majority elsewhere.
+   * A cause that all nodes share, such as a faulty release, must not make them all discard their
+   * data.
+   */
   private void handleFailure(GroupId groupId, Throwable failure) {
     boolean isCorruption =
         Throwables.getCausalChain(failure).stream()
@@ -229,20 +242,14 @@ final class ReplicaReconciler {
                     cause instanceof CorruptLogException
                         || cause instanceof CorruptStateException
                         || cause instanceof CorruptCheckpointException);
-    boolean isReplaceable = expectedGroups.values().stream().allMatch(this::hasMajorityElsewhere);
+    boolean isReplaceable =
+        expectedGroups.values().stream().allMatch(epochMonitor::hasIntactMajorityElsewhere);
     if (isCorruption && isReplaceable) {
       corruptionListener.accept("the replica of %s is corrupt: %s".formatted(groupId, failure));
     } else {
       LOGGER.error(
           "The replica of {} failed; retrying in {} s", groupId, RETRY_DELAY.toSeconds(), failure);
     }
-  }
-
-  private boolean hasMajorityElsewhere(GroupMembership group) {
-    return group.voters().stream()
-            .filter(voter -> !voter.equals(environment.getLocalNodeId()))
-            .count()
-        > group.voters().size() / 2;
   }
 
   private void storeMapIfNeeded() {

@@ -21,8 +21,9 @@ public record ReplicaReport(
   /**
    * The partitions of one generation on one shard.
    *
-   * @param retirableCount those that are sealed and hold no document or tombstone, which is
-   *     permanent
+   * @param retirableSlots those that are sealed and hold no document or tombstone. That is
+   *     permanent, so reports of different ages can be combined; counts could not, since a
+   *     partition may move.
    */
   public record GenerationLoad(
       int generation,

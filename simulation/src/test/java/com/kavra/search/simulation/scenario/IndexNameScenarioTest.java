@@ -1,0 +1,127 @@
+package com.kavra.search.simulation.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Index names and aliases seen through stale maps (I1). The checkers, which know one index, are
+ * off.
+ */
+@ParameterizedClass(name = "seed {0}")
+@ValueSource(longs = {1, 2})
+final class IndexNameScenarioTest {
+  private static final String INDEX_NAME = SimulatedCluster.INDEX_NAME;
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+
+  IndexNameScenarioTest(long seed) {
+    cluster = SimulatedCluster.start(seed, 6, SimulationSettings.DEFAULT);
+    cluster.createIndex(2, 2);
+    simulator = cluster.getSimulator();
+  }
+
+  @Test
+  void racingAutoCreationsMakeOneIndex() {
+    simulator.waitFor(
+        CompletableFuture.allOf(
+            getAdmin(1).autoCreateIndex("new"), getAdmin(2).autoCreateIndex("new")));
+
+    assertThat(cluster.getNodes())
+        .allSatisfy(
+            node -> assertThat(node.getMap().getNameResolver().findIndices("new")).hasSize(1));
+    assertThat(cluster.getNewestMap().getIndices()).hasSize(2);
+  }
+
+  @Test
+  void nodeThatMissedAnAliasSwapCannotWriteToTheOldIndex() {
+    simulator.waitFor(
+        getAdmin(0)
+            .createIndex(
+                "next",
+                Json.MAPPER.createObjectNode(),
+                Json.MAPPER.readTree(Listing.MAPPING),
+                List.of()));
+    simulator.waitFor(
+        getAdmin(0)
+            .updateAliases(List.of(new AliasAction(AliasAction.Type.ADD, INDEX_NAME, "live"))));
+    SimulatedNode staleNode = findNodeOutsideMetadataGroup();
+    cluster.isolateNode(staleNode);
+    simulator.waitFor(
+        getAdmin(0)
+            .updateAliases(
+                List.of(
+                    new AliasAction(AliasAction.Type.REMOVE, INDEX_NAME, "live"),
+                    new AliasAction(AliasAction.Type.ADD, "next", "live"))));
+    assertThat(staleNode.getMap().getNameResolver().findSingleIndex("live").name())
+        .isEqualTo(INDEX_NAME);
+
+    cluster.getNetwork().heal();
+    WriteRequest write =
+        new WriteRequest(
+            "live",
+            "other",
+            new WriteAction.Index(Listing.createSource(-1, null)),
+            WriteCondition.NONE);
+    CompletableFuture<List<WriteOutcome>> outcomes =
+        staleNode
+            .getClusterNode()
+            .getWriteCoordinator()
+            .write(List.of(write), Duration.ofSeconds(30));
+
+    assertThat(simulator.waitFor(outcomes).getFirst())
+        .isInstanceOfSatisfying(
+            WriteOutcome.Success.class, success -> assertThat(success.index()).isEqualTo("next"));
+  }
+
+  @Test
+  void cutOffNodeAnswers503ForAnIndexThatItHasNotHeardOf() {
+    SimulatedNode staleNode = findNodeOutsideMetadataGroup();
+    cluster.isolateNode(staleNode);
+    simulator.waitFor(getAdmin(0).autoCreateIndex("new"));
+
+    CompletableFuture<?> search =
+        staleNode
+            .getClusterNode()
+            .getSearchService()
+            .search("new", ParsedSearch.parse("{}".getBytes(UTF_8)));
+
+    assertThat(
+            KavraException.from(simulator.waitFor(search.handle((_, failure) -> failure)))
+                .getType())
+        .isEqualTo(ErrorType.UNAVAILABLE);
+  }
+
+  private ClusterAdmin getAdmin(int nodeIndex) {
+    return cluster.getNodes().get(nodeIndex).getClusterNode().getAdmin();
+  }
+
+  private SimulatedNode findNodeOutsideMetadataGroup() {
+    return cluster.getNodes().stream()
+        .filter(node -> !cluster.getNewestMap().getMetadataGroup().isHostedBy(node.getId()))
+        .findFirst()
+        .orElseThrow();
+  }
+}
