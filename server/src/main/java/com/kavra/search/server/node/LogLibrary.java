@@ -20,16 +20,17 @@ import java.util.random.RandomGenerator;
 
 /** The values of {@code replication.log}. Every node of a cluster uses the same one, for good. */
 public enum LogLibrary {
-  /** Apache Ratis. */
-  RATIS,
+  /** The Raft log that the simulation runs. */
+  BUILTIN,
 
   /**
-   * The Raft log that the simulation runs. It needs less CPU time and fewer threads, and is off
-   * because it is new. See journal/replication-library.md for when to turn it on.
+   * Apache Ratis, which has years of production use behind it. It is off because it needs twice the
+   * CPU time for each entry and about ten threads for each group. Turn it on where that record
+   * matters more, with few shards on a node. See journal/replication-library.md.
    */
-  BUILTIN;
+  RATIS;
 
-  static final LogLibrary DEFAULT = RATIS;
+  static final LogLibrary DEFAULT = BUILTIN;
 
   private static final String MARKER_FILE_NAME = "replication-log";
 
