@@ -75,7 +75,7 @@ public final class RandomRun {
         new ShardSettings(
             shard.maxEntryBytes(),
             /* pipelineThresholdBytes= */ 1,
-            shard.maxQueuedBytes(),
+            shard.maxQueuedBytes(), shard.minEntryInterval(),
             Duration.ofSeconds(40),
             Duration.ofSeconds(4));
     return defaults

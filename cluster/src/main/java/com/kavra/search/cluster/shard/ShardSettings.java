@@ -9,6 +9,8 @@ import java.time.Duration;
  * @param pipelineThresholdBytes while one entry is in flight, a second is appended only once this
  *     many bytes wait; journal/write-batching.md has the measurements
  * @param maxQueuedBytes the leader answers 429 when this many bytes wait for a log entry
+ * @param minEntryInterval while writes overlap, the shortest time between the starts of two small
+ *     entries
  * @param tombstoneRetention far longer than the longest search, which therefore never finds one id
  *     in two generations
  * @param sessionIdleTimeout far longer than a coordinator retries a write
@@ -16,15 +18,15 @@ import java.time.Duration;
 public record ShardSettings(
     int maxEntryBytes,
     int pipelineThresholdBytes,
-    int maxQueuedBytes,
+    int maxQueuedBytes, Duration minEntryInterval,
     Duration tombstoneRetention,
     Duration sessionIdleTimeout) {
   public static final ShardSettings DEFAULT =
       new ShardSettings(
-          512 << 10, 32 << 10, 32 << 20, Duration.ofMinutes(10), Duration.ofMinutes(10));
+          512 << 10, 32 << 10, 32 << 20, Duration.ofMillis(5), Duration.ofMinutes(10), Duration.ofMinutes(10));
 
   public ShardSettings withTombstoneRetention(Duration retention) {
     return new ShardSettings(
-        maxEntryBytes, pipelineThresholdBytes, maxQueuedBytes, retention, sessionIdleTimeout);
+        maxEntryBytes, pipelineThresholdBytes, maxQueuedBytes, minEntryInterval, retention, sessionIdleTimeout);
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.shard.protocol.BatchResult;
@@ -21,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * On a shard's leader, packs the write batches of all coordinators into log entries.
  *
- * <p>An entry has a fixed cost of about a millisecond of CPU, so batches wait while one is in
- * flight and then leave together: entries grow with the load, and an idle shard adds no delay. A
- * second entry overlaps the first only when it is large enough to be worth that cost. Confined to
+ * <p>An entry has a fixed cost of one to two milliseconds of CPU over all replicas, so batches wait
+ * while one is in flight and then leave together. When writes overlap, small entries are also kept
+ * a minimum interval apart. An idle shard, or one with a single sequential client, adds no delay. A
+ * second entry overlaps the first only when it is large enough to be worth its cost. Confined to
  * the writer thread.
  */
 final class WriteBatcher {
@@ -37,6 +39,8 @@ final class WriteBatcher {
   private final Queue<QueuedBatch> queue = new ArrayDeque<>();
   private long queuedBytes;
   private int entriesInFlight;
+  private long lastEntryNanos;
+  private boolean isPacing;
   private boolean isClosed;
 
   private record QueuedBatch(WriteBatch batch, CompletableFuture<LeaderReply<BatchResult>> reply) {}
@@ -79,6 +83,7 @@ final class WriteBatcher {
     isClosed = true;
     List<QueuedBatch> refused = List.copyOf(queue);
     queue.clear();
+    queuedBytes = 0;
     refused.forEach(queued -> addBatch(queued.batch(), queued.reply()));
   }
 
@@ -91,6 +96,7 @@ final class WriteBatcher {
               isBufferFull(),
               members.stream().map(QueuedBatch::batch).toList());
       entriesInFlight++;
+      lastEntryNanos = writerExecutor.getMonotonicNanos();
       var _ =
           group
               .append(entry.encode())
@@ -102,7 +108,23 @@ final class WriteBatcher {
     if (queuedBytes >= settings.maxEntryBytes()) {
       return MAX_FULL_ENTRIES_IN_FLIGHT;
     }
-    return queuedBytes >= settings.pipelineThresholdBytes() ? 2 : 1;
+    if (queuedBytes >= settings.pipelineThresholdBytes()) {
+      return 2;
+    }
+    return isPacing ? 0 : 1;
+  }
+
+  /** Continues at once, or at the end of the minimum interval if writes overlap. */
+  private void scheduleNextEntry(boolean doWritesOverlap) {
+    long remainingNanos = lastEntryNanos + settings.minEntryInterval().toNanos() - writerExecutor.getMonotonicNanos();
+    if (doWritesOverlap && remainingNanos > 0 && !isPacing) {
+      isPacing = true;
+      writerExecutor.schedule(Duration.ofNanos(remainingNanos), () -> {
+        isPacing = false;
+        appendEntries();
+      });
+    }
+    writerExecutor.execute(this::appendEntries);
   }
 
   private List<QueuedBatch> pollEntryMembers() {
@@ -121,7 +143,7 @@ final class WriteBatcher {
   private void finishEntry(
       List<QueuedBatch> members, @Nullable EntryResult result, @Nullable Throwable failure) {
     entriesInFlight--;
-    writerExecutor.execute(this::appendEntries);
+    scheduleNextEntry(members.size() > 1 || !queue.isEmpty());
     for (int i = 0; i < members.size(); i++) {
       members
           .get(i)
