@@ -1,0 +1,146 @@
+package com.kavra.search.simulation.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.write.WriteSettings;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Admission, ordering and schema changes in the write coordinator, on three simulated nodes. */
+final class WriteCoordinatorScenarioTest {
+  private static final String INDEX = SimulatedCluster.INDEX_NAME;
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** About three writes make a chunk, and about forty reach the admission limit. */
+  private static final WriteSettings SETTINGS =
+      new WriteSettings(10_000, 1000, Duration.ofMillis(1));
+
+  private SimulatedCluster cluster;
+  private Simulator simulator;
+  private SimulatedNode coordinator;
+
+  @BeforeEach
+  void startCluster() {
+    SimulationSettings defaults = SimulationSettings.DEFAULT;
+    cluster =
+        SimulatedCluster.start(
+            1,
+            3,
+            new SimulationSettings(
+                defaults.controller(), defaults.replication(), defaults.shard(), SETTINGS));
+    cluster.createIndex(2, 1);
+    simulator = cluster.getSimulator();
+    SimulatedNode leader =
+        cluster.findLeader(cluster.getNewestMap().getShards().iterator().next().id()).orElseThrow();
+    coordinator =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+  }
+
+  @Test
+  void writesToOneIdKeepTheirOrderAcrossChunksAndMappingChanges() {
+    List<WriteRequest> requests =
+        IntStream.range(0, 12)
+            .mapToObj(
+                i ->
+                    createRequest(
+                        INDEX, "a", Listing.createSource(i, i % 5 == 4 ? "field" + i : null)))
+            .toList();
+
+    assertThat(simulator.waitFor(write(requests)))
+        .extracting(outcome -> ((WriteOutcome.Success) outcome).version())
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, 12).boxed().toList());
+  }
+
+  @Test
+  void invalidDocumentFailsAloneAndAddsNoFieldOrIndex() {
+    byte[] wrongType = "{\"extra\":1,\"value\":\"text\"}".getBytes(UTF_8);
+    List<WriteRequest> requests =
+        List.of(
+            createRequest(INDEX, "a", wrongType),
+            createRequest("absent", "a", "{".getBytes(UTF_8)),
+            new WriteRequest("absent", "a", new WriteAction.Delete(), WriteCondition.NONE),
+            createRequest(INDEX, "b", Listing.createSource(1, null)));
+
+    assertThat(getStatuses(write(requests))).containsExactly(400, 400, 404, 200);
+    assertThat(cluster.getNewestMap().getIndices())
+        .singleElement()
+        .satisfies(index -> assertThat(index.schema().epoch()).isEqualTo(1));
+  }
+
+  @Test
+  void requestsPastTheAdmissionLimitGet429UntilEarlierOnesEnd() {
+    Hold batches =
+        cluster.getNetwork().holdMessages(message -> message.typeName().equals("shard.write"));
+    CompletableFuture<List<WriteOutcome>> admitted = write(createRequests(40));
+
+    assertThat(getStatuses(write(createRequests(2)))).containsExactly(429, 429);
+    batches.release();
+    assertThat(getStatuses(admitted)).containsOnly(200);
+    assertThat(getStatuses(write(createRequests(2)))).containsExactly(200, 200);
+    assertThat(coordinator.getClusterNode().getWriteCoordinator().getPendingBytes()).isZero();
+  }
+
+  @Test
+  void chunksAfterAnUnknownOutcomeAreRefused() {
+    cluster.getNetwork().holdMessages(message -> message.typeName().equals("shard.write"));
+
+    assertThat(getStatuses(write(createRequests(5)))).containsExactly(500, 500, 500, 503, 503);
+  }
+
+  @Test
+  void writeInFlightFollowsTheReplacementOfItsIndex() {
+    Hold batches =
+        cluster.getNetwork().holdMessages(message -> message.typeName().equals("shard.write"));
+    CompletableFuture<List<WriteOutcome>> outcomes = write(createRequests(1));
+    simulator.waitUntil(() -> batches.getHeldCount() > 0);
+    IndexId oldIndexId = cluster.getIndex().id();
+    simulator.waitFor(coordinator.getClusterNode().getAdmin().deleteIndices(INDEX));
+
+    batches.release();
+
+    assertThat(getStatuses(outcomes)).containsExactly(200);
+    assertThat(cluster.getIndex().id()).isNotEqualTo(oldIndexId);
+  }
+
+  private CompletableFuture<List<WriteOutcome>> write(List<WriteRequest> requests) {
+    return coordinator.getClusterNode().getWriteCoordinator().write(requests, TIMEOUT);
+  }
+
+  private List<Integer> getStatuses(CompletableFuture<List<WriteOutcome>> outcomes) {
+    return simulator.waitFor(outcomes).stream()
+        .map(
+            outcome ->
+                outcome instanceof WriteOutcome.Failure(KavraException error)
+                    ? error.getType().getHttpStatus()
+                    : 200)
+        .toList();
+  }
+
+  private static List<WriteRequest> createRequests(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> createRequest(INDEX, "id-" + i, Listing.createSource(i, null)))
+        .toList();
+  }
+
+  private static WriteRequest createRequest(String index, String id, byte[] source) {
+    return new WriteRequest(index, id, new WriteAction.Index(source), WriteCondition.NONE);
+  }
+}
