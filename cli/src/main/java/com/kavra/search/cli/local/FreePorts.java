@@ -4,10 +4,13 @@ import com.kavra.search.cli.client.CommandException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.stream.IntStream;
 
 /** Finds loopback ports that nothing listens on. */
 public final class FreePorts {
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
+
   private FreePorts() {}
 
   /** Returns the first of {@code candidates} at which {@code nodeCount} nodes have free ports. */
@@ -20,7 +23,8 @@ public final class FreePorts {
 
   /** Throws unless the node can listen, since another server's answers would pass for its own. */
   static void checkNodePorts(LocalNode node) {
-    if (!areBothFree(node.httpPort())) {
+    // A killed process loses its command line, and so looks stopped, before its sockets close.
+    if (!Polling.waitUntil(RELEASE_TIMEOUT, () -> areBothFree(node.httpPort()))) {
       throw new CommandException(
           "%s needs ports %d and %d, and one is in use"
               .formatted(node.getName(), node.httpPort(), node.getTransportPort()));

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.membership.MembershipMessages;
 import com.kavra.search.cluster.membership.MembershipMessages.NodeReport;
 import com.kavra.search.cluster.membership.MembershipMessages.Poll;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
+import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapUpdate;
@@ -31,9 +32,6 @@ final class NodePoller {
   static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
-
-  /** The pause between rounds is this for each node, which caps the controller's message rate. */
-  private static final Duration ROUND_SPACING_PER_NODE = Duration.ofMillis(1);
 
   private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
@@ -93,7 +91,7 @@ final class NodePoller {
     round =
         new CoalescedOperation<>(
             context.getExecutor(),
-            () -> ROUND_SPACING_PER_NODE.multipliedBy(nodes.size()),
+            () -> MapExchange.computeSpacing(context.getMap()),
             () -> completedFuture(stopped ? List.of() : pollNodes()));
   }
 

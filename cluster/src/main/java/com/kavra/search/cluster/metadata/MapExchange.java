@@ -31,7 +31,8 @@ public final class MapExchange implements ClusterMapSource {
           "map.fetch", Codec.ofRecord(FetchRequest.class), Codec.ofRecord(FetchResponse.class));
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
-  private static final Duration REFRESH_SPACING_PER_NODE = Duration.ofMillis(2);
+  private static final Duration SPACING_PER_NODE = Duration.ofMillis(1);
+  private static final int MAX_NODES_WITHOUT_SPACING = 12;
   private static final int RANDOM_PEER_COUNT = 3;
 
   private final NodeEnvironment environment;
@@ -52,7 +53,8 @@ public final class MapExchange implements ClusterMapSource {
     this.localMap = localMap;
     this.metadataReplica = metadataReplica;
     refresh =
-        new CoalescedOperation<>(executor, this::getRefreshSpacing, () -> new Refresh().start());
+        new CoalescedOperation<>(
+            executor, () -> computeSpacing(getMap()), () -> new Refresh().start());
     environment
         .transport()
         .register(FETCH_MAP, (_, request) -> executor.submit(() -> handleFetch(request)));
@@ -99,9 +101,13 @@ public final class MapExchange implements ClusterMapSource {
     return fetchUpdates(peer, false).thenAccept(_ -> {});
   }
 
-  /** Every waiting read asks for a refresh, so the spacing bounds the controller's total load. */
-  private Duration getRefreshSpacing() {
-    return REFRESH_SPACING_PER_NODE.multipliedBy(getMap().getNodes().size());
+  /**
+   * Returns the least time between two exchanges of the controller with one node. It grows with the
+   * cluster, which bounds the controller's total message rate.
+   */
+  public static Duration computeSpacing(ClusterMap map) {
+    return SPACING_PER_NODE.multipliedBy(
+        Math.max(0, map.getNodes().size() - MAX_NODES_WITHOUT_SPACING));
   }
 
   /** Returns whether the response was confirmed, after applying it. Never fails. */
