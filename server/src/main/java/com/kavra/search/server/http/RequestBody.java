@@ -18,7 +18,8 @@ final class RequestBody {
   private static final int OVERHEAD_BYTES = 1024;
 
   private static final int INFLATE_STEP_BYTES = 8192;
-  private static final byte[] EMPTY = new byte[0];
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+ private static final byte[] EMPTY = new byte[0];
 
   private final MemoryBudget budget;
   private final int maxBytes;
@@ -48,13 +49,15 @@ final class RequestBody {
     return length;
   }
 
-  /** Returns the whole body, decompressed if {@code isGzip}. */
+  /** Returns the whole body, decompressed if {@code isGzip}, and without a byte order mark. */
   byte[] finish(boolean isGzip) {
     if (isGzip && length > 0) {
       inflate();
     }
-    if (length < bytes.length) {
-      bytes = Arrays.copyOf(bytes, length);
+    int markLength = BYTE_ORDER_MARK.length;
+    boolean hasMark = length >= markLength && Arrays.equals(bytes, 0, markLength, BYTE_ORDER_MARK, 0, markLength);
+    if (hasMark || length < bytes.length) {
+      bytes = Arrays.copyOfRange(bytes, hasMark ? markLength : 0, length);
     }
     return bytes;
   }

@@ -1,5 +1,8 @@
 package com.kavra.search.server.http;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,9 +20,8 @@ import java.util.Map;
  * @param segments split before they are decoded, so that an id may contain {@code %2F}
  */
 record RequestTarget(String path, List<String> segments, Map<String, String> parameters) {
-  static RequestTarget parse(String rawUri) {
-    // Netty reads one character for each byte; curl sends UTF-8 without percent-encoding.
-    String uri = new String(rawUri.getBytes(ISO_8859_1), UTF_8);
+  /** Parses a URI with one character for each byte, as Netty reads it. */
+  static RequestTarget parse(String uri) {
     int queryIndex = uri.indexOf('?');
     String path = queryIndex < 0 ? uri : uri.substring(0, queryIndex);
     if (!path.startsWith("/")) {
@@ -41,19 +43,29 @@ record RequestTarget(String path, List<String> segments, Map<String, String> par
         end = path.length();
       }
       String segment = path.substring(start, end);
-      segments.add(
-          segment.indexOf('%') < 0
-              ? segment
-              : QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")));
+      if (segment.indexOf('%') >= 0) {
+        segment = QueryStringDecoder.decodeComponent(segment.replace("+", "%2B"), ISO_8859_1);
+      }
+      segments.add(decodeUtf8(segment));
     }
     return segments;
   }
 
   private static Map<String, String> decodeParameters(String uri) {
     Map<String, String> parameters = new HashMap<>();
-    new QueryStringDecoder(uri)
+    new QueryStringDecoder(uri, ISO_8859_1)
         .parameters()
-        .forEach((name, values) -> parameters.put(name, values.getLast()));
+        .forEach((name, values) -> parameters.put(decodeUtf8(name), decodeUtf8(values.getLast())));
     return parameters;
+  }
+
+  /** Replacing malformed bytes would map different ids to one document, so they are an error. */
+  private static String decodeUtf8(String octets) {
+    if (CharMatcher.ascii().matchesAllOf(octets)) {
+      return octets;
+    }
+    byte[] bytes = octets.getBytes(ISO_8859_1);
+    checkArgument(Utf8.isWellFormed(bytes), "[%s] is not encoded in UTF-8", octets);
+    return new String(bytes, UTF_8);
   }
 }

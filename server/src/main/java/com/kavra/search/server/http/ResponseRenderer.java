@@ -69,7 +69,7 @@ final class ResponseRenderer {
   }
 
   private static ByteBuf writeJson(RestResponse.JsonBody body, ByteBufAllocator allocator) {
-    ByteBuf content = allocator.ioBuffer();
+    ByteBuf content = allocator.ioBuffer(32 << 10);
     OutputStream output = new ByteBufOutputStream(content);
     try (JsonGenerator json = MAPPER.createGenerator(output)) {
       body.writeTo(json);

@@ -129,6 +129,7 @@ class HttpServerTest {
 
     String body = createJsonString(150_000);
     assertThat(sendCompressed(compress(body)).body()).isEqualTo(body);
+ assertThat(sendCompressed(compress("\uFEFF{}")).body()).isEqualTo("{}");
   }
 
   @Test
@@ -182,6 +183,7 @@ class HttpServerTest {
           DELETE /echo        | 405 | allowed: [POST]
           GET /name/a?colour=1 | 400 | unrecognized parameter: [colour]
           GET /name/%zz       | 400 | malformed uri
+          GET /name/caf%E9    | 400 | not encoded in UTF-8
           GET /name/a         | 400 | does not support having a body
           """)
   void errorNamesTheCause(String request, int status, String message) throws IOException {
