@@ -1,5 +1,11 @@
 package com.kavra.search.acceptance.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,13 +66,12 @@ class FeatureTimingIT {
   }
 
   private List<String> listSlowerFeatures(RestClient kavra, RestClient openSearch) {
+    requestsByFeature.values().forEach(requests -> List.of(kavra, openSearch).forEach(client -> warmUp(client, requests)));
     List<String> slowerFeatures = new ArrayList<>();
     System.out.println(
         "| Feature | Kavra Search, µs | OpenSearch, µs | Ratio |\n|---|---|---|---|");
     requestsByFeature.forEach(
         (feature, requests) -> {
-          warmUp(kavra, requests);
-          warmUp(openSearch, requests);
           long[] ours = new long[ROUND_COUNT];
           long[] theirs = new long[ROUND_COUNT];
           for (int round = 0; round < ROUND_COUNT; round++) {
@@ -210,11 +215,27 @@ class FeatureTimingIT {
   private static long measureMeanMicros(RestClient client, List<Request> requests) {
     long startNanos = System.nanoTime();
     for (Request request : requests) {
-      RestResponse response =
-          client.send(request.method(), request.path(), BodyPublishers.ofString(request.body()));
-      assertThat(response.isSuccess()).as("%s: %s", request, response).isTrue();
+      send(client.baseUrl(), request);
     }
     return (System.nanoTime() - startNanos) / 1000 / requests.size();
+  }
+
+  /** Blocks on one kept-alive socket. The asynchronous client adds more time than most requests take. */
+  private static void send(String baseUrl, Request request) {
+    try {
+      var connection = (HttpURLConnection) URI.create(baseUrl + request.path()).toURL().openConnection();
+      connection.setRequestMethod(request.method());
+      if (!request.body().isEmpty()) {
+        connection.setRequestProperty("Content-Type", "application/json");
+        connection.setDoOutput(true);
+        connection.getOutputStream().write(request.body().getBytes(UTF_8));
+      }
+      try (InputStream response = connection.getInputStream()) {
+        response.transferTo(OutputStream.nullOutputStream());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(request + " failed", e);
+    }
   }
 
   private static String formatRounds(long[] sortedMicros) {
