@@ -43,7 +43,7 @@ class SecuredClusterIT {
   private static final Logger ROOT_LOGGER = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
 
   private static final class LogRecorder extends AppenderBase<ILoggingEvent> {
-    final StringBuffer text = new StringBuffer();
+    final StringBuilder text = new StringBuilder();
 
     @Override
     protected void append(ILoggingEvent event) {

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * One accepted request, from its body to its rendered response.
  *
  * <p>It starts and ends on the connection's event loop. In between, a large body is parsed, and a
- * large response rendered, on the large-message executor.
+ * slow response rendered, on the large-message executor.
  */
 final class Exchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
@@ -92,7 +91,7 @@ final class Exchange {
 
   /** Runs on whichever thread completed the handler, so it only hands the work over. */
   private void finish(RestResponse response, Consumer<FullHttpResponse> callback) {
-    if (!response.isLarge()) {
+    if (!response.isSlow()) {
       channel.eventLoop().execute(() -> callback.accept(render(response)));
       return;
     }

@@ -1,6 +1,5 @@
 package com.kavra.search.server.http;
 
-import com.kavra.search.model.codec.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
@@ -16,9 +15,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Map;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.JsonNode;
@@ -27,14 +24,16 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Turns a {@link RestResponse} into a Netty response whose content is a pooled buffer. */
 final class ResponseRenderer {
-  private static final AsciiString JSON_TYPE = AsciiString.cached("application/json; charset=UTF-8");
+  private static final AsciiString JSON_TYPE =
+      AsciiString.cached("application/json; charset=UTF-8");
   private static final AsciiString CONTENT_TYPE_OPTIONS =
       AsciiString.cached("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
   /** Reformats a response without rounding the numbers of {@code _source}. */
   private static final JsonMapper MAPPER =
-      JsonMapper.builder(JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build())
+      JsonMapper.builder(
+              JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build())
           .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
           .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
@@ -52,7 +51,11 @@ final class ResponseRenderer {
         contentType = body.contentType();
       }
       case RestResponse.JsonBody body -> {
-        content = reformat(writeJson(body, allocator), response.status(), parameters);
+        content =
+            reformat(
+                writeJson(body, allocator.ioBuffer(response.expectedBytes())),
+                response.status(),
+                parameters);
         contentType = JSON_TYPE;
       }
     }
@@ -68,8 +71,7 @@ final class ResponseRenderer {
     return rendered;
   }
 
-  private static ByteBuf writeJson(RestResponse.JsonBody body, ByteBufAllocator allocator) {
-    ByteBuf content = allocator.ioBuffer(32 << 10);
+  private static ByteBuf writeJson(RestResponse.JsonBody body, ByteBuf content) {
     OutputStream output = new ByteBufOutputStream(content);
     try (JsonGenerator json = MAPPER.createGenerator(output)) {
       body.writeTo(json);

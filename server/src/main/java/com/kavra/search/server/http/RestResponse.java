@@ -1,5 +1,6 @@
 package com.kavra.search.server.http;
 
+import com.google.common.primitives.Ints;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import java.util.HashMap;
@@ -11,9 +12,16 @@ import tools.jackson.core.JsonGenerator;
  * The answer to a request. A JSON body is a function that the server calls once, later, on its own
  * thread, so the function may read only immutable values.
  *
- * @param isLarge whether the body takes so long to write that an event loop must not do it
+ * @param expectedBytes about how long a JSON body is, so that its buffer need not grow
+ * @param isSlow whether the body takes so long to write that an event loop must not do it
  */
-public record RestResponse(int status, Body body, Map<String, String> headers, boolean isLarge) {
+public record RestResponse(
+    int status, Body body, Map<String, String> headers, int expectedBytes, boolean isSlow) {
+  private static final int DEFAULT_EXPECTED_BYTES = 256;
+
+  /** An event loop writes this much JSON in well under a millisecond. */
+  private static final int MAX_FAST_BYTES = 256 << 10;
+
   /** The content of a response. */
   public sealed interface Body {}
 
@@ -27,16 +35,17 @@ public record RestResponse(int status, Body body, Map<String, String> headers, b
   public record BytesBody(String contentType, byte[] bytes) implements Body {}
 
   public static RestResponse ofJson(int status, JsonBody body) {
-    return new RestResponse(status, body, Map.of(), false);
+    return new RestResponse(status, body, Map.of(), DEFAULT_EXPECTED_BYTES, false);
   }
 
   /** Returns a 200 with a record, map or {@code JsonNode} as Jackson serializes it. */
   public static RestResponse ofValue(Object value) {
-    return ofJson(200, json -> Json.MAPPER.writeValue(json, value)).withLarge(true);
+    return ofJson(200, json -> Json.MAPPER.writeValue(json, value)).asSlow();
   }
 
   public static RestResponse ofBytes(int status, String contentType, byte[] bytes) {
-    return new RestResponse(status, new BytesBody(contentType, bytes), Map.of(), false);
+    return new RestResponse(
+        status, new BytesBody(contentType, bytes), Map.of(), bytes.length, false);
   }
 
   /** Returns OpenSearch's error response for {@code error}. */
@@ -60,11 +69,17 @@ public record RestResponse(int status, Body body, Map<String, String> headers, b
   public RestResponse withHeader(String name, String value) {
     Map<String, String> combined = new HashMap<>(headers);
     combined.put(name, value);
-    return new RestResponse(status, body, combined, isLarge);
+    return new RestResponse(status, body, combined, expectedBytes, isSlow);
   }
 
-  public RestResponse withLarge(boolean large) {
-    return large == isLarge ? this : new RestResponse(status, body, headers, large);
+  /** Returns this response with an estimate of its length. A long one is slow. */
+  public RestResponse withExpectedBytes(long byteCount) {
+    return new RestResponse(
+        status, body, headers, Ints.saturatedCast(byteCount), isSlow || byteCount > MAX_FAST_BYTES);
+  }
+
+  public RestResponse asSlow() {
+    return new RestResponse(status, body, headers, expectedBytes, true);
   }
 
   /** Returns this response as the result of a handler that has nothing to wait for. */

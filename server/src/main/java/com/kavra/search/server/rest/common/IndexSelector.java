@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The indices that a request addresses.
@@ -48,26 +49,43 @@ public record IndexSelector(String expression, boolean ignoreUnavailable) {
     return mapSource.confirmLatestMap().thenApply(this::resolve);
   }
 
-  /** Returns an expression for a callee that resolves names itself and fails on unknown ones. */
+  /**
+   * Returns an expression for a callee that resolves names itself and fails on unknown ones. Only a
+   * name that is about to be left out needs the controller, so searches continue without it (I1).
+   */
   public CompletableFuture<String> fetchExpression(ClusterMapSource mapSource) {
     return ignoreUnavailable
-        ? mapSource.confirmLatestMap().thenApply(this::narrowExpression)
+        ? fetchMapWithNames(mapSource).thenApply(this::narrowExpression)
         : CompletableFuture.completedFuture(expression);
+  }
+
+  /** Returns this node's map if it has every name, and otherwise the latest map. */
+  public CompletableFuture<ClusterMap> fetchMapWithNames(ClusterMapSource mapSource) {
+    ClusterMap map = mapSource.getMap();
+    return hasUnknownName(map)
+        ? mapSource.confirmLatestMap()
+        : CompletableFuture.completedFuture(map);
+  }
+
+  private boolean hasUnknownName(ClusterMap map) {
+    return splitTerms().anyMatch(term -> !isKnown(term, map));
+  }
+
+  private static boolean isKnown(String term, ClusterMap map) {
+    return term.startsWith("-")
+        || IndexNameResolver.isPattern(term)
+        || !map.getNameResolver().findIndices(term).isEmpty();
+  }
+
+  private Stream<String> splitTerms() {
+    return Splitter.on(',').splitToStream(expression);
   }
 
   private String narrowExpression(ClusterMap map) {
     if (!ignoreUnavailable) {
       return expression;
     }
-    List<String> terms =
-        Splitter.on(',')
-            .splitToStream(expression)
-            .filter(
-                term ->
-                    term.startsWith("-")
-                        || IndexNameResolver.isPattern(term)
-                        || !map.getNameResolver().findIndices(term).isEmpty())
-            .toList();
+    List<String> terms = splitTerms().filter(term -> isKnown(term, map)).toList();
     return terms.isEmpty() ? NO_INDICES : String.join(",", terms);
   }
 }

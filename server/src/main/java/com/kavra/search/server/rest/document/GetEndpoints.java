@@ -28,7 +28,7 @@ import tools.jackson.core.JsonGenerator;
 /** Get, exists and {@code _mget}. */
 public final class GetEndpoints {
   private static final int MAX_DOCUMENT_COUNT = 10_000;
-  private static final int MAX_INLINE_DOCUMENT_COUNT = 200;
+  private static final int EXPECTED_METADATA_BYTES = 160;
 
   private record Item(GetRequest request, SourceFilter filter) {}
 
@@ -98,14 +98,17 @@ public final class GetEndpoints {
 
   private CompletableFuture<RestResponse> fetchOne(
       RestRequest request, Function<GetResult, RestResponse> renderer) {
-    GetRequest get = new GetRequest(request.getPathVariable("index"), request.getPathVariable("id"));
+    GetRequest get =
+        new GetRequest(request.getPathVariable("index"), request.getPathVariable("id"));
     return coordinator
         .getDocuments(List.of(get))
         .thenApply(
             results ->
                 results.getFirst() instanceof GetResult.Failed failed
                     ? RestResponse.ofError(failed.error())
-                    : renderer.apply(results.getFirst()));
+                    : renderer
+                        .apply(results.getFirst())
+                        .withExpectedBytes(estimateBytes(results.getFirst())));
   }
 
   private CompletableFuture<RestResponse> getDocuments(RestRequest request) {
@@ -126,7 +129,13 @@ public final class GetEndpoints {
         .thenApply(
             results ->
                 RestResponse.ofJson(200, json -> writeResults(json, results, items))
-                    .withLarge(items.size() > MAX_INLINE_DOCUMENT_COUNT));
+                    .withExpectedBytes(
+                        results.stream().mapToLong(GetEndpoints::estimateBytes).sum()));
+  }
+
+  private static long estimateBytes(GetResult result) {
+    return EXPECTED_METADATA_BYTES
+        + (result instanceof GetResult.Found found ? found.source().length : 0L);
   }
 
   private static List<Item> readItems(

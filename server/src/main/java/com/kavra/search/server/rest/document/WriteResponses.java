@@ -18,8 +18,7 @@ import tools.jackson.core.io.JsonStringEncoder;
  * to, not its replicas: success always means that a majority of them has the write.
  */
 final class WriteResponses {
-  /** Rendering this many items takes about 0.2 ms. */
-  private static final int MAX_INLINE_ITEM_COUNT = 1000;
+  private static final int EXPECTED_ITEM_BYTES = 200;
 
   private static final String ONE_SHARD = "\"_shards\":{\"total\":1,\"successful\":1,\"failed\":0}";
   private static final String NO_SHARD = ONE_SHARD.replace('1', '0');
@@ -58,7 +57,7 @@ final class WriteResponses {
               }
               json.writeEndArray().writeEndObject();
             })
-        .withLarge(items.size() > MAX_INLINE_ITEM_COUNT);
+        .withExpectedBytes((long) items.size() * EXPECTED_ITEM_BYTES);
   }
 
   private static void writeItem(

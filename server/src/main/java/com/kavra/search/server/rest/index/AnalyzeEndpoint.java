@@ -74,12 +74,12 @@ public final class AnalyzeEndpoint {
             });
   }
 
-  /** Building a synonym filter can be slow, so the analysis is part of a large response. */
+  /** Building a synonym filter can be slow, so the analysis is part of a slow response. */
   private static RestResponse renderTokens(
       AnalyzeRequest request, Mapping mapping, AnalysisSettings settings) {
     return RestResponse.ofJson(
             200, json -> writeTokens(json, listTokens(request, mapping, settings)))
-        .withLarge(true);
+        .asSlow();
   }
 
   private static List<Token> listTokens(

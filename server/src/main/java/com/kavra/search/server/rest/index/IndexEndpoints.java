@@ -40,7 +40,9 @@ public final class IndexEndpoints {
 
   public void register(Router router) {
     router.register(
-        createRoute(Role.ADMIN, "PUT", "/{index}").withParameters("wait_for_active_shards").withBody(),
+        createRoute(Role.ADMIN, "PUT", "/{index}")
+            .withParameters("wait_for_active_shards")
+            .withBody(),
         this::createIndex);
     router.register(createRoute(Role.ADMIN, "DELETE", "/{index}"), this::deleteIndices);
     router.register(createRoute(Role.SEARCH, "HEAD", "/{index}"), this::checkExistence);
@@ -112,7 +114,8 @@ public final class IndexEndpoints {
     byte[] body = request.getRequiredBody();
     if (body.length > MAX_DEFINITION_BYTES) {
       throw ErrorType.TOO_LARGE.createException(
-          "an index definition may have at most %d bytes, got %d", MAX_DEFINITION_BYTES, body.length);
+          "an index definition may have at most %d bytes, got %d",
+          MAX_DEFINITION_BYTES, body.length);
     }
     return body;
   }
@@ -197,14 +200,14 @@ public final class IndexEndpoints {
                               index -> describer.accept(index, root.putObject(index.name())));
                           json.writeTree(root);
                         })
-                    .withLarge(true));
+                    .asSlow());
   }
 
   /** Changes nothing, since every acknowledged write is visible, but still checks the names. */
   private CompletableFuture<RestResponse> refresh(RestRequest request) {
     IndexSelector selector = IndexSelector.of(request);
-    return mapSource
-        .confirmLatestMap()
+    return selector
+        .fetchMapWithNames(mapSource)
         .thenApply(
             map -> {
               int shardCount =

@@ -30,7 +30,6 @@ final class MultiSearch {
   private static final int MAX_TOTAL_SIZE = 50_000;
 
   private static final int DEFAULT_CONCURRENCY = 16;
-  private static final int MAX_INLINE_SEARCH_COUNT = 8;
 
   private record Item(IndexSelector selector, ParsedSearch search) {}
 
@@ -93,10 +92,12 @@ final class MultiSearch {
 
   private RestResponse render(List<Outcome> outcomes) {
     long tookMillis = Responses.computeTookMillis(startNanos);
-    boolean isLarge =
-        outcomes.size() > MAX_INLINE_SEARCH_COUNT
-            || outcomes.stream()
-                .anyMatch(outcome -> outcome instanceof Outcome.Success(var writer) && writer.isLarge());
+    long expectedBytes =
+        outcomes.stream()
+            .mapToLong(
+                outcome ->
+                    outcome instanceof Outcome.Success(var writer) ? writer.estimateBytes() : 0)
+            .sum();
     return RestResponse.ofJson(
             200,
             json -> {
@@ -106,7 +107,7 @@ final class MultiSearch {
               outcomes.forEach(outcome -> writeOutcome(json, outcome));
               json.writeEndArray().writeEndObject();
             })
-        .withLarge(isLarge);
+        .withExpectedBytes(expectedBytes);
   }
 
   private static void writeOutcome(JsonGenerator json, Outcome outcome) {
@@ -135,7 +136,10 @@ final class MultiSearch {
       IndexSelector selector =
           hasHeader
               ? JsonCursor.parse(
-                  body, lines.getOffset(), lines.getLength(), cursor -> readHeader(cursor, defaults))
+                  body,
+                  lines.getOffset(),
+                  lines.getLength(),
+                  cursor -> readHeader(cursor, defaults))
               : defaults;
       if (!lines.advance()) {
         if (hasHeader) {
@@ -144,7 +148,8 @@ final class MultiSearch {
         }
         break;
       }
-      byte[] line = Arrays.copyOfRange(body, lines.getOffset(), lines.getOffset() + lines.getLength());
+      byte[] line =
+          Arrays.copyOfRange(body, lines.getOffset(), lines.getOffset() + lines.getLength());
       ParsedSearch search = SearchBodies.parseSearch(line, request, format);
       items.add(new Item(selector, search));
       totalSize += search.request().size();

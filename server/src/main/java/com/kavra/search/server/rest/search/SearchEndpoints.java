@@ -82,7 +82,7 @@ public final class SearchEndpoints {
                         writer.writeFields(json.writeStartObject());
                         json.writeEndObject();
                       })
-                  .withLarge(writer.isLarge());
+                  .withExpectedBytes(writer.estimateBytes());
             });
   }
 

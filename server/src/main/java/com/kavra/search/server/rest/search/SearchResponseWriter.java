@@ -1,11 +1,11 @@
 package com.kavra.search.server.rest.search;
 
-import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.cluster.search.query.SearchResponse;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.server.http.RawJson;
 import com.kavra.search.server.rest.common.Responses;
@@ -17,13 +17,21 @@ import tools.jackson.core.JsonGenerator;
 record SearchResponseWriter(
     ParsedSearch search, ResponseFormat format, SearchResponse response, long tookMillis) {
 
-  /** Writing this many hits of 1 KB takes about 0.1 ms. */
-  private static final int MAX_INLINE_HIT_COUNT = 200;
+  private static final int EXPECTED_FRAME_BYTES = 256;
+  private static final int EXPECTED_HIT_METADATA_BYTES = 128;
+  private static final int EXPECTED_BUCKET_BYTES = 64;
 
-  /** Returns whether writing the response would stall an event loop. */
-  boolean isLarge() {
-    return response.hits().size() > MAX_INLINE_HIT_COUNT
-        || AggregationWriter.countBuckets(response.aggregations()) > 10 * MAX_INLINE_HIT_COUNT;
+  /** Returns about how long the response is. */
+  long estimateBytes() {
+    long byteCount =
+        EXPECTED_FRAME_BYTES
+            + (long) EXPECTED_BUCKET_BYTES
+                * AggregationWriter.countBuckets(response.aggregations());
+    for (SearchResponse.Hit hit : response.hits()) {
+      byte[] source = hit.document().source();
+      byteCount += EXPECTED_HIT_METADATA_BYTES + (source == null ? 0 : source.length);
+    }
+    return byteCount;
   }
 
   /** Writes the fields of the response into an open object. */
@@ -40,7 +48,12 @@ record SearchResponseWriter(
     json.writeEndArray().writeEndObject();
     if (!response.aggregations().isEmpty()) {
       json.writeObjectPropertyStart("aggregations");
-      new AggregationWriter(json, format.typedKeys(), search.aggregationMetadata(), search.request().aggregations()).writeAll(response.aggregations());
+      new AggregationWriter(
+              json,
+              format.typedKeys(),
+              search.aggregationMetadata(),
+              search.request().aggregations())
+          .writeAll(response.aggregations());
       json.writeEndObject();
     }
   }
@@ -59,7 +72,7 @@ record SearchResponseWriter(
 
   private void writeHit(JsonGenerator json, SearchResponse.Hit hit) {
     SearchRequest request = search.request();
-FetchedDocument document = hit.document();
+    FetchedDocument document = hit.document();
     json.writeStartObject()
         .writeStringProperty("_index", hit.index())
         .writeStringProperty("_id", document.id());
