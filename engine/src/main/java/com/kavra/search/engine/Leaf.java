@@ -22,11 +22,11 @@ public interface Leaf {
   /** Returns the token counts of a text or keyword field, or null if no document has the field. */
   @Nullable FieldLengths getFieldLengths(String fieldName);
 
-  /**
-   * Returns the scope for which terms, lengths, ids and partitions never change, or null for the
-   * buffer chunk that is still growing.
-   */
-  @Nullable CacheScope getCacheScope();
+  /** Returns the scope for which the terms, lengths, id and partition of a document never change. */
+  CacheScope getCacheScope();
+
+  /** Returns whether later snapshots may have more documents in this leaf's scope. */
+  boolean isGrowing();
 
   /** Returns one more than the highest document number. */
   int getMaxDocument();

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.engine.search.cache.CacheSession;
+
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.SearchCache;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One search over the leaves of one snapshot. */
 final class SearchExecution implements ResumableTask<QueryResult> {
   private final SearchState state;
-  private final SearchCache cache;
+  private final CacheSession session;
   private final EngineSnapshot snapshot;
 
   private int leafIndex;
@@ -24,7 +26,7 @@ final class SearchExecution implements ResumableTask<QueryResult> {
 
   SearchExecution(SearchState state, SearchCache cache, EngineSnapshot snapshot) {
     this.state = state;
-    this.cache = cache;
+    this.session = new CacheSession(cache, snapshot);
     this.snapshot = snapshot;
   }
 
@@ -34,7 +36,7 @@ final class SearchExecution implements ResumableTask<QueryResult> {
     int leafCount = snapshot.getLeaves().size();
     while (leafIndex < leafCount) {
       if (leafSearch == null) {
-        leafSearch = new LeafSearch(state, new LeafContext(cache, snapshot, leafIndex));
+        leafSearch = new LeafSearch(state, session.openLeaf(leafIndex));
       }
       if (leafSearch.advance(slice, scratch)) {
         maxScore = Math.max(maxScore, leafSearch.getMaxScore());

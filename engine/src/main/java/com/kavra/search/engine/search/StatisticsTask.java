@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.engine.search.cache.CacheSession;
+
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.FieldStatistics;
@@ -22,7 +24,7 @@ final class StatisticsTask implements ResumableTask<long[]> {
   private static final float STEP_NANOS = 50_000;
 
   private final List<StatisticsKey> keys;
-  private final SearchCache cache;
+  private final CacheSession session;
   private final EngineSnapshot snapshot;
   private final Predicate<PartitionId> partitions;
   private final long[] values;
@@ -39,7 +41,7 @@ final class StatisticsTask implements ResumableTask<long[]> {
       EngineSnapshot snapshot,
       Predicate<PartitionId> partitions) {
     this.keys = keys;
-    this.cache = cache;
+    this.session = new CacheSession(cache, snapshot);
     this.snapshot = snapshot;
     this.partitions = partitions;
     this.values = new long[keys.size()];
@@ -106,7 +108,7 @@ final class StatisticsTask implements ResumableTask<long[]> {
 
   private void countDocuments(
       StatisticsKey key, Matcher visible, TimeSlice slice, Scratch scratch) {
-    context = context != null ? context : new LeafContext(cache, snapshot, leafIndex);
+    context = context != null ? context : session.openLeaf(leafIndex);
     context.beginRequests(slice);
     Postings postings = context.getValue(new PostingsKey.SingleTerm(key.field(), key.term(), true));
     if (!context.isSuspended()) {

@@ -79,9 +79,14 @@ final class LeafView implements Leaf {
   }
 
   @Override
-  public @Nullable CacheScope getCacheScope() {
-    return isGrowing ? null : leaf;
-  }
+  public CacheScope getCacheScope() {
+ return leaf;
+ }
+
+ @Override
+ public boolean isGrowing() {
+ return isGrowing;
+ }
 
   @Override
   public int getMaxDocument() {

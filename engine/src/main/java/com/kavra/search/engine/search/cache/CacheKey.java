@@ -9,4 +9,7 @@ package com.kavra.search.engine.search.cache;
 public interface CacheKey<V extends LeafValue> {
   /** Returns the approximate heap size of this key. */
   long getMemoryBytes();
+
+ /** Returns whether the value is a ranking, whose lookups are counted separately. */
+ default boolean isRanking() { return false; }
 }

@@ -24,11 +24,11 @@ public final class LeafContext {
   /** The most memory that one task may hold for one leaf (I12). */
   private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-  private final SearchCache cache;
+  private final CacheSession session;
   private final EngineSnapshot snapshot;
   private final int leafIndex;
   private final Leaf leaf;
-  private final @Nullable CacheScope scope;
+  private final CacheScope scope;
 
   /** Every value that was requested, in order, so that a repetition needs no lookup. */
   private final List<LeafValue> values = new ArrayList<>();
@@ -40,8 +40,8 @@ public final class LeafContext {
   private boolean hasLoaded;
   private boolean isSuspended;
 
-  public LeafContext(SearchCache cache, EngineSnapshot snapshot, int leafIndex) {
-    this.cache = cache;
+  LeafContext(CacheSession session, EngineSnapshot snapshot, int leafIndex) {
+    this.session = session;
     this.snapshot = snapshot;
     this.leafIndex = leafIndex;
     this.leaf = snapshot.getLeaves().get(leafIndex);
@@ -50,25 +50,27 @@ public final class LeafContext {
 
   /** Returns a new context of the same leaf, for another sequence of requests. */
   public LeafContext createSibling() {
-    return new LeafContext(cache, snapshot, leafIndex);
+    return session.openLeaf(leafIndex);
   }
 
   /** Returns a value that searches can do without, if it is cached. */
   public <V extends LeafValue> @Nullable V findOptionalValue(CacheKey<V> key) {
-    return scope == null ? null : cache.get(scope, key);
+    return session.findValue(scope, key);
   }
 
   /** Counts a request for a missing optional value, and returns whether to compute it. */
   public boolean isRecurring(CacheKey<?> key) {
-    return scope != null && cache.recordRequest(scope, key);
+    return session.getCache().recordRequest(scope, key);
   }
 
-  /** Caches a value for which {@link #isRecurring} returned true. */
+  /** Caches a value that searches can do without. */
   public <V extends LeafValue> void putOptionalValue(CacheKey<V> key, V value) {
-    cache.put(requireNonNull(scope), key, value);
+    session.putValue(scope, key, value);
   }
 
-  public Leaf getLeaf() {
+  public EngineSnapshot getSnapshot() { return snapshot; }
+
+ public Leaf getLeaf() {
     return leaf;
   }
 
@@ -103,7 +105,7 @@ public final class LeafContext {
       return key.getEmptyValue();
     }
     if (requestCount == values.size()) {
-      V value = scope == null || unfinishedLoader != null ? null : cache.get(scope, key);
+      V value = leaf.isGrowing() || unfinishedLoader != null ? null : session.findValue(scope, key);
       if (value == null) {
         value = load(key);
       }
@@ -127,7 +129,7 @@ public final class LeafContext {
       LeafKey.Loader<V> loader =
           unfinishedLoader != null
               ? (LeafKey.Loader<V>) unfinishedLoader
-              : key.createLoader(snapshot, leaf);
+              : key.createLoader(this);
       do {
         value = loader.advance();
       } while (value == null && !slice.isExpired());
@@ -137,8 +139,7 @@ public final class LeafContext {
     }
     if (value != null) {
       retain(value);
-      if (scope != null) {
-        cache.put(scope, key, value);
+      if (!leaf.isGrowing()) { session.putValue(scope, key, value);
       }
     }
     return value;

@@ -13,8 +13,8 @@ public interface LeafKey<V extends LeafValue> extends CacheKey<V> {
     @Nullable V advance() throws IOException;
   }
 
-  /** Returns a new loader of the value in {@code leaf}, which belongs to {@code snapshot}. */
-  Loader<V> createLoader(EngineSnapshot snapshot, Leaf leaf) throws IOException;
+  /** Returns a new loader of the value in the leaf of {@code context}. */
+  Loader<V> createLoader(LeafContext context) throws IOException;
 
   /** Returns the value in a leaf that has no documents. */
   V getEmptyValue();

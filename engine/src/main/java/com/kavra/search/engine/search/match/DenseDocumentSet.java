@@ -42,7 +42,10 @@ final class DenseDocumentSet extends DocumentSet {
   }
 
   @Override
-  public int retain(int[] documents, int count, Scratch scratch) {
+ public int touch() { return bitmap.length + wordRanks.length; }
+
+ @Override
+ public int retain(int[] documents, int count, Scratch scratch) {
     int keptCount = 0;
     for (int i = 0; i < count; i++) {
       int document = documents[i];

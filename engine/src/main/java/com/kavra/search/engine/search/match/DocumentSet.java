@@ -51,6 +51,15 @@ public abstract sealed class DocumentSet extends Matcher
     return fromSortedArray(documents, size, bits.length());
   }
 
+  /**
+   * Returns a view of the first {@code maxDocument} bits of {@code bitmap}, of which {@code size} are set.
+   *
+   * @param wordRanks for each non-zero word, the number of bits that are set before it
+   */
+  public static DocumentSet fromBitmap(long[] bitmap, int[] wordRanks, int size, int maxDocument) {
+    return new DenseDocumentSet(bitmap, wordRanks, size, maxDocument);
+  }
+
   public final int getSize() {
     return size;
   }
@@ -61,6 +70,9 @@ public abstract sealed class DocumentSet extends Matcher
   }
 
   public abstract long getMemoryBytes();
+
+ /** Loads the start of the set's arrays. The result has no meaning. */
+ public abstract int touch();
 
   /**
    * Finds the members of a batch, and returns their number.

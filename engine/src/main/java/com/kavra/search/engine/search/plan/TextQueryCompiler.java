@@ -201,9 +201,7 @@ final class TextQueryCompiler {
     FieldMapping field = target.field();
     if (matching.isPrefix()) {
       List<Glob> globs = terms.stream().map(term -> Glob.fromLiteral(term, true, false)).toList();
-      return target
-          .boost()
-          .scoreConstantly(ValueQueryCompiler.matchPattern(field, new TermPattern.AnyGlob(globs)));
+      return compilePattern(new TermPattern.AnyGlob(globs), terms, target, matching, 1);
     }
     if (terms.size() > 1) {
       return compilePattern(TermPattern.Listed.fromTerms(terms), terms, target, matching, 1);

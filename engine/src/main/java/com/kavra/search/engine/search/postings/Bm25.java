@@ -8,7 +8,9 @@ public final class Bm25 {
   private static final float B = 0.75f;
   private static final float[] DECODED_LENGTHS = decodeLengths();
 
-  private final float averageLength;
+  private static final byte[] LENGTH_CODES = encodeLengths();
+
+ private final float averageLength;
   private final float[] inverseNorms = new float[DECODED_LENGTHS.length];
 
   /** Creates the function for a field with these totals, which may be 0 while statistics lag. */
@@ -61,7 +63,15 @@ public final class Bm25 {
 
   /** Returns the one-byte code of a field length. */
   static int encodeLength(int tokenCount) {
-    return Byte.toUnsignedInt(SmallFloat.intToByte4(Math.max(tokenCount, 0)));
+    return Byte.toUnsignedInt(tokenCount < LENGTH_CODES.length ? LENGTH_CODES[tokenCount] : SmallFloat.intToByte4(tokenCount));
+  }
+
+  private static byte[] encodeLengths() {
+    byte[] codes = new byte[1024];
+    for (int length = 0; length < codes.length; length++) {
+      codes[length] = SmallFloat.intToByte4(length);
+    }
+    return codes;
   }
 
   private static float[] decodeLengths() {

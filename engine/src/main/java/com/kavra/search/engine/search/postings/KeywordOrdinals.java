@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.search.cache.LeafContext;
+
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.cache.LeafKey;
@@ -38,8 +40,8 @@ public final class KeywordOrdinals implements LeafValue {
   /** The key of a field's ordinals. */
   public record Key(String field) implements LeafKey<KeywordOrdinals> {
     @Override
-    public Loader<KeywordOrdinals> createLoader(EngineSnapshot snapshot, Leaf leaf)
-        throws IOException {
+    public Loader<KeywordOrdinals> createLoader(LeafContext context) throws IOException {
+ Leaf leaf = context.getLeaf();
       Terms terms = leaf.getTerms(field);
       return terms == null ? () -> EMPTY : new Inverter(terms.iterator(), leaf.getMaxDocument());
     }

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 public record Postings(
     DocumentSet documents, char[] impacts, float @Nullable [] exactFrequencies, ImpactTiers tiers)
     implements LeafValue {
-  static final Postings EMPTY = withoutScores(DocumentSet.fromSortedArray(new int[0], 0, 1));
+  static final int MAX_PACKED_FREQUENCY = 255;
+
+ static final Postings EMPTY = withoutScores(DocumentSet.fromSortedArray(new int[0], 0, 1));
 
   static Postings withoutScores(DocumentSet documents) {
     return new Postings(documents, new char[0], null, ImpactTiers.NONE);
@@ -35,7 +37,10 @@ public record Postings(
   }
 
   @Override
-  public long getMemoryBytes() {
+ public int touch() { return documents.touch() + impacts.length + tiers.maxSaturations().length; }
+
+ @Override
+ public long getMemoryBytes() {
     return documents.getMemoryBytes()
         + (long) impacts.length * (exactFrequencies == null ? 2 : 6)
         + (long) tiers.documents().length * Integer.BYTES;

@@ -1,5 +1,8 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.search.cache.LeafContext;
+import org.jspecify.annotations.Nullable;
+
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.cache.LeafKey;
@@ -23,18 +26,15 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   /** One term, with scores if the field is a text field. */
   record SingleTerm(String field, String term, boolean isScored) implements PostingsKey {
     @Override
-    public Loader<Postings> createLoader(EngineSnapshot snapshot, Leaf leaf) throws IOException {
+    public Loader<Postings> createLoader(LeafContext context) throws IOException {
+      return TermLoaders.createLoader(this, context);
+    }
+
+    /** Returns the unpositioned postings in {@code leaf}, or null if it lacks the term. */
+    @Nullable PostingsEnum openPostings(Leaf leaf) throws IOException {
       Terms terms = leaf.getTerms(field);
       TermsEnum termsEnum = terms == null ? TermsEnum.EMPTY : terms.iterator();
-      if (!termsEnum.seekExact(new BytesRef(term))) {
-        return this::getEmptyValue;
-      }
-      PostingsEnum postings = termsEnum.postings(null, PostingsEnum.FREQS);
-      int size = (int) postings.cost();
-      PostingsReader reader = PostingsReader.forPostings(postings);
-      return isScored
-          ? PostingsLoader.forTextField(reader, size, snapshot, leaf, field)
-          : new PostingsLoader(reader, size, leaf.getMaxDocument(), null, 1, /* isTiered= */ false);
+      return termsEnum.seekExact(new BytesRef(term)) ? termsEnum.postings(null, PostingsEnum.FREQS) : null;
     }
 
     @Override
@@ -46,7 +46,8 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   /** The documents that have any term of a pattern, without scores. */
   record TermUnion(String field, TermPattern pattern) implements PostingsKey {
     @Override
-    public Loader<Postings> createLoader(EngineSnapshot snapshot, Leaf leaf) throws IOException {
+    public Loader<Postings> createLoader(LeafContext context) throws IOException {
+ Leaf leaf = context.getLeaf();
       Terms terms = leaf.getTerms(field);
       return terms == null
           ? this::getEmptyValue
@@ -62,7 +63,8 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   /** The terms of a pattern in a text field, scored as one term: their frequencies are added. */
   record TermSum(String field, TermPattern pattern) implements PostingsKey {
     @Override
-    public Loader<Postings> createLoader(EngineSnapshot snapshot, Leaf leaf) throws IOException {
+    public Loader<Postings> createLoader(LeafContext context) throws IOException {
+ Leaf leaf = context.getLeaf();
       Terms terms = leaf.getTerms(field);
       if (terms == null) {
         return this::getEmptyValue;
@@ -72,7 +74,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
               pattern.openCursor(terms),
               term -> PostingsReader.forPostings(term.postings(null, PostingsEnum.FREQS)),
               leaf.getMaxDocument());
-      return PostingsLoader.forTextField(reader, 0, snapshot, leaf, field);
+      return PostingsLoader.forTextField(reader, 0, context, field);
     }
 
     @Override
@@ -99,12 +101,13 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     }
 
     @Override
-    public Loader<Postings> createLoader(EngineSnapshot snapshot, Leaf leaf) throws IOException {
+    public Loader<Postings> createLoader(LeafContext context) throws IOException {
+ Leaf leaf = context.getLeaf();
       Terms terms = leaf.getTerms(field);
       return terms == null
           ? this::getEmptyValue
           : PostingsLoader.forTextField(
-              PhraseReader.open(this, terms, leaf.getMaxDocument()), 0, snapshot, leaf, field);
+              PhraseReader.open(this, terms, leaf.getMaxDocument()), 0, context, field);
     }
 
     @Override

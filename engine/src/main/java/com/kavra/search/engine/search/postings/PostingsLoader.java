@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.search.cache.LeafContext;
+
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.EngineSnapshot;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class PostingsLoader implements LeafKey.Loader<Postings> {
   private static final int BATCHES_PER_STEP = 16;
   private static final int DOCUMENTS_PER_STEP = 8192;
-  private static final int MAX_PACKED_FREQUENCY = 255;
+  
 
   private final PostingsReader reader;
   private final int maxDocument;
@@ -62,15 +64,15 @@ final class PostingsLoader implements LeafKey.Loader<Postings> {
 
   /** Returns a loader of scored postings in a text field. */
   static PostingsLoader forTextField(
-      PostingsReader reader, int expectedSize, EngineSnapshot snapshot, Leaf leaf, String field) {
-    FieldStatistics statistics = snapshot.getFieldStatistics(field);
-    return new PostingsLoader(
-        reader,
-        expectedSize,
-        leaf.getMaxDocument(),
-        requireNonNull(leaf.getFieldLengths(field)),
-        Bm25.computeAverageLength(statistics.documentCount(), statistics.tokenCount()),
-        /* isTiered= */ leaf.getCacheScope() != null);
+      PostingsReader reader, int expectedSize, LeafContext context, String field) {
+    Leaf leaf = context.getLeaf();
+    return new PostingsLoader(reader, expectedSize, leaf.getMaxDocument(), requireNonNull(leaf.getFieldLengths(field)), getAverageLength(context, field), /* isTiered= */ !leaf.isGrowing());
+  }
+
+  /** Returns the shard's average length of {@code field}, which is near the cluster's. */
+  static float getAverageLength(LeafContext context, String field) {
+    FieldStatistics statistics = context.getSnapshot().getFieldStatistics(field);
+    return Bm25.computeAverageLength(statistics.documentCount(), statistics.tokenCount());
   }
 
   @Override
@@ -130,7 +132,7 @@ final class PostingsLoader implements LeafKey.Loader<Postings> {
       }
       boolean isPackedExactly = exactFrequencies == null;
       for (int i = 0; i < batch.size; i++) {
-        int packedFrequency = Math.min((int) batch.features[i], MAX_PACKED_FREQUENCY);
+        int packedFrequency = Math.min((int) batch.features[i], Postings.MAX_PACKED_FREQUENCY);
         isPackedExactly &= packedFrequency == batch.features[i];
         impacts[size + i] = (char) (packedFrequency << 8 | Bm25.encodeLength(impacts[size + i]));
       }

@@ -83,7 +83,7 @@ public final class LeafRanker {
     if (scorer != null && prunesByScore) {
       tiers = new ImpactTierSource(scorer, topHits);
     } else if (!tracksMaxScore
-        && leaf.getCacheScope() != null
+        && !leaf.isGrowing()
         && sort.columns().getFirst() instanceof NumericSortColumn order) {
       NumericColumn column = leaf.getColumn(order.getFieldName());
       float hitDensity = matchCandidates().getDensity() * lateFilter.getDensity();

@@ -42,7 +42,10 @@ public record RankedMatches(int[] documents, float[] scores, boolean isComplete)
       return encoding.length;
     }
 
-    private static boolean writePlan(BinaryWriter writer, QueryPlan plan, TermWeight[] weights) {
+    @Override
+ public boolean isRanking() { return true; }
+
+ private static boolean writePlan(BinaryWriter writer, QueryPlan plan, TermWeight[] weights) {
       return switch (plan) {
         case QueryPlan.All _ -> writePlans(writer.writeByte(0), List.of(), weights);
         case QueryPlan.Constant(QueryPlan filter, float score) ->
@@ -121,7 +124,10 @@ public record RankedMatches(int[] documents, float[] scores, boolean isComplete)
     return (long) documents.length * (Integer.BYTES + Float.BYTES);
   }
 
-  /** Returns how many of the matches {@code filter} accepts. */
+  @Override
+ public int touch() { return documents.length + scores.length; }
+
+ /** Returns how many of the matches {@code filter} accepts. */
   public int countHits(Matcher filter, Scratch scratch) {
     int[] batch = scratch.borrowInts();
     System.arraycopy(documents, 0, batch, 0, documents.length);

@@ -1,0 +1,75 @@
+package com.kavra.search.engine.search.cache;
+
+import com.kavra.search.engine.CacheScope;
+import com.kavra.search.engine.EngineSnapshot;
+import org.jspecify.annotations.Nullable;
+import com.kavra.search.engine.leaf.Prefetch;
+
+/** One task's view of the cache, which looks each key up once for all leaves. Not thread-safe. */
+public final class CacheSession {
+  private static final int MAX_REMEMBERED_KEYS = 16;
+
+  private final SearchCache cache;
+  private final EngineSnapshot snapshot;
+  private final CacheKey<?>[] keys = new CacheKey<?>[MAX_REMEMBERED_KEYS];
+  private final CacheEntry[][] entriesByKey = new CacheEntry[MAX_REMEMBERED_KEYS][];
+  private int keyCount;
+
+  public CacheSession(SearchCache cache, EngineSnapshot snapshot) {
+    this.cache = cache;
+    this.snapshot = snapshot;
+  }
+
+  /** Returns a new context of the leaf with {@code leafIndex}. */
+  public LeafContext openLeaf(int leafIndex) {
+    return new LeafContext(this, snapshot, leafIndex);
+  }
+
+  SearchCache getCache() {
+    return cache;
+  }
+
+  /** Returns the cached value, as of the session's first lookup of {@code key} or later. */
+  @SuppressWarnings("unchecked") // The cache stores only values of the key's type.
+  <V extends LeafValue> @Nullable V findValue(CacheScope scope, CacheKey<V> key) {
+    for (CacheEntry entry : findEntries(key)) {
+      if (entry.scope == scope) {
+        entry.recordUse();
+        cache.recordLookup(key, /* isHit= */ true);
+        return (V) entry.value;
+      }
+    }
+    cache.recordLookup(key, /* isHit= */ false);
+    return null;
+  }
+
+  /** Adds a value to the cache. */
+  <V extends LeafValue> void putValue(CacheScope scope, CacheKey<V> key, V value) {
+    cache.put(scope, key, value);
+    for (int i = 0; i < keyCount; i++) {
+      if (keys[i] == key) {
+        entriesByKey[i] = cache.findEntries(key);
+      }
+    }
+  }
+
+  private CacheEntry[] findEntries(CacheKey<?> key) {
+    for (int i = 0; i < keyCount; i++) {
+      if (keys[i] == key) {
+        return entriesByKey[i];
+      }
+    }
+    CacheEntry[] entries = cache.findEntries(key);
+    if (keyCount < MAX_REMEMBERED_KEYS) {
+      keys[keyCount] = key;
+      entriesByKey[keyCount++] = entries;
+      // The values of all leaves at once, so that their cache misses overlap.
+      int sum = 0;
+      for (CacheEntry entry : entries) {
+        sum += entry.value.touch();
+      }
+      Prefetch.consume(sum);
+    }
+    return entries;
+  }
+}
