@@ -22,7 +22,12 @@ public interface Leaf {
   /** Returns the token counts of a text or keyword field, or null if no document has the field. */
   @Nullable FieldLengths getFieldLengths(String fieldName);
 
-  /** Returns the scope for which the terms, lengths, id and partition of a document never change. */
+  /** Returns a keyword field's values by document if the leaf keeps them, as the buffer may. */
+  @Nullable TermIds findTermIds(String fieldName);
+
+  /**
+   * Returns the scope for which the terms, lengths, id and partition of a document never change.
+   */
   CacheScope getCacheScope();
 
   /** Returns whether later snapshots may have more documents in this leaf's scope. */

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.analysis.TokenSink;
 import com.kavra.search.engine.leaf.ByteStringTable;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tokens of one text or keyword field in one buffer chunk. New tokens go to an unindexed tail,
@@ -23,6 +25,7 @@ public final class BufferField implements FieldLengths, TokenSink {
   private final int maxTailTokenCount;
   private final ByteStringTable terms = new ByteStringTable();
   private final SortedTermIds sortedTermIds = new SortedTermIds(terms);
+  private final BufferTermIds keywordIds = new BufferTermIds(terms);
   private final PostingsLists lists;
   private final TokenBatch batch;
   private volatile UnindexedTail tail = new UnindexedTail(0, 0);
@@ -65,6 +68,11 @@ public final class BufferField implements FieldLengths, TokenSink {
   public int get(int document) {
     char[] current = lengths;
     return document < current.length ? current[document] - 1 : MISSING;
+  }
+
+  /** Returns the term of each document, or null unless this is a single-valued keyword field. */
+  public @Nullable TermIds findTermIds() {
+    return hasPositions || keywordIds.isMultiValued() ? null : keywordIds;
   }
 
   /** Starts {@code document} and returns true, unless it is already the current one. */
@@ -129,6 +137,7 @@ public final class BufferField implements FieldLengths, TokenSink {
     return terms.getMemoryBytes()
         + lists.getMemoryBytes()
         + tail.getMemoryBytes()
+        + keywordIds.getMemoryBytes()
         + (long) lengths.length * Character.BYTES;
   }
 
@@ -163,7 +172,11 @@ public final class BufferField implements FieldLengths, TokenSink {
       input.readBytes(term, 0, term.length);
       int termId = terms.add(term, 0, term.length);
       for (int remainingEntries = input.readVInt(); remainingEntries > 0; remainingEntries--) {
-        lists.append(termId, input.readInt());
+        int entry = input.readInt();
+        lists.append(termId, entry);
+        if (!hasPositions) {
+          keywordIds.addTerm(Occurrences.getDocument(entry), termId);
+        }
       }
     }
     tail = new UnindexedTail(documentCount, 0);
@@ -178,6 +191,9 @@ public final class BufferField implements FieldLengths, TokenSink {
       currentTail.append(termId, Occurrences.createEntry(currentDocument, tokenPosition));
       if (tokenPosition >= Occurrences.ESCAPED_POSITION) {
         currentTail.append(termId, ~tokenPosition);
+      }
+      if (!hasPositions) {
+        keywordIds.addTerm(currentDocument, termId);
       }
     }
     batch.terms().clear();

@@ -6,6 +6,8 @@ import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.TermIds;
+import com.kavra.search.engine.buffer.BufferField;
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
@@ -79,14 +81,19 @@ final class LeafView implements Leaf {
   }
 
   @Override
-  public CacheScope getCacheScope() {
- return leaf;
- }
+  public @Nullable TermIds findTermIds(String fieldName) {
+    return getFieldLengths(fieldName) instanceof BufferField field ? field.findTermIds() : null;
+  }
 
- @Override
- public boolean isGrowing() {
- return isGrowing;
- }
+  @Override
+  public CacheScope getCacheScope() {
+    return leaf;
+  }
+
+  @Override
+  public boolean isGrowing() {
+    return isGrowing;
+  }
 
   @Override
   public int getMaxDocument() {

@@ -43,7 +43,7 @@ final class RandomDocuments {
     switch (random.nextInt(400)) {
       case 0 -> document.put("body", (generateWord() + " ").repeat(random.nextInt(250, 260)));
       case 1, 2, 3, 4 -> document.put("body", "");
-      default -> putValues(document, "body", 0.8, 2, () -> generateText(random.nextInt(1, 45)));
+      default -> putValues(document, "body", 0.8, 2, () -> generateText(random.nextInt(1, 90)));
     }
     for (String field : VALUE_FIELDS) {
       double probability = field.equals("price") ? 1 : 0.85;

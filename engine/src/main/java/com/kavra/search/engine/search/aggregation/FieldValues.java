@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.aggregation;
 
+import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.engine.search.result.ValueFormat;
@@ -76,8 +77,9 @@ public record FieldValues(FieldMapping field, ValueFormat format, @Nullable Scal
           missing != null,
           missing == null ? 0 : encodeValue(missing));
     }
+    TermIds storedIds = context.getLeaf().findTermIds(field.name());
     return new ValueReader.OfKeywords(
-        context.getValue(new KeywordOrdinals.Key(field.name())),
+        storedIds != null ? storedIds : context.getValue(new KeywordOrdinals.Key(field.name())),
         missing == null ? null : new BytesRef(missing.asText()));
   }
 }

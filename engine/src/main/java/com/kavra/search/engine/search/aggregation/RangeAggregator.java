@@ -4,6 +4,7 @@ import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.search.Aggregation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +35,11 @@ final class RangeAggregator extends BucketAggregator {
 
   @Override
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
+    if (parents == AggregationSet.ROOT_PARENTS
+        && children.isEmpty()
+        && countSingleValues(documents, count, scratch)) {
+      return;
+    }
     RowBatch rows = openBucketRows(scratch);
     reader.readValues(
         documents,
@@ -58,6 +64,37 @@ final class RangeAggregator extends BucketAggregator {
               new SortValue.OfLong(range), parent * lowerBounds.length + range, isOnlyResult));
     }
     return new PartialAggregation.Buckets(plan.values().format(), 0, buckets);
+  }
+
+  /** Counts a batch without a branch for each value, unless a document has none or several. */
+  private boolean countSingleValues(int[] documents, int count, Scratch scratch) {
+    long[] values = scratch.borrowLongs();
+    boolean isSingleValued = reader.gatherSingleValues(documents, count, values, scratch);
+    if (isSingleValued) {
+      ensureBucketCount(lowerBounds.length);
+      FieldMapping field = plan.values().field();
+      for (int i = 0; i < count; i++) {
+        values[i] = Double.doubleToRawLongBits(field.decodeValue(values[i]));
+      }
+      for (int range = 0; range < lowerBounds.length; range++) {
+        long inRangeCount =
+            countBelow(values, count, upperBounds[range])
+                - countBelow(values, count, lowerBounds[range]);
+        addDocCount(range, Math.max(0, inRangeCount));
+      }
+    }
+    scratch.release(values);
+    return isSingleValued;
+  }
+
+  private static long countBelow(long[] doubleBits, int count, double bound) {
+    long belowCount = 0;
+    for (int i = 0; i < count; i++) {
+      // Adding 0 turns -0 into 0, so the sign bit is set exactly if the value is below the bound.
+      belowCount +=
+          Double.doubleToRawLongBits(Double.longBitsToDouble(doubleBits[i]) - bound + 0.0) >>> 63;
+    }
+    return belowCount;
   }
 
   private void addValue(int document, int parent, long encodedValue, RowBatch rows) {

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.aggregation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.model.query.Scalar;
@@ -11,7 +12,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefHash;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the distinct values of a terms aggregation from 0, across leaves. Not thread-safe. */
@@ -26,6 +26,11 @@ abstract sealed class TermKeys {
 
   /** Returns the id of a value of the current leaf, or {@link KeyedAggregator#EXCLUDED}. */
   abstract int getKeyId(long value);
+
+  /** Like {@link #getKeyId}, for a caller that asks once for each value of the leaf. */
+  int lookUpKeyId(long value) {
+    return getKeyId(value);
+  }
 
   abstract SortValue getKey(int keyId);
 
@@ -50,7 +55,9 @@ abstract sealed class TermKeys {
     OfNumbers(FieldValues values, Aggregation.Terms definition) {
       this.values = values;
       // An unmapped field has no values, and no type by which the lists could be parsed.
-      boolean selectsAll = values.format().equals(ValueFormat.UNMAPPED) || (definition.include() == null && definition.exclude().isEmpty());
+      boolean selectsAll =
+          values.format().equals(ValueFormat.UNMAPPED)
+              || (definition.include() == null && definition.exclude().isEmpty());
       this.selector = selectsAll ? null : createSelector(definition, values::encodeValue);
     }
 
@@ -76,7 +83,9 @@ abstract sealed class TermKeys {
 
   private static final class OfKeywords extends TermKeys {
     private final Predicate<BytesRef> selector;
-    private final BytesRefHash terms = new BytesRefHash();
+    private final ByteStringTable terms = new ByteStringTable();
+    private final BytesRef leftTerm = new BytesRef();
+    private final BytesRef rightTerm = new BytesRef();
     private ValueReader.@Nullable OfKeywords reader;
 
     /** By ordinal of the current leaf, the id plus 2, or 0 until it is known. */
@@ -96,10 +105,10 @@ abstract sealed class TermKeys {
     int getKeyId(long value) {
       int ordinal = (int) value;
       if (idsByOrdinal.length == 0) {
-        idsByOrdinal = new int[requireNonNull(reader).getOrdinalCount()];
+        idsByOrdinal = new int[requireNonNull(reader).getIdCount()];
       }
       if (idsByOrdinal[ordinal] == 0) {
-        idsByOrdinal[ordinal] = lookUpId(ordinal) + 2;
+        idsByOrdinal[ordinal] = lookUpKeyId(ordinal) + 2;
       }
       return idsByOrdinal[ordinal] - 2;
     }
@@ -111,16 +120,15 @@ abstract sealed class TermKeys {
 
     @Override
     int compareKeys(int leftId, int rightId) {
-      return terms.get(leftId, new BytesRef()).compareTo(terms.get(rightId, new BytesRef()));
+      return terms.get(leftId, leftTerm).compareTo(terms.get(rightId, rightTerm));
     }
 
-    private int lookUpId(int ordinal) {
-      BytesRef term = requireNonNull(reader).getTerm(ordinal);
-      if (!selector.test(term)) {
-        return KeyedAggregator.EXCLUDED;
-      }
-      int id = terms.add(term);
-      return id >= 0 ? id : ~id;
+    @Override
+    int lookUpKeyId(long value) {
+      BytesRef term = requireNonNull(reader).getTerm((int) value, leftTerm);
+      return selector.test(term)
+          ? terms.add(term.bytes, term.offset, term.length)
+          : KeyedAggregator.EXCLUDED;
     }
   }
 }

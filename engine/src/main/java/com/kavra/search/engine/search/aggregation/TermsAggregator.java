@@ -17,6 +17,9 @@ final class TermsAggregator extends KeyedAggregator {
   private final Aggregation.Terms definition;
   private final TermKeys keys;
 
+  /** By term id of the current leaf, the documents of parent 0 that are not yet in a bucket. */
+  private int[] leafCounts = new int[0];
+
   /** The key ids of the terms of all live documents, if empty buckets are shown. */
   private final BitSet liveKeyIds = new BitSet(0);
 
@@ -28,8 +31,44 @@ final class TermsAggregator extends KeyedAggregator {
 
   @Override
   void startLeaf(LeafBinder binder) {
+    addLeafCounts();
     super.startLeaf(binder);
     keys.startLeaf(reader);
+  }
+
+  /** A plain facet is counted by the leaf's term ids, and keyed once for each term that occurs. */
+  @Override
+  void collect(int[] documents, int[] parents, int count, Scratch scratch) {
+    if (parents != AggregationSet.ROOT_PARENTS
+        || !children.isEmpty()
+        || !(reader instanceof ValueReader.OfKeywords keywords)) {
+      super.collect(documents, parents, count, scratch);
+      return;
+    }
+    if (leafCounts.length == 0) {
+      leafCounts = new int[keywords.getIdCount()];
+    }
+    int[] counts = leafCounts;
+    reader.readValues(
+        documents,
+        parents,
+        count,
+        scratch,
+        (_, _, ids, idCount) -> {
+          for (int i = 0; i < idCount; i++) {
+            counts[(int) ids[i]]++;
+          }
+        });
+  }
+
+  private void addLeafCounts() {
+    for (int id = 0; id < leafCounts.length; id++) {
+      int keyId = leafCounts[id] == 0 ? EXCLUDED : keys.lookUpKeyId(id);
+      if (keyId != EXCLUDED) {
+        addDocCount(getOrCreateBucket(0, keyId), leafCounts[id]);
+      }
+    }
+    leafCounts = new int[0];
   }
 
   @Override
@@ -65,6 +104,7 @@ final class TermsAggregator extends KeyedAggregator {
 
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
+    addLeafCounts();
     liveKeyIds.stream().forEach(keyId -> getOrCreateBucket(parent, keyId));
     IntArrayList buckets = listBuckets(parent);
     boolean isOrderKnown =

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.aggregation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
@@ -19,22 +20,20 @@ abstract sealed class ValueReader {
   final void readValues(
       int[] documents, int[] parents, int count, Scratch scratch, FieldValues.Consumer consumer) {
     long[] values = scratch.borrowLongs();
-    if (gatherSingleValues(documents, count, values)) {
+    if (gatherSingleValues(documents, count, values, scratch)) {
       consumer.accept(documents, parents, values, count);
     } else {
       RowBatch rows = new RowBatch(scratch, consumer);
-      for (int i = 0; i < count; i++) {
-        addRows(documents[i], parents[i], rows);
-      }
+      addRows(documents, parents, count, rows, scratch);
       rows.finish();
     }
     scratch.release(values);
   }
 
   /** Fills {@code values} and returns true if each document has exactly one value. */
-  abstract boolean gatherSingleValues(int[] documents, int count, long[] values);
+  abstract boolean gatherSingleValues(int[] documents, int count, long[] values, Scratch scratch);
 
-  abstract void addRows(int document, int parent, RowBatch rows);
+  abstract void addRows(int[] documents, int[] parents, int count, RowBatch rows, Scratch scratch);
 
   /** The encoded values of a numeric field, duplicates included. */
   static final class OfColumn extends ValueReader {
@@ -49,7 +48,7 @@ abstract sealed class ValueReader {
     }
 
     @Override
-    boolean gatherSingleValues(int[] documents, int count, long[] values) {
+    boolean gatherSingleValues(int[] documents, int count, long[] values, Scratch scratch) {
       if (column == null || column.isMultiValued()) {
         return false;
       }
@@ -63,7 +62,13 @@ abstract sealed class ValueReader {
     }
 
     @Override
-    void addRows(int document, int parent, RowBatch rows) {
+    void addRows(int[] documents, int[] parents, int count, RowBatch rows, Scratch scratch) {
+      for (int i = 0; i < count; i++) {
+        addDocumentRows(documents[i], parents[i], rows);
+      }
+    }
+
+    private void addDocumentRows(int document, int parent, RowBatch rows) {
       int valueCount = column == null ? 0 : column.getValueCount(document);
       for (int i = 0; column != null && i < valueCount; i++) {
         rows.addRow(document, parent, column.getValue(document, i));
@@ -74,47 +79,59 @@ abstract sealed class ValueReader {
     }
   }
 
-  /** The ordinals of a keyword field. The {@code missing} value has the ordinal after the last. */
+  /** The term ids of a keyword field. The {@code missing} value has the id after the last. */
   static final class OfKeywords extends ValueReader {
-    private final KeywordOrdinals ordinals;
+    private final TermIds termIds;
+    private final int termCount;
     private final @Nullable BytesRef missingTerm;
+    private final @Nullable KeywordOrdinals multipleValues;
 
-    OfKeywords(KeywordOrdinals ordinals, @Nullable BytesRef missingTerm) {
-      this.ordinals = ordinals;
+    OfKeywords(TermIds termIds, @Nullable BytesRef missingTerm) {
+      this.termIds = termIds;
+      this.termCount = termIds.getTermCount();
       this.missingTerm = missingTerm;
+      this.multipleValues =
+          termIds instanceof KeywordOrdinals ordinals && ordinals.isMultiValued() ? ordinals : null;
     }
 
-    int getOrdinalCount() {
-      return ordinals.getTermCount() + 1;
+    int getIdCount() {
+      return termCount + 1;
     }
 
-    BytesRef getTerm(int ordinal) {
-      return ordinal < ordinals.getTermCount()
-          ? ordinals.getTerm(ordinal)
-          : requireNonNull(missingTerm);
+    BytesRef getTerm(int id, BytesRef result) {
+      return id < termCount ? termIds.getTerm(id, result) : requireNonNull(missingTerm);
     }
 
     @Override
-    boolean gatherSingleValues(int[] documents, int count, long[] values) {
-      if (ordinals.isMultiValued()) {
+    boolean gatherSingleValues(int[] documents, int count, long[] values, Scratch scratch) {
+      if (multipleValues != null) {
         return false;
       }
+      int[] ids = scratch.borrowInts();
+      termIds.gatherIds(documents, count, ids);
       int signBits = 0;
       for (int i = 0; i < count; i++) {
-        int ordinal = ordinals.getOrdinal(documents[i], /* isHighest= */ true);
-        values[i] = ordinal;
-        signBits |= ordinal;
+        values[i] = ids[i];
+        signBits |= ids[i];
       }
+      scratch.release(ids);
       return signBits >= 0;
     }
 
     @Override
-    void addRows(int document, int parent, RowBatch rows) {
-      if (ordinals.getOrdinal(document, /* isHighest= */ true) != KeywordOrdinals.NONE) {
-        ordinals.visitOrdinals(document, ordinal -> rows.addRow(document, parent, ordinal));
-      } else if (missingTerm != null) {
-        rows.addRow(document, parent, ordinals.getTermCount());
+    void addRows(int[] documents, int[] parents, int count, RowBatch rows, Scratch scratch) {
+      int[] ids = scratch.borrowInts();
+      termIds.gatherIds(documents, count, ids);
+      for (int i = 0; i < count; i++) {
+        int document = documents[i];
+        int parent = parents[i];
+        if (multipleValues != null && ids[i] != TermIds.NONE) {
+          multipleValues.visitOrdinals(document, ordinal -> rows.addRow(document, parent, ordinal));
+        } else if (ids[i] != TermIds.NONE || missingTerm != null) {
+          rows.addRow(document, parent, ids[i] != TermIds.NONE ? ids[i] : termCount);
+        }
       }
+      scratch.release(ids);
     }
   }
 }

@@ -10,6 +10,8 @@ final class CacheEntry {
   final CacheKey<?> key;
   final LeafValue value;
   final long memoryBytes;
+  final EntryList.Link ageLink = new EntryList.Link(this);
+  final EntryList.Link scopeLink = new EntryList.Link(this);
 
   /** Updated without synchronization: a lost update only makes eviction less accurate. */
   private int useCount;

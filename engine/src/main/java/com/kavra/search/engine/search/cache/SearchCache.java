@@ -1,17 +1,14 @@
 package com.kavra.search.engine.search.cache;
 
-import java.util.HashSet;
 
-
-import java.util.Arrays;
-import com.kavra.search.engine.CacheScope;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.CacheScope;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A node's cache of {@link LeafValue}s, bounded by bytes. Thread-safe; a lookup takes no lock and
@@ -32,7 +29,7 @@ public final class SearchCache {
   /** A ranking costs several searches to compute, so it waits for this many requests. */
   private static final int REQUESTS_BEFORE_ADMISSION = 4;
 
-  private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final int ENTRY_OVERHEAD_BYTES = 320;
 
   /** Bounds the time of one insertion. Past it, entries are evicted whatever their use count. */
   private static final int MAX_SECOND_CHANCES = 4096;
@@ -46,11 +43,12 @@ public final class SearchCache {
   private final LookupCounter rankingLookups = new LookupCounter();
 
   /** Each array is immutable. Written under this cache's lock. */
-  private final ConcurrentHashMap<CacheKey<?>, CacheEntry[]> entriesByKey = new ConcurrentHashMap<>();
+  private final ConcurrentHashMap<CacheKey<?>, CacheEntry[]> entriesByKey =
+      new ConcurrentHashMap<>();
 
   // Guarded by this.
-  private final IdentityHashMap<CacheScope, Set<CacheEntry>> entriesByScope = new IdentityHashMap<>();
-  private final LinkedHashSet<CacheEntry> oldestFirst = new LinkedHashSet<>();
+  private final IdentityHashMap<CacheScope, EntryList> entriesByScope = new IdentityHashMap<>();
+  private final EntryList oldestFirst = new EntryList();
   private long usedBytes;
   private long evictionCount;
 
@@ -61,7 +59,13 @@ public final class SearchCache {
    * @param rankingHitCount the lookups of a text's ranking that found it
    */
   public record Statistics(
-      long hitCount, long missCount, long rankingHitCount, long rankingMissCount, long evictionCount, long usedBytes, long capacityBytes) {}
+      long hitCount,
+      long missCount,
+      long rankingHitCount,
+      long rankingMissCount,
+      long evictionCount,
+      long usedBytes,
+      long capacityBytes) {}
 
   private record LookupCounter(LongAdder hits, LongAdder misses) {
     LookupCounter() {
@@ -81,10 +85,10 @@ public final class SearchCache {
     this.repeats = new RepeatDetector(Math.clamp(capacityBytes / 4096, 64, 1 << 17));
   }
 
-  /** Creates a cache of {@link #CAPACITY_PROPERTY} bytes, by default an eighth of the heap. */
+  /** Creates a cache of {@link #CAPACITY_PROPERTY} bytes, by default a sixth of the heap. */
   public static SearchCache createDefault() {
     return new SearchCache(
-        Long.getLong(CAPACITY_PROPERTY, Runtime.getRuntime().maxMemory() / 8),
+        Long.getLong(CAPACITY_PROPERTY, Runtime.getRuntime().maxMemory() / 6),
         Boolean.parseBoolean(System.getProperty(RANKINGS_PROPERTY, "true")));
   }
 
@@ -111,13 +115,15 @@ public final class SearchCache {
 
   /** Counts a request for a missing ranking, and returns whether it is now worth computing. */
   boolean recordRequest(CacheScope scope, CacheKey<?> key) {
-    return admitsRankings && repeats.recordRequest(31 * key.hashCode() + scope.hashCode(), REQUESTS_BEFORE_ADMISSION);
+    return admitsRankings
+        && repeats.recordRequest(31 * key.hashCode() + scope.hashCode(), REQUESTS_BEFORE_ADMISSION);
   }
 
   /** Adds a value. The caller retains a snapshot that has the leaf of {@code scope}. */
   <V extends LeafValue> void put(CacheScope scope, CacheKey<V> key, V value) {
     long memoryBytes = ENTRY_OVERHEAD_BYTES + key.getMemoryBytes() + value.getMemoryBytes();
-    if (memoryBytes <= capacityBytes / 2 && insert(new CacheEntry(scope, key, value, memoryBytes))) {
+    if (memoryBytes <= capacityBytes / 2
+        && insert(new CacheEntry(scope, key, value, memoryBytes))) {
       scope.addCloseListener(() -> removeScope(scope));
     }
   }
@@ -126,9 +132,9 @@ public final class SearchCache {
   private synchronized boolean insert(CacheEntry entry) {
     int secondChanceCount = 0;
     while (usedBytes + entry.memoryBytes > capacityBytes) {
-      CacheEntry oldest = oldestFirst.getFirst();
+      CacheEntry oldest = requireNonNull(oldestFirst.getFirst());
       if (oldest.ageByOneUse() && secondChanceCount++ < MAX_SECOND_CHANCES) {
-        oldestFirst.addLast(oldest);
+        oldestFirst.addLast(oldest.ageLink);
       } else {
         remove(oldest);
         evictionCount++;
@@ -143,31 +149,35 @@ public final class SearchCache {
     CacheEntry[] entries = Arrays.copyOf(siblings, siblings.length + 1);
     entries[siblings.length] = entry;
     entriesByKey.put(entry.key, entries);
-    oldestFirst.addLast(entry);
+    oldestFirst.addLast(entry.ageLink);
     usedBytes += entry.memoryBytes;
     boolean isNewScope = !entriesByScope.containsKey(entry.scope);
-    entriesByScope.computeIfAbsent(entry.scope, _ -> new HashSet<>()).add(entry);
+    entriesByScope.computeIfAbsent(entry.scope, _ -> new EntryList()).addLast(entry.scopeLink);
     return isNewScope;
   }
 
   private void removeScope(CacheScope scope) {
-    // Locks for each entry, so that a large scope does not block insertions.
-    detachScope(scope).forEach(this::remove);
-  }
-
-  private synchronized Set<CacheEntry> detachScope(CacheScope scope) {
-    return requireNonNull(entriesByScope.remove(scope));
-  }
-
-  private synchronized void remove(CacheEntry entry) {
-    if (!oldestFirst.remove(entry)) {
-      return;
+    boolean hasMore = true;
+    while (hasMore) {
+      // Locks for each entry, so that a large scope does not block insertions.
+      hasMore = removeOneEntry(scope);
     }
+  }
+
+  private synchronized boolean removeOneEntry(CacheScope scope) {
+    CacheEntry entry = requireNonNull(entriesByScope.get(scope)).getFirst();
+    if (entry == null) {
+      entriesByScope.remove(scope);
+    } else {
+      remove(entry);
+    }
+    return entry != null;
+  }
+
+  private void remove(CacheEntry entry) {
+    entry.ageLink.unlink();
+    entry.scopeLink.unlink();
     usedBytes -= entry.memoryBytes;
-    Set<CacheEntry> scopeEntries = entriesByScope.get(entry.scope);
-    if (scopeEntries != null) {
-      scopeEntries.remove(entry);
-    }
     CacheEntry[] entries = findEntries(entry.key);
     if (entries.length == 1) {
       entriesByKey.remove(entry.key);

@@ -42,10 +42,7 @@ final class DenseDocumentSet extends DocumentSet {
   }
 
   @Override
- public int touch() { return bitmap.length + wordRanks.length; }
-
- @Override
- public int retain(int[] documents, int count, Scratch scratch) {
+  public int retain(int[] documents, int count, Scratch scratch) {
     int keptCount = 0;
     for (int i = 0; i < count; i++) {
       int document = documents[i];

@@ -52,7 +52,8 @@ public abstract sealed class DocumentSet extends Matcher
   }
 
   /**
-   * Returns a view of the first {@code maxDocument} bits of {@code bitmap}, of which {@code size} are set.
+   * Returns a view of the first {@code maxDocument} bits of {@code bitmap}, of which {@code size}
+   * are set.
    *
    * @param wordRanks for each non-zero word, the number of bits that are set before it
    */
@@ -70,9 +71,6 @@ public abstract sealed class DocumentSet extends Matcher
   }
 
   public abstract long getMemoryBytes();
-
- /** Loads the start of the set's arrays. The result has no meaning. */
- public abstract int touch();
 
   /**
    * Finds the members of a batch, and returns their number.

@@ -68,10 +68,7 @@ final class SparseDocumentSet extends DocumentSet {
   }
 
   @Override
- public int touch() { return members.length + cells.length + wordRanks.length; }
-
- @Override
- public int retain(int[] documents, int count, Scratch scratch) {
+  public int retain(int[] documents, int count, Scratch scratch) {
     int candidateCount = 0;
     for (int i = 0; i < count; i++) {
       int document = documents[i];

@@ -1,18 +1,19 @@
 package com.kavra.search.engine.search.postings;
 
-import org.apache.lucene.util.ArrayUtil;
-import java.util.Arrays;
-import com.kavra.search.engine.search.cache.CacheKey;
-import org.apache.lucene.search.DocIdSetIterator;
-import com.kavra.search.engine.search.match.DocumentSet;
-import com.kavra.search.engine.FieldLengths;
-import java.io.IOException;
-import com.kavra.search.engine.Leaf;
-import com.kavra.search.engine.search.cache.LeafValue;
-import com.kavra.search.engine.search.match.Matcher;
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.index.PostingsEnum;
 import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.cache.CacheKey;
+import com.kavra.search.engine.search.cache.LeafValue;
+import com.kavra.search.engine.search.match.DocumentSet;
+import com.kavra.search.engine.search.match.Matcher;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The postings of a frequent term in the buffer chunk that is still growing. Each search decodes
@@ -59,7 +60,8 @@ final class GrowingPostings implements LeafValue {
   }
 
   /** Returns the postings in {@code leaf}, or null if a frequency does not fit an impact. */
-  synchronized @Nullable Postings getPostings(PostingsKey.SingleTerm term, Leaf leaf) throws IOException {
+  synchronized @Nullable Postings getPostings(PostingsKey.SingleTerm term, Leaf leaf)
+      throws IOException {
     int maxDocument = leaf.getMaxDocument();
     if (maxDocument > decodedDocumentCount && !hasUnpackableFrequency) {
       decodeNewDocuments(term, leaf);
@@ -70,12 +72,12 @@ final class GrowingPostings implements LeafValue {
     int visibleSize = size;
     if (maxDocument < decodedDocumentCount) {
       int wordIndex = maxDocument >>> 6;
-      visibleSize = wordRanks[wordIndex] + Long.bitCount(bitmap[wordIndex] & ((1L << maxDocument) - 1));
+      visibleSize =
+          wordRanks[wordIndex] + Long.bitCount(bitmap[wordIndex] & ((1L << maxDocument) - 1));
     }
     return new Postings(
         DocumentSet.fromBitmap(bitmap, wordRanks, visibleSize, maxDocument),
-        impacts,
-        null,
+        new Impacts.Packed(impacts),
         ImpactTiers.withBoundOnly(maxSaturation, averageLength));
   }
 
@@ -105,9 +107,10 @@ final class GrowingPostings implements LeafValue {
   }
 
   private void appendImpact(int frequency, int norm) {
-    hasUnpackableFrequency |= frequency > Postings.MAX_PACKED_FREQUENCY;
+    hasUnpackableFrequency |= frequency > Impacts.MAX_PACKED_FREQUENCY;
     impacts = ArrayUtil.grow(impacts, size + 1);
     impacts[size] = (char) (frequency << 8 | norm);
-    maxSaturation = Math.max(maxSaturation, frequency * Bm25.computeInverseNorm(norm, averageLength));
+    maxSaturation =
+        Math.max(maxSaturation, frequency * Bm25.computeInverseNorm(norm, averageLength));
   }
 }

@@ -1,25 +1,29 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.search.match.DocumentSet;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds {@link ImpactTiers} in two passes: one that quantizes and counts scores, and one that
- * distributes the documents. Not thread-safe.
+ * Builds packed impacts and their {@link ImpactTiers} in two passes: one that looks up lengths and
+ * counts quantized scores, and one that distributes the documents. Not thread-safe.
  */
 final class ImpactTiersBuilder {
   /** Shorter postings are cheap to score completely. */
-  private static final int MIN_POSTINGS_SIZE = 256;
+  static final int MIN_TIERED_SIZE = 256;
 
   private static final int LEVEL_COUNT = 256;
   private static final int FIRST_TIER_SIZE = 32;
   private static final int TIER_GROWTH_FACTOR = 3;
 
   /** The tiers hold at most one document in this many. */
-  private static final int INVERSE_MAX_SHARE = 4;
+  private static final int INVERSE_MAX_SHARE = 5;
 
+  private final FieldLengths lengths;
   private final float averageLength;
+  private final char[] impacts;
   private final byte[] levels;
   private final int[] levelSizes;
   private final float[] levelMaxima;
@@ -27,23 +31,27 @@ final class ImpactTiersBuilder {
   private @Nullable ImpactTiers tiers;
   private int minTieredLevel = LEVEL_COUNT;
 
-  ImpactTiersBuilder(int size, float averageLength) {
-    boolean isTiered = size >= MIN_POSTINGS_SIZE;
+  ImpactTiersBuilder(int size, FieldLengths lengths, float averageLength) {
+    boolean isTiered = size >= MIN_TIERED_SIZE;
+    this.lengths = lengths;
     this.averageLength = averageLength;
+    this.impacts = new char[size];
     this.levels = new byte[isTiered ? size : 0];
     this.levelSizes = new int[isTiered ? LEVEL_COUNT : 0];
     this.levelMaxima = new float[levelSizes.length];
   }
 
   /** The first pass. */
-  void countRange(char[] impacts, float @Nullable [] exactFrequencies, int start, int end) {
-    if (levels.length == 0 && exactFrequencies == null) {
-      boundRange(impacts, start, end);
-      return;
+  void countRange(int[] documents, byte[] frequencies, int start, int end) {
+    // A loop of its own, so that its cache misses overlap.
+    for (int rank = start; rank < end; rank++) {
+      impacts[rank] = (char) lengths.get(documents[rank]);
     }
     for (int rank = start; rank < end; rank++) {
-      float frequency = exactFrequencies == null ? impacts[rank] >>> 8 : exactFrequencies[rank];
-      float saturation = frequency * Bm25.computeInverseNorm(impacts[rank] & 0xFF, averageLength);
+      int frequency = Byte.toUnsignedInt(frequencies[rank]);
+      int norm = Bm25.encodeLength(impacts[rank]);
+      impacts[rank] = (char) (frequency << 8 | norm);
+      float saturation = frequency * Bm25.computeInverseNorm(norm, averageLength);
       if (saturation > maxSaturation) {
         maxSaturation = saturation;
       }
@@ -58,26 +66,9 @@ final class ImpactTiersBuilder {
     }
   }
 
-  /** Raises the bound without a division for each document. */
-  private void boundRange(char[] impacts, int start, int end) {
-    // Frequency 1 is bounded apart, since the highest frequency is seldom in the shortest field.
-    int maxImpact = 0;
-    int minNorm = 0xFF;
-    int minRepeatedNorm = 0xFF;
-    for (int rank = start; rank < end; rank++) {
-      int impact = impacts[rank];
-      maxImpact = Math.max(maxImpact, impact);
-      minNorm = Math.min(minNorm, impact & 0xFF);
-      minRepeatedNorm = Math.min(minRepeatedNorm, (impact | (impact - 0x200) >> 31) & 0xFF);
-    }
-    float single = Bm25.computeInverseNorm(minNorm, averageLength);
-    float repeated = (maxImpact >>> 8) * Bm25.computeInverseNorm(minRepeatedNorm, averageLength);
-    maxSaturation = Math.max(maxSaturation, Math.max(single, repeated));
-  }
-
   /** The second pass. */
   void distributeRange(int[] documents, int start, int end) {
-    int[] tierDocuments = build().documents();
+    int[] tierDocuments = getTiers().documents();
     for (int rank = start; rank < end && tierDocuments.length > 0; rank++) {
       int level = Byte.toUnsignedInt(levels[rank]);
       if (level >= minTieredLevel) {
@@ -86,8 +77,12 @@ final class ImpactTiersBuilder {
     }
   }
 
-  /** Returns the tiers, whose documents are complete after the second pass. */
-  ImpactTiers build() {
+  /** Returns the postings of {@code documents}, after both passes. */
+  Postings build(DocumentSet documents) {
+    return new Postings(documents, new Impacts.Packed(impacts), getTiers());
+  }
+
+  private ImpactTiers getTiers() {
     if (tiers == null) {
       tiers =
           levels.length == 0

@@ -1,9 +1,8 @@
 package com.kavra.search.engine.search.postings;
 
-import com.kavra.search.engine.search.cache.LeafContext;
-
-import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.TermIds;
+import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.cache.LeafValue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -20,19 +19,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The values of a keyword field in one leaf, by document. An ordinal is the rank of a term among
  * the leaf's terms. Immutable.
+ *
+ * <p>As {@link TermIds}, it is valid only if it is not {@linkplain #isMultiValued multi-valued}.
  */
-public final class KeywordOrdinals implements LeafValue {
-  /** What {@link #getOrdinal} returns for a document without a value. */
-  public static final int NONE = -1;
-
+public final class KeywordOrdinals implements LeafValue, TermIds {
   private static final KeywordOrdinals EMPTY =
-      new KeywordOrdinals(new byte[0], new int[] {0}, new int[0], new int[0]);
+      new KeywordOrdinals(new byte[0], new int[] {0}, new int[0], new int[0], 0);
 
   private final byte[] termBytes;
   private final int[] termStarts;
 
-  /** By document: 0 for no value, 1 plus the only ordinal, or the complement of a list index. */
-  private final int[] entries;
+  /**
+   * Each document's entry in {@code 2^entryShift} bits: 0 for no value, 1 plus the only ordinal, or
+   * the complement of a list index. Narrow entries keep more of a facet in the processor's caches.
+   */
+  private final int[] packedEntries;
+
+  private final int entryShift;
 
   /** List nodes of two elements: an ordinal, and the entry for the document's lower ordinals. */
   private final int[] listNodes;
@@ -41,7 +44,7 @@ public final class KeywordOrdinals implements LeafValue {
   public record Key(String field) implements LeafKey<KeywordOrdinals> {
     @Override
     public Loader<KeywordOrdinals> createLoader(LeafContext context) throws IOException {
- Leaf leaf = context.getLeaf();
+      Leaf leaf = context.getLeaf();
       Terms terms = leaf.getTerms(field);
       return terms == null ? () -> EMPTY : new Inverter(terms.iterator(), leaf.getMaxDocument());
     }
@@ -57,34 +60,47 @@ public final class KeywordOrdinals implements LeafValue {
     }
   }
 
-  private KeywordOrdinals(byte[] termBytes, int[] termStarts, int[] entries, int[] listNodes) {
+  private KeywordOrdinals(
+      byte[] termBytes, int[] termStarts, int[] packedEntries, int[] listNodes, int entryShift) {
     this.termBytes = termBytes;
     this.termStarts = termStarts;
-    this.entries = entries;
+    this.packedEntries = packedEntries;
     this.listNodes = listNodes;
-  }
-
-  public int getTermCount() {
-    return termStarts.length - 1;
+    this.entryShift = entryShift;
   }
 
   public boolean isMultiValued() {
     return listNodes.length > 0;
   }
 
-  /** Returns a view of the term with {@code ordinal}. */
-  public BytesRef getTerm(int ordinal) {
-    int start = termStarts[ordinal];
-    return new BytesRef(termBytes, start, termStarts[ordinal + 1] - start);
+  @Override
+  public int getTermCount() {
+    return termStarts.length - 1;
+  }
+
+  @Override
+  public BytesRef getTerm(int ordinal, BytesRef result) {
+    result.bytes = termBytes;
+    result.offset = termStarts[ordinal];
+    result.length = termStarts[ordinal + 1] - result.offset;
+    return result;
+  }
+
+  @Override
+  public void gatherIds(int[] documents, int count, int[] ids) {
+    for (int i = 0; i < count; i++) {
+      ids[i] = getEntry(documents[i]) - 1;
+    }
   }
 
   /** Returns the ordinal of {@code term}, or the complement of its insertion point. */
   public int findOrdinal(BytesRef term) {
+    BytesRef candidate = new BytesRef();
     int low = 0;
     int high = getTermCount() - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      int order = getTerm(middle).compareTo(term);
+      int order = getTerm(middle, candidate).compareTo(term);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -98,7 +114,7 @@ public final class KeywordOrdinals implements LeafValue {
 
   /** Returns the highest or lowest ordinal of {@code document}, or {@link #NONE}. */
   public int getOrdinal(int document, boolean isHighest) {
-    int entry = document < entries.length ? entries[document] : 0;
+    int entry = getEntry(document);
     if (entry < 0 && isHighest) {
       return listNodes[~entry];
     }
@@ -110,7 +126,7 @@ public final class KeywordOrdinals implements LeafValue {
 
   /** Passes the distinct ordinals of {@code document} to {@code consumer}, in descending order. */
   public void visitOrdinals(int document, IntConsumer consumer) {
-    int entry = document < entries.length ? entries[document] : 0;
+    int entry = getEntry(document);
     for (; entry < 0; entry = listNodes[~entry + 1]) {
       consumer.accept(listNodes[~entry]);
     }
@@ -122,13 +138,22 @@ public final class KeywordOrdinals implements LeafValue {
   @Override
   public long getMemoryBytes() {
     return termBytes.length
-        + ((long) termStarts.length + entries.length + listNodes.length) * Integer.BYTES;
+        + ((long) termStarts.length + packedEntries.length + listNodes.length) * Integer.BYTES;
   }
 
-  /** Reads every posting of the field once. */
+  private int getEntry(int document) {
+    int index = document >>> (5 - entryShift);
+    // Shifts count modulo 32.
+    return index < packedEntries.length
+        ? packedEntries[index] >>> (document << entryShift) & -1 >>> -(1 << entryShift)
+        : 0;
+  }
+
+  /** Reads every posting of the field once, then packs the entries. */
   private static final class Inverter implements LeafKey.Loader<KeywordOrdinals> {
     private static final int POSTINGS_PER_STEP = 8192;
     private static final int POSTINGS_PER_TERM = 32;
+    private static final int PACKED_ENTRIES_PER_STEP = 65_536;
 
     private final TermsEnum termsEnum;
     private final int[] entries;
@@ -136,6 +161,8 @@ public final class KeywordOrdinals implements LeafValue {
     private final IntArrayList termStarts = IntArrayList.of(0);
     private final IntArrayList listNodes = new IntArrayList();
     private @Nullable PostingsEnum postings;
+    private @Nullable KeywordOrdinals result;
+    private int packedCount;
 
     Inverter(TermsEnum termsEnum, int maxDocument) {
       this.termsEnum = termsEnum;
@@ -144,6 +171,21 @@ public final class KeywordOrdinals implements LeafValue {
 
     @Override
     public @Nullable KeywordOrdinals advance() throws IOException {
+      if (result == null) {
+        result = readPostings() ? createUnfilledResult() : null;
+        return null;
+      }
+      int end = Math.min(entries.length, packedCount + PACKED_ENTRIES_PER_STEP);
+      for (int document = packedCount; document < end; document++) {
+        result.packedEntries[document >>> (5 - result.entryShift)] |=
+            entries[document] << (document << result.entryShift);
+      }
+      packedCount = end;
+      return end == entries.length ? result : null;
+    }
+
+    /** Reads some postings, and returns whether they were the last. */
+    private boolean readPostings() throws IOException {
       int budget = POSTINGS_PER_STEP;
       while (budget-- > 0) {
         int document = postings == null ? DocIdSetIterator.NO_MORE_DOCS : postings.nextDoc();
@@ -153,15 +195,14 @@ public final class KeywordOrdinals implements LeafValue {
         }
         BytesRef term = termsEnum.next();
         if (term == null) {
-          return new KeywordOrdinals(
-              termBytes.bytes(), termStarts.toIntArray(), entries, listNodes.toIntArray());
+          return true;
         }
         termBytes.append(term);
         termStarts.add(termBytes.length());
         postings = termsEnum.postings(postings, PostingsEnum.NONE);
         budget -= POSTINGS_PER_TERM;
       }
-      return null;
+      return false;
     }
 
     private void addOrdinal(int document, int ordinal) {
@@ -172,6 +213,20 @@ public final class KeywordOrdinals implements LeafValue {
         listNodes.add(entries[document]);
         entries[document] = ~(listNodes.size() - 2);
       }
+    }
+
+    private KeywordOrdinals createUnfilledResult() {
+      int entryBits =
+          listNodes.isEmpty()
+              ? Integer.SIZE - Integer.numberOfLeadingZeros(termStarts.size())
+              : Integer.SIZE;
+      int entryShift = Integer.SIZE - Integer.numberOfLeadingZeros(entryBits - 1);
+      return new KeywordOrdinals(
+          termBytes.bytes(),
+          termStarts.toIntArray(),
+          new int[(entries.length >>> (5 - entryShift)) + 1],
+          listNodes.toIntArray(),
+          entryShift);
     }
   }
 }

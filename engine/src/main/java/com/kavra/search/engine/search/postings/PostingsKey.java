@@ -1,10 +1,7 @@
 package com.kavra.search.engine.search.postings;
 
-import com.kavra.search.engine.search.cache.LeafContext;
-import org.jspecify.annotations.Nullable;
-
-import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
 import java.io.IOException;
 import java.util.List;
@@ -12,6 +9,7 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** Defines the {@link Postings} of one field in any leaf. */
 public sealed interface PostingsKey extends LeafKey<Postings> {
@@ -34,7 +32,9 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     @Nullable PostingsEnum openPostings(Leaf leaf) throws IOException {
       Terms terms = leaf.getTerms(field);
       TermsEnum termsEnum = terms == null ? TermsEnum.EMPTY : terms.iterator();
-      return termsEnum.seekExact(new BytesRef(term)) ? termsEnum.postings(null, PostingsEnum.FREQS) : null;
+      return termsEnum.seekExact(new BytesRef(term))
+          ? termsEnum.postings(null, PostingsEnum.FREQS)
+          : null;
     }
 
     @Override
@@ -47,7 +47,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   record TermUnion(String field, TermPattern pattern) implements PostingsKey {
     @Override
     public Loader<Postings> createLoader(LeafContext context) throws IOException {
- Leaf leaf = context.getLeaf();
+      Leaf leaf = context.getLeaf();
       Terms terms = leaf.getTerms(field);
       return terms == null
           ? this::getEmptyValue
@@ -64,7 +64,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   record TermSum(String field, TermPattern pattern) implements PostingsKey {
     @Override
     public Loader<Postings> createLoader(LeafContext context) throws IOException {
- Leaf leaf = context.getLeaf();
+      Leaf leaf = context.getLeaf();
       Terms terms = leaf.getTerms(field);
       if (terms == null) {
         return this::getEmptyValue;
@@ -74,7 +74,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
               pattern.openCursor(terms),
               term -> PostingsReader.forPostings(term.postings(null, PostingsEnum.FREQS)),
               leaf.getMaxDocument());
-      return PostingsLoader.forTextField(reader, 0, context, field);
+      return new PostingsLoader(reader, 0, context, field, /* isScored= */ true);
     }
 
     @Override
@@ -102,12 +102,16 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
 
     @Override
     public Loader<Postings> createLoader(LeafContext context) throws IOException {
- Leaf leaf = context.getLeaf();
+      Leaf leaf = context.getLeaf();
       Terms terms = leaf.getTerms(field);
       return terms == null
           ? this::getEmptyValue
-          : PostingsLoader.forTextField(
-              PhraseReader.open(this, terms, leaf.getMaxDocument()), 0, context, field);
+          : new PostingsLoader(
+              PhraseReader.open(this, terms, leaf.getMaxDocument()),
+              0,
+              context,
+              field,
+              /* isScored= */ true);
     }
 
     @Override

@@ -1,13 +1,11 @@
 package com.kavra.search.engine.search.postings;
 
-import com.kavra.search.engine.search.cache.LeafContext;
-
 import static java.util.Objects.requireNonNull;
 
-import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.match.DocumentSet;
 import java.io.IOException;
@@ -16,22 +14,29 @@ import org.apache.lucene.search.DocAndFloatFeatureBuffer;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Builds {@link Postings} from a reader, in three resumable passes. Not thread-safe. */
+/**
+ * Builds {@link Postings} from a reader, in resumable passes. Not thread-safe.
+ *
+ * <p>Postings of a short field, such as a title, get packed impacts and tiers. Those of a long
+ * field are many times more, and are seldom what decides a ranking, so they get frequencies alone.
+ */
 final class PostingsLoader implements LeafKey.Loader<Postings> {
-  private static final int BATCHES_PER_STEP = 16;
+  private static final int BATCHES_PER_STEP = 32;
   private static final int DOCUMENTS_PER_STEP = 8192;
-  
+
+  /** The highest average token count of a short field. */
+  private static final float MAX_SHORT_FIELD_LENGTH = 40;
 
   private final PostingsReader reader;
-  private final int maxDocument;
+  private final Leaf leaf;
   private final @Nullable FieldLengths lengths;
   private final float averageLength;
-  private final boolean isTiered;
   private final DocAndFloatFeatureBuffer batch = new DocAndFloatFeatureBuffer();
 
   private int[] documents;
-  private char[] impacts;
+  private byte[] frequencies;
   private float @Nullable [] exactFrequencies;
+  private float maxFrequency;
   private int size;
 
   private DocumentSet.@Nullable Builder setBuilder;
@@ -39,34 +44,20 @@ final class PostingsLoader implements LeafKey.Loader<Postings> {
   private int indexedCount;
   private int distributedCount;
 
-  /**
-   * Creates a loader.
-   *
-   * @param lengths null for postings without scores
-   * @param isTiered whether to build tiers, which pay only if the postings are used again
-   */
+  /** Creates a loader of postings in {@code field}, with scores if {@code isScored}. */
   PostingsLoader(
       PostingsReader reader,
       int expectedSize,
-      int maxDocument,
-      @Nullable FieldLengths lengths,
-      float averageLength,
-      boolean isTiered) {
-    this.isTiered = isTiered;
+      LeafContext context,
+      String field,
+      boolean isScored) {
     this.reader = reader;
-    this.maxDocument = maxDocument;
-    this.lengths = lengths;
-    this.averageLength = averageLength;
+    this.leaf = context.getLeaf();
+    this.lengths = isScored ? requireNonNull(leaf.getFieldLengths(field)) : null;
+    this.averageLength = isScored ? getAverageLength(context, field) : 1;
     // One spare element lets a sparse set keep this array.
     this.documents = new int[expectedSize + 1];
-    this.impacts = new char[lengths == null ? 0 : expectedSize];
-  }
-
-  /** Returns a loader of scored postings in a text field. */
-  static PostingsLoader forTextField(
-      PostingsReader reader, int expectedSize, LeafContext context, String field) {
-    Leaf leaf = context.getLeaf();
-    return new PostingsLoader(reader, expectedSize, leaf.getMaxDocument(), requireNonNull(leaf.getFieldLengths(field)), getAverageLength(context, field), /* isTiered= */ !leaf.isGrowing());
+    this.frequencies = new byte[isScored ? expectedSize : 0];
   }
 
   /** Returns the shard's average length of {@code field}, which is near the cluster's. */
@@ -77,7 +68,7 @@ final class PostingsLoader implements LeafKey.Loader<Postings> {
 
   @Override
   public @Nullable Postings advance() throws IOException {
-    if (setBuilder == null || tiersBuilder == null) {
+    if (setBuilder == null) {
       for (int i = 0; reader.readBatch(batch); i++) {
         appendBatch();
         if (i == BATCHES_PER_STEP) {
@@ -87,70 +78,81 @@ final class PostingsLoader implements LeafKey.Loader<Postings> {
       if (size == 0) {
         return Postings.EMPTY;
       }
-      setBuilder = DocumentSet.createBuilder(documents, size, maxDocument);
-      tiersBuilder = new ImpactTiersBuilder(isTiered ? size : 0, averageLength);
-    }
-    if (indexedCount < size) {
-      int end = Math.min(size, indexedCount + DOCUMENTS_PER_STEP);
-      setBuilder.addRange(indexedCount, end);
-      if (lengths != null) {
-        tiersBuilder.countRange(impacts, exactFrequencies, indexedCount, end);
+      setBuilder = DocumentSet.createBuilder(documents, size, leaf.getMaxDocument());
+      boolean isPacked =
+          size < ImpactTiersBuilder.MIN_TIERED_SIZE || averageLength <= MAX_SHORT_FIELD_LENGTH;
+      if (lengths != null && exactFrequencies == null && isPacked) {
+        tiersBuilder = new ImpactTiersBuilder(size, lengths, averageLength);
       }
-      indexedCount = end;
     }
+    int end = Math.min(size, indexedCount + DOCUMENTS_PER_STEP);
+    setBuilder.addRange(indexedCount, end);
+    if (tiersBuilder != null && indexedCount < size) {
+      tiersBuilder.countRange(documents, frequencies, indexedCount, end);
+    }
+    indexedCount = end;
     if (indexedCount < size) {
       return null;
     }
-    if (lengths == null) {
-      return Postings.withoutScores(setBuilder.build());
+    if (tiersBuilder == null) {
+      return buildWithoutTiers(setBuilder.build());
     }
-    int end = Math.min(size, distributedCount + 4 * DOCUMENTS_PER_STEP);
+    end = Math.min(size, distributedCount + 4 * DOCUMENTS_PER_STEP);
     tiersBuilder.distributeRange(documents, distributedCount, end);
     distributedCount = end;
-    if (distributedCount < size) {
-      return null;
+    return distributedCount < size ? null : tiersBuilder.build(setBuilder.build());
+  }
+
+  private Postings buildWithoutTiers(DocumentSet set) {
+    if (lengths == null) {
+      return Postings.withoutScores(set);
     }
-    return new Postings(
-        setBuilder.build(),
-        impacts.length == size ? impacts : Arrays.copyOf(impacts, size),
-        exactFrequencies,
-        tiersBuilder.build());
+    Impacts impacts =
+        exactFrequencies != null
+            ? new Impacts.ExactFrequencies(exactFrequencies, lengths)
+            : new Impacts.Frequencies(
+                frequencies.length == size ? frequencies : Arrays.copyOf(frequencies, size),
+                lengths);
+    float maxSaturation = maxFrequency * Bm25.computeInverseNorm(0, averageLength);
+    return new Postings(set, impacts, ImpactTiers.withBoundOnly(maxSaturation, averageLength));
   }
 
   private void appendBatch() {
     if (batch.size == 0) {
       return;
     }
-    int newSize = size + batch.size;
-    documents = ArrayUtil.grow(documents, newSize + 1);
+    documents = ArrayUtil.grow(documents, size + batch.size + 1);
     System.arraycopy(batch.docs, 0, documents, size, batch.size);
     if (lengths != null) {
-      impacts = ArrayUtil.grow(impacts, newSize);
-      // A loop of its own, so that its cache misses overlap.
-      for (int rank = size; rank < newSize; rank++) {
-        impacts[rank] = (char) lengths.get(documents[rank]);
-      }
-      boolean isPackedExactly = exactFrequencies == null;
-      for (int i = 0; i < batch.size; i++) {
-        int packedFrequency = Math.min((int) batch.features[i], Postings.MAX_PACKED_FREQUENCY);
-        isPackedExactly &= packedFrequency == batch.features[i];
-        impacts[size + i] = (char) (packedFrequency << 8 | Bm25.encodeLength(impacts[size + i]));
-      }
-      if (!isPackedExactly) {
-        appendExactFrequencies();
-      }
+      appendFrequencies(batch.features, batch.size);
     }
-    size = newSize;
+    size += batch.size;
   }
 
-  private void appendExactFrequencies() {
-    if (exactFrequencies == null) {
-      exactFrequencies = new float[impacts.length];
+  private void appendFrequencies(float[] values, int count) {
+    frequencies = ArrayUtil.grow(frequencies, size + count);
+    int maxBits = 0;
+    int differingBits = 0;
+    // Integer operations only, which are faster than conversions. Adding 2^23 rounds a float and
+    // leaves the result in its low bits, and positive floats are ordered as their bits are.
+    for (int i = 0; i < count; i++) {
+      float shifted = values[i] + 0x1p23f;
+      frequencies[size + i] = (byte) Float.floatToRawIntBits(shifted);
+      maxBits = Math.max(maxBits, Float.floatToRawIntBits(values[i]));
+      differingBits |=
+          Float.floatToRawIntBits(shifted - 0x1p23f) ^ Float.floatToRawIntBits(values[i]);
+    }
+    maxFrequency = Math.max(maxFrequency, Float.intBitsToFloat(maxBits));
+    if (exactFrequencies == null
+        && (differingBits != 0 || maxFrequency > Impacts.MAX_PACKED_FREQUENCY)) {
+      exactFrequencies = new float[frequencies.length];
       for (int rank = 0; rank < size; rank++) {
-        exactFrequencies[rank] = impacts[rank] >>> 8;
+        exactFrequencies[rank] = Byte.toUnsignedInt(frequencies[rank]);
       }
     }
-    exactFrequencies = ArrayUtil.grow(exactFrequencies, size + batch.size);
-    System.arraycopy(batch.features, 0, exactFrequencies, size, batch.size);
+    if (exactFrequencies != null) {
+      exactFrequencies = ArrayUtil.grow(exactFrequencies, size + count);
+      System.arraycopy(values, 0, exactFrequencies, size, count);
+    }
   }
 }

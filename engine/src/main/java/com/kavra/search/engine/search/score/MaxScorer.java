@@ -14,10 +14,17 @@ public final class MaxScorer extends Scorer {
   private final Scorer[] clauses;
   private final float tieBreaker;
 
+  /** The bounds before any tier was taken, which hold for every document. */
+  private final float[] initialBounds;
+
   private MaxScorer(Scorer[] clauses, float tieBreaker) {
     super(Disjunction.unite(listMatchers(clauses)));
     this.clauses = clauses;
     this.tieBreaker = tieBreaker;
+    this.initialBounds = new float[clauses.length];
+    for (int i = 0; i < clauses.length; i++) {
+      initialBounds[i] = clauses[i].getUpperBound();
+    }
   }
 
   /** Returns the scorer of a {@code dis_max} query. */
@@ -37,6 +44,10 @@ public final class MaxScorer extends Scorer {
     clauses[0].score(documents, count, scores, scratch);
     Arrays.fill(otherSums, 0, count, 0);
     for (int clauseIndex = 1; clauseIndex < clauses.length; clauseIndex++) {
+      if (tieBreaker == 0) {
+        raiseScores(clauseIndex, documents, count, scores, clauseScores, scratch);
+        continue;
+      }
       clauses[clauseIndex].score(documents, count, clauseScores, scratch);
       for (int i = 0; i < count; i++) {
         otherSums[i] += Math.max(0, Math.min(scores[i], clauseScores[i]));
@@ -48,6 +59,33 @@ public final class MaxScorer extends Scorer {
     }
     scratch.release(otherSums);
     scratch.release(clauseScores);
+  }
+
+  /** Scores with a clause only the documents whose score it could raise. */
+  private void raiseScores(
+      int clauseIndex,
+      int[] documents,
+      int count,
+      float[] scores,
+      float[] clauseScores,
+      Scratch scratch) {
+    int[] indexes = scratch.borrowInts();
+    int[] candidates = scratch.borrowInts();
+    float bound = initialBounds[clauseIndex];
+    int candidateCount = 0;
+    for (int i = 0; i < count; i++) {
+      indexes[candidateCount] = i;
+      candidates[candidateCount] = documents[i];
+      candidateCount += Float.floatToRawIntBits(scores[i] - bound) >>> 31;
+    }
+    if (candidateCount > 0) {
+      clauses[clauseIndex].score(candidates, candidateCount, clauseScores, scratch);
+    }
+    for (int i = 0; i < candidateCount; i++) {
+      scores[indexes[i]] = Math.max(scores[indexes[i]], clauseScores[i]);
+    }
+    scratch.release(candidates);
+    scratch.release(indexes);
   }
 
   @Override

@@ -33,13 +33,20 @@ public final class TermScorer extends Scorer {
     int[] batchIndexes = scratch.borrowInts();
     int[] ranks = scratch.borrowInts();
     int matchCount = postings.documents().findRanks(documents, count, batchIndexes, ranks);
+    int[] matches = scratch.borrowInts();
+    float[] saturations = scratch.borrowFloats();
+    for (int i = 0; i < matchCount; i++) {
+      matches[i] = documents[batchIndexes[i]];
+    }
+    postings.impacts().computeSaturations(matches, ranks, matchCount, bm25, saturations);
     if (matchCount < count) {
       Arrays.fill(scores, 0, count, NO_MATCH);
     }
     for (int i = 0; i < matchCount; i++) {
-      scores[batchIndexes[i]] =
-          Bm25.computeScore(weight, postings.computeSaturation(ranks[i], bm25));
+      scores[batchIndexes[i]] = Bm25.computeScore(weight, saturations[i]);
     }
+    scratch.release(saturations);
+    scratch.release(matches);
     scratch.release(ranks);
     scratch.release(batchIndexes);
   }

@@ -63,7 +63,7 @@ record KeywordSortColumn(SortKey.Field key) implements SortColumn {
       int ordinal = ordinals.getOrdinal(document, usesMaximum);
       return ordinal == KeywordOrdinals.NONE
           ? missingValue
-          : new SortValue.OfString(ordinals.getTerm(ordinal).utf8ToString());
+          : new SortValue.OfString(ordinals.getTerm(ordinal, new BytesRef()).utf8ToString());
     }
 
     @Override
