@@ -32,8 +32,14 @@ public final class TestCluster implements AutoCloseable {
   /** Starts nodes whose configuration includes {@code nodeProperties}. */
   public static TestCluster start(Path directory, int nodeCount, Map<String, String> nodeProperties)
       throws IOException {
-    var settings =
-        new LocalClusterSettings(findBasePort(nodeCount), "1g", List.of(), nodeProperties);
+    return start(directory, nodeCount, nodeProperties, findBasePort(nodeCount));
+  }
+
+  /** Starts nodes on given ports, for a data directory that remembers its node's address. */
+  public static TestCluster start(
+      Path directory, int nodeCount, Map<String, String> nodeProperties, int basePort)
+      throws IOException {
+    var settings = new LocalClusterSettings(basePort, "1g", List.of(), nodeProperties);
     var testCluster = new TestCluster(LocalCluster.configure(directory, settings));
     testCluster.cluster.start(nodeCount);
     return testCluster;

@@ -25,18 +25,23 @@ public final class LeafColumns {
   private final VersionedArray revisions;
 
   private volatile @Nullable MutableColumn[] columnsByOrdinal = new MutableColumn[0];
-  private final int expectedDocumentCount;
+  private final int columnCapacity;
   private int liveCount;
   private int tombstoneCount;
 
-  /** Creates empty columns. {@code expectedDocumentCount} is 0 if it is not known. */
-  public LeafColumns(UndoLog undoLog, int expectedDocumentCount) {
+  /** Creates empty columns that grow as documents are added. */
+  public LeafColumns(UndoLog undoLog) {
+    this(undoLog, 0, 0);
+  }
+
+  /** Creates empty columns for {@code documentCount} documents, of which the first have values. */
+  public LeafColumns(UndoLog undoLog, int documentCount, int liveDocumentLimit) {
     this.undoLog = undoLog;
-    this.expectedDocumentCount = expectedDocumentCount;
+    this.columnCapacity = liveDocumentLimit;
     liveDocuments = new VersionedBits(undoLog);
     tombstones = new VersionedBits(undoLog);
     revisions = new VersionedArray(undoLog, MutableColumn.BLOCK_SHIFT, 0);
-    revisions.ensureCapacity(Math.multiplyExact(expectedDocumentCount, 2));
+    revisions.ensureCapacity(Math.multiplyExact(documentCount, 2));
   }
 
   public DocumentStatus getStatus(int document, long version) {
@@ -126,7 +131,7 @@ public final class LeafColumns {
     MutableColumn column = getColumn(fieldOrdinal);
     if (column == null) {
       column = new MutableColumn(undoLog);
-      column.ensureCapacity(expectedDocumentCount);
+      column.ensureCapacity(columnCapacity);
       @Nullable MutableColumn[] columns =
           Arrays.copyOf(columnsByOrdinal, Math.max(getOrdinalLimit(), fieldOrdinal + 1));
       columns[fieldOrdinal] = column;
@@ -198,7 +203,7 @@ public final class LeafColumns {
   /** Inverts {@link #writeTo}. */
   public static LeafColumns readFrom(DataInput input, UndoLog undoLog) throws IOException {
     int documentCount = input.readVInt();
-    LeafColumns columns = new LeafColumns(undoLog, documentCount);
+    LeafColumns columns = new LeafColumns(undoLog);
     columns.liveCount = columns.liveDocuments.readFrom(input, documentCount);
     columns.tombstoneCount = columns.tombstones.readFrom(input, documentCount);
     VersionedArrayCodec.read(input, columns.revisions);

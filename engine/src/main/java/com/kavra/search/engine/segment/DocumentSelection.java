@@ -62,7 +62,7 @@ public final class DocumentSelection {
 
   /** Returns the columns of the new segment as of {@code version}. */
   public LeafColumns copyColumns(UndoLog undoLog, long version) {
-    LeafColumns columns = new LeafColumns(undoLog, documentCount);
+    LeafColumns columns = new LeafColumns(undoLog, documentCount, liveDocumentLimit);
     for (Input input : inputs) {
       columns.addDocuments(input.columns, version, input.documentMap);
     }

@@ -77,7 +77,7 @@ final class LeafSet {
       growingLeaf =
           new OpenLeaf(
               new BufferChunk(context.workingDirectory(), context.settings().maxTailTokenCount()),
-              new LeafColumns(context.undoLog(), 0),
+              new LeafColumns(context.undoLog()),
               IntSet.of(),
               context.backgroundExecutor());
       leaves.add(growingLeaf);
@@ -101,7 +101,8 @@ final class LeafSet {
     uncheckedBytes += addedBytes;
     if (uncheckedBytes >= MEMORY_CHECK_INTERVAL_BYTES) {
       uncheckedBytes = 0;
-      isFull |= chunk.getMemoryBytes() >= (long) (scale * (double) settings.chunkBytes());
+      isFull |=
+          getGrowingLeaf().getMemoryBytes() >= (long) (scale * (double) settings.chunkBytes());
     }
     if (isFull) {
       context.analysisQueue().finishTasks();
@@ -137,7 +138,7 @@ final class LeafSet {
     for (OpenLeaf leaf : leaves) {
       if (leaf.isBuffered() && leaf != growingLeaf) {
         frozenDocumentCount += leaf.getContent().getDocumentCount();
-        frozenBytes += leaf.getContent().getMemoryBytes() + leaf.getColumns().getMemoryBytes();
+        frozenBytes += leaf.getMemoryBytes();
       }
     }
   }

@@ -65,6 +65,10 @@ final class OpenLeaf implements CacheScope {
     return content instanceof BufferChunk;
   }
 
+  long getMemoryBytes() {
+    return content.getMemoryBytes() + columns.getMemoryBytes();
+  }
+
   /** Returns the number of live documents and tombstones. */
   int getCurrentCount() {
     return columns.getLiveCount() + columns.getTombstoneCount();

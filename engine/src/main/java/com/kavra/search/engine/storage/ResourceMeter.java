@@ -84,12 +84,12 @@ final class ResourceMeter {
       diskBytes += leaf.getContent().getDiskBytes();
       if (!leaf.isBuffered()) {
         segmentCount++;
-        columnBytes += leaf.getColumns().getMemoryBytes();
+        columnBytes += leaf.getMemoryBytes();
         continue;
       }
       bufferDocumentCount += leaf.getContent().getDocumentCount();
       if (leaves.isGrowing(leaf)) {
-        bufferBytes += leaf.getContent().getMemoryBytes() + leaf.getColumns().getMemoryBytes();
+        bufferBytes += leaf.getMemoryBytes();
       } else if (oldestFrozen == null) {
         oldestFrozen = leaf;
       }

@@ -1,0 +1,60 @@
+package com.kavra.search.acceptance.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.acceptance.storage.StoredFormatFixture.Answer;
+import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.cli.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Starts a node on the data directory of every stored format version. If this fails, the change
+ * cannot read existing data: keep reading the old format, and add a fixture for the new one with
+ * {@link StoredFormatGeneratorIT}. Never regenerate the fixture of a released version.
+ */
+final class StoredFormatIT {
+  static List<String> listVersions() throws IOException {
+    try (Stream<Path> directories = Files.list(StoredFormatFixture.ROOT)) {
+      return directories.map(path -> path.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listVersions")
+  void oldDataGivesTheSameAnswersAndTakesWrites(String version, @TempDir Path directory)
+      throws IOException {
+    StoredFormatFixture fixture =
+        new StoredFormatFixture(StoredFormatFixture.ROOT.resolve(version));
+    try (TestCluster cluster = StoredFormatFixture.startNode(directory)) {
+      LocalNode node = cluster.getNode(0);
+      node.kill();
+      MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+      fixture.extractData(node.getDataDirectory());
+      cluster.getLocalCluster().start(1);
+      RestClient client = node.getClient();
+
+      for (Answer expected : fixture.readAnswers()) {
+        assertThat(Answer.fetch(client, expected.path(), expected.body())).isEqualTo(expected);
+      }
+
+      long version7 = client.get("/listings/_doc/7").requireSuccess().path("_version").asLong();
+      JsonNode updated =
+          client.post("/listings/_update/7", "{\"doc\":{\"title\":\"upgraded\"}}").requireSuccess();
+      assertThat(updated.path("_version").asLong()).isEqualTo(version7 + 1);
+      String query = "{\"query\":{\"match\":{\"title\":\"upgraded\"}}}";
+      assertThat(client.post("/listings/_count", query).requireSuccess().path("count").asInt())
+          .isEqualTo(1);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+# Source store
+
+## Problem
+
+A search returns 10 to 50 sources of about 1 KB from random positions. Lucene's stored fields compress blocks of many documents, so a hit decodes several KB that nobody asked for. Uncompressed sources are cheapest to read, but 1,020 bytes of source and about 400 of index would exceed OpenSearch's disk use.
+
+## Choice
+
+Each record is compressed alone with a dictionary of words that the shard learns at its first flush. A piece (punctuation, then a word) becomes a 16-bit code, and decoding it is a 16-byte copy. Segments share the dictionary, so a merge copies records without decoding them.
+
+LZ4 or Zstandard with a dictionary would be the library answer. Neither was measured here. LZ4 spends 3 bytes on a match and sees only 64 KB of dictionary, which saves little on short words, and Zstandard adds an entropy stage and a native call to every hit. The coder is about 250 lines.
+
+## What a fetch costs
+
+One thread, uniformly random hits, CPU time a hit. The machine was shared, and repeated runs differed by 20%.
+
+| Version | Listings | µs a hit |
+|---|---|---|
+| First version: 65,280 codes, a branch for literal runs | 500,000 | 2.6 |
+| Decoder with no unpredictable branch | 500,000 | 3.3 |
+| Files written in 2 MiB blocks (journal/storage-speed.md) | 500,000 | 2.7 |
+| Rows and records of a page prefetched | 500,000 | 2.7 |
+
+We guessed wrong twice. Removing the branch and prefetching gained nothing that this machine could show. The profile put half of the time on loads from the dictionary itself: its 1 MiB did not stay in a 1 MiB second-level cache beside a search's postings.
+
+So the lever was the dictionary's size. `kavra bench engine --listings 600000`, rounds 2 and 3, three processes at the same time:
+
+| Codes | Table | Fetch, µs a search | Query in the same rounds, µs | Disk, bytes a listing |
+|---|---|---|---|---|
+| 65,536 | 1 MiB | 53, 53 | 101, 90 | 890 |
+| 16,384 | 256 KiB | 29, 43 | 82, 94 | 1,040 |
+| 4,096 | 64 KiB | 33, 29 | 102, 87 | 1,180 |
+
+We chose 16,384. The benchmark's vocabulary is 250,000 nonsense words with a flat distribution, which is a hard case for a word dictionary.
+
+## Updated values
+
+A record starts with the offset and length of each column value in its JSON. A column update leaves the record alone, and a read splices in the values whose format says that they changed (journal/columns.md). A partial update of other fields is merged on bytes too, so nothing is ever parsed into a tree and printed again.
+
+## A bug that the profile found
+
+Training grew its array of counts with fastutil's `size(n)`, which allocates exactly n elements. That made it quadratic: 11% of all flush and merge time in a run of 2M listings, from a single call.
