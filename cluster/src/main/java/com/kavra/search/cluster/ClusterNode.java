@@ -77,12 +77,6 @@ public final class ClusterNode {
             resources.engineFactory(),
             resources.fileExecutor(),
             settings.shard());
-    MoveService.start(
-        shardService,
-        shardClient,
-        transport,
-        replication.getFileTransfer(),
-        resources.fileExecutor());
     writeCoordinator =
         new WriteCoordinator(
             transport,
@@ -102,6 +96,13 @@ public final class ClusterNode {
                 resources.searcher(),
                 createRandom.get()),
             shardService::findReplica);
+    MoveService.start(
+        shardService,
+        shardClient,
+        transport,
+        replication.getFileTransfer(),
+        resources.fileExecutor(),
+        searchService.getReplay()::replaySearches);
 
     replicas = new LocalReplicas(environment, resources.executors(), metadataReplica, shardService);
     controllerService =

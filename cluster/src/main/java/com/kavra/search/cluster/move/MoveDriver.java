@@ -3,6 +3,7 @@ package com.kavra.search.cluster.move;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
@@ -43,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * ABORTED                source: Reclaim
  * any, abort requested   target: Abort
  * NOT_STARTED            export, download, then target: Import
- * IMPORTING              target: ApplyChanges until the rest fits one batch,
+ * IMPORTING              warm-up, target: ApplyChanges until the rest fits one batch,
  *                        then source: Fence, then target: Activate
  * </pre>
  *
@@ -57,6 +58,9 @@ final class MoveDriver {
   /** Bounds the time for which one batch occupies either writer thread, and so the cutover. */
   private static final int MAX_CHANGE_BATCH_BYTES = 128 << 10;
 
+  /** The first searches of a smaller partition are cheap enough without a warm-up. */
+  private static final long WARM_UP_THRESHOLD_BYTES = 64 << 20;
+
   private final ShardReplica source;
   private final MoveContext context;
   private final OutgoingMove outgoing;
@@ -68,6 +72,7 @@ final class MoveDriver {
   private long targetSequenceNumber;
   private long fenceStartNanos;
   private boolean isImported;
+  private boolean isWarmedUp;
   private boolean wasCaughtUp;
   private boolean isFenceQuorumApplied;
   private boolean isStopped;
@@ -128,6 +133,9 @@ final class MoveDriver {
         discardExport();
         if (outgoing.isAbortRequested()) {
           sendToTarget(new ShardCommand.Abort(move));
+        } else if (!isWarmedUp && copiedBytes >= WARM_UP_THRESHOLD_BYTES) {
+          isWarmedUp = true;
+          continueAfter(warmUpTarget(), _ -> chooseStep(state));
         } else {
           sendChanges(state);
         }
@@ -173,6 +181,22 @@ final class MoveDriver {
     } else {
       scheduleCopyPoll(current);
     }
+  }
+
+  /** Never fails: a replica that misses its warm-up is only slower at first. */
+  private CompletableFuture<Void> warmUpTarget() {
+    Leader leader = context.shardClient().getLeaderDirectory().findCachedLeader(target.shardId());
+    WarmUpMessage.Request request = new WarmUpMessage.Request(target.shardId(), move.partition());
+    return CompletableFuture.allOf(
+        (leader == null ? target.replicas() : leader.voters())
+            .stream()
+                .map(
+                    voter ->
+                        context
+                            .transport()
+                            .send(voter, WarmUpMessage.TYPE, request, WarmUpMessage.TIME_LIMIT)
+                            .exceptionally(_ -> false))
+                .toArray(CompletableFuture<?>[]::new));
   }
 
   private void sendChanges(TargetState state) {

@@ -7,6 +7,7 @@ import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.cluster.search.get.GetService;
 import com.kavra.search.cluster.search.query.QueryMetrics;
 import com.kavra.search.cluster.search.query.QueryService;
+import com.kavra.search.cluster.search.query.SearchReplay;
 import com.kavra.search.cluster.search.query.SearchResponse;
 import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
@@ -60,6 +61,10 @@ public final class SearchService implements SearchCoordinator {
   @Override
   public CompletableFuture<List<GetResult>> getDocuments(List<GetRequest> requests) {
     return gets.getDocuments(requests);
+  }
+
+  public SearchReplay getReplay() {
+    return queries.getReplay();
   }
 
   public IndexingControl getIndexingControl() {

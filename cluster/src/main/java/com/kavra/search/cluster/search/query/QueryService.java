@@ -25,6 +25,7 @@ public final class QueryService {
   private final ReadDispatcher dispatcher;
   private final StatisticsService statistics;
   private final ExpensiveAdmission admission;
+  private final SearchReplay replay;
   private final QueryMetrics simpleMetrics = new QueryMetrics();
   private final QueryMetrics expensiveMetrics = new QueryMetrics();
 
@@ -36,6 +37,7 @@ public final class QueryService {
     this.environment = environment;
     this.dispatcher = dispatcher;
     this.statistics = statistics;
+    replay = new SearchReplay(environment);
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
     server.register(QueryMessages.QUERY, new QueryHandler());
     environment
@@ -75,6 +77,10 @@ public final class QueryService {
 
   public QueryMetrics getMetrics(SearchClass searchClass) {
     return searchClass == SearchClass.SIMPLE ? simpleMetrics : expensiveMetrics;
+  }
+
+  public SearchReplay getReplay() {
+    return replay;
   }
 
   SearchEnvironment getEnvironment() {

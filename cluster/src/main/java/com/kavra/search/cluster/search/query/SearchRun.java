@@ -143,6 +143,12 @@ final class SearchRun {
   private QueryRequest createRequest(SearchedIndex index, long[] values, boolean coversPlan) {
     SearchClass searchClass = search.getSearchClass();
     boolean shortLease = searchClass == SearchClass.SIMPLE && options.runNumber() == 1;
+    if (shortLease) {
+      search
+          .getService()
+          .getReplay()
+          .recordSearch(index.plan().index(), search.getSearch().json(), values);
+    }
     return new QueryRequest(
         search.getSearch().json(),
         search.getNowMillis(),
