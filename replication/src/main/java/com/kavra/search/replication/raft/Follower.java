@@ -176,8 +176,7 @@ final class Follower implements Role {
               reportedIndex,
               outline.getTerm(reportedIndex),
               rejectedIndex,
-              retryIndex,
-              isAdmitted));
+              retryIndex, isAdmitted, store.isDiskAlmostFull()));
     }
   }
 }

@@ -1,5 +1,7 @@
 package com.kavra.search.replication.raft;
 
+import java.util.Comparator;
+
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * at a time, so that any two configurations in use share a majority.
  */
 final class Leader implements Role {
-  private static final long FREE_SPACE_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
+  
   private static final int MAX_PENDING_READS = 4096;
 
   private record PendingRead(long round, long readIndex, CompletableFuture<Long> future) {}
@@ -48,7 +50,7 @@ final class Leader implements Role {
   private final Map<NodeId, Replicator> replicators = new TreeMap<>();
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
   private long round;
-  private long nextFreeSpaceCheckNanos;
+  
   private @Nullable VoterChange voterChange;
   private @Nullable Transfer transfer;
 
@@ -59,7 +61,7 @@ final class Leader implements Role {
     this.outline = store.getOutline();
     this.term = member.getTerm();
     this.firstIndexOfTerm = outline.getLastIndex() + 1;
-    this.nextFreeSpaceCheckNanos = context.getMonotonicNanos();
+    
   }
 
   @Override
@@ -156,7 +158,7 @@ final class Leader implements Role {
       throw createRefusal(Reason.INVALID, "cannot hand over to " + target + ", which is no voter");
     }
     long nowNanos = context.getMonotonicNanos();
-    if (voterChange != null || transfer != null || !isInContact(replicator, nowNanos)) {
+    if (!canHandOverTo(replicator, nowNanos)) {
       throw createRefusal(Reason.BUSY, "cannot hand over to " + target + " now");
     }
     CompletableFuture<Void> future = new CompletableFuture<>();
@@ -192,9 +194,11 @@ final class Leader implements Role {
     }
     sendHeartbeats();
     expireOperations(nowNanos, 2 * contactTimeoutNanos);
-    if (nowNanos - nextFreeSpaceCheckNanos >= 0) {
-      nextFreeSpaceCheckNanos = nowNanos + FREE_SPACE_CHECK_NANOS;
-      store.checkFreeSpace();
+    if (store.isDiskAlmostFull()) {
+      replicators.values().stream()
+          .filter(replicator -> canHandOverTo(replicator, nowNanos))
+          .max(Comparator.comparingLong(Replicator::getMatchIndex))
+          .ifPresent(replicator -> transferLeadership(replicator.getFollower()));
     }
     // All groups of a node use the same instants, so their heartbeats share wake-ups and writes.
     long intervalNanos = context.settings().heartbeatInterval().toNanos();
@@ -287,8 +291,7 @@ final class Leader implements Role {
     }
   }
 
-  private boolean isInContact(Replicator replicator, long nowNanos) {
-    return nowNanos - replicator.getLastContactNanos() < context.getElectionTimeoutNanos() / 2;
+  private boolean canHandOverTo(Replicator replicator, long nowNanos) { return voterChange == null && transfer == null && !replicator.isDiskAlmostFull() && nowNanos - replicator.getLastContactNanos() < context.getElectionTimeoutNanos() / 2;
   }
 
   private boolean hasContactWithMajority(long nowNanos, long timeoutNanos) {

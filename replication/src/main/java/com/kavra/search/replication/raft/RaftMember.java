@@ -33,7 +33,9 @@ import org.slf4j.LoggerFactory;
 final class RaftMember implements LogStore.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
 
-  private final RaftContext context;
+  private static final long FREE_SPACE_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
+
+private final RaftContext context;
   private final LogStore store;
   private final LogListener listener;
   private final long startNanos;
@@ -43,6 +45,7 @@ final class RaftMember implements LogStore.Listener {
   private long commitIndex;
   private @Nullable NodeId leaderNode;
   private long announcedTerm;
+private long nextFreeSpaceCheckNanos;
   private @Nullable ScheduledTask timer;
   private boolean isVoteResponsePending;
   private boolean isInstallingCheckpoint;
@@ -52,7 +55,8 @@ final class RaftMember implements LogStore.Listener {
     this.store = store;
     this.listener = listener;
     this.startNanos = context.getMonotonicNanos();
-    this.commitIndex = checkpointIndex;
+    this.nextFreeSpaceCheckNanos = startNanos;
+this.commitIndex = checkpointIndex;
     this.role = new Follower(this, null);
   }
 
@@ -217,7 +221,7 @@ final class RaftMember implements LogStore.Listener {
     }
     if (header.term() < getTerm()) {
       long none = AppendResponse.NONE;
-      context.sendMessage(sender, new AppendResponse(getTerm(), 0, 0, 0, none, none, false));
+      context.sendMessage(sender, new AppendResponse(getTerm(), 0, 0, 0, none, none, false, false));
       return;
     }
     if (header.term() == getTerm() && role instanceof Leader) {
@@ -291,8 +295,13 @@ final class RaftMember implements LogStore.Listener {
   }
 
   private void runTimer() {
+    long nowNanos = context.getMonotonicNanos();
+    if (nowNanos - nextFreeSpaceCheckNanos >= 0) {
+      nextFreeSpaceCheckNanos = nowNanos + FREE_SPACE_CHECK_NANOS;
+      store.checkFreeSpace();
+    }
     Role timedRole = role;
-    long delayNanos = timedRole.onTimer(context.getMonotonicNanos());
+    long delayNanos = timedRole.onTimer(nowNanos);
     if (role == timedRole) { // Otherwise the new role has set its own timer.
       if (timer != null) {
         timer.cancel();

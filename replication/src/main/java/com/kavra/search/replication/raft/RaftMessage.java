@@ -74,8 +74,7 @@ sealed interface RaftMessage {
       long matchIndex,
       long matchTerm,
       long rejectedIndex,
-      long retryIndex,
-      boolean isAdmitted)
+      long retryIndex, boolean isAdmitted, boolean isDiskAlmostFull)
       implements RaftMessage {
     static final long NONE = -1;
   }
@@ -119,7 +118,7 @@ sealed interface RaftMessage {
               .writeVarLong(response.matchTerm)
               .writeSignedVarLong(response.rejectedIndex)
               .writeSignedVarLong(response.retryIndex)
-              .writeBoolean(response.isAdmitted);
+              .writeBoolean(response.isAdmitted).writeBoolean(response.isDiskAlmostFull);
       case VoteRequest request ->
           writer
               .writeByte(VOTE_REQUEST)
@@ -159,8 +158,7 @@ sealed interface RaftMessage {
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readSignedVarLong(),
-              reader.readSignedVarLong(),
-              reader.readBoolean());
+              reader.readSignedVarLong(), reader.readBoolean(), reader.readBoolean());
       case VOTE_REQUEST ->
           new VoteRequest(
               reader.readVarLong(),

@@ -46,6 +46,7 @@ final class Replicator {
   private boolean isProbing = true;
   private boolean isReadingDisk;
   private boolean isAdmitted;
+private boolean isDiskAlmostFull;
   private boolean isStopped;
 
   Replicator(RaftMember member, NodeId follower) {
@@ -80,7 +81,9 @@ final class Replicator {
     return isAdmitted && !isProbing && nextIndex > outline.getLastIndex();
   }
 
-  void stop() {
+  boolean isDiskAlmostFull() { return isDiskAlmostFull; }
+
+void stop() {
     isStopped = true;
   }
 
@@ -121,6 +124,7 @@ final class Replicator {
     lastContactNanos = context.getMonotonicNanos();
     acknowledgedRound = Math.max(acknowledgedRound, response.round());
     isAdmitted |= response.isAdmitted();
+isDiskAlmostFull = response.isDiskAlmostFull();
     if (response.matchIndex() < outline.getBaseIndex()
         || response.matchTerm() == outline.getTerm(response.matchIndex())) {
       matchIndex = Math.max(matchIndex, response.matchIndex());

@@ -199,7 +199,44 @@ final class GroupReplicaTest {
   }
 
   @Test
-  void replacesADeadVoter() {
+  void handsOverWhenTheLeadersDiskIsAlmostFull() {
+    leader.machine.fillDisk(8 << 10);
+    follower.machine.fillDisk(8 << 10);
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(group.waitForLeader()).isSameAs(otherFollower);
+    assertRefused(otherFollower.getGroup().transferLeadership(leader.id), Reason.BUSY);
+    assertThat(simulator.waitFor(otherFollower.append(1))).isZero();
+  }
+
+  @Test
+  void refusesWritesAndServesReadsWhileEveryDiskIsAlmostFull() {
+    group.nodes.forEach(node -> node.machine.fillDisk(8 << 10));
+    simulator.runFor(Duration.ofSeconds(5));
+    Node currentLeader = group.waitForLeader();
+    assertRefused(currentLeader.append(1), Reason.DISK_FULL);
+    simulator.waitFor(follower.getGroup().awaitReadBarrier());
+
+    group.nodes.forEach(node -> node.machine.freeDisk());
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(simulator.waitFor(group.waitForLeader().append(2))).isZero();
+  }
+
+  @Test
+  void keepsTheLogThatFollowsACheckpointWhileAPeerCopiesIt() {
+    follower.process.crash();
+    appendValues(200);
+    Hold chunks = group.network.holdMessages(it -> it.typeName().equals("files.read"));
+    follower.start();
+    simulator.waitUntil(() -> chunks.getHeldCount() > 0);
+    appendValues(300);
+    chunks.release();
+
+    simulator.waitUntil(() -> follower.stateMachine.getPublishedCount() == 500);
+    assertThat(follower.stateMachine.getInstallCount()).isOne();
+  }
+
+  @Test void replacesADeadVoter() {
     otherFollower.process.crash();
     simulator.waitFor(leader.getGroup().changeVoters(1, group.getIds(0, 1, 3)));
     follower.process.crash();
@@ -215,6 +252,12 @@ final class GroupReplicaTest {
 
     assertThat(simulator.runUntil(() -> group.findLeader().isPresent(), Duration.ofSeconds(20)))
         .isFalse();
+  }
+
+  private void appendValues(int count) {
+    for (int i = 0; i < count; i++) {
+      simulator.waitFor(leader.append(i));
+    }
   }
 
   private void assertRefused(CompletableFuture<?> future, Reason reason) {

@@ -38,7 +38,7 @@ final class SimulatedGroup {
 
     private Node(int number) {
       id = new NodeId(number);
-      machine = new SimulatedMachine(simulator, network, "host-" + number);
+      machine = new SimulatedMachine(simulator, network, "host-" + number, 4 << 20);
     }
 
     void start() {

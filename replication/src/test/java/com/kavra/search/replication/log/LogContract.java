@@ -62,10 +62,7 @@ abstract class LogContract {
   }
 
   @AfterEach
-  void stopMembers() {
-    List.copyOf(members.values()).forEach(this::stopMember);
-    environment.close();
-  }
+  void closeEnvironment() { stopAllMembers(); environment.close(); }
 
   @Test
   void appliesTheSameCommandsInOrderOnEveryMember() {
@@ -127,7 +124,7 @@ abstract class LogContract {
     appendValues(20, 10);
     waitFor(waitForLeader().group.writeCheckpoint());
     appendValues(20, 10);
-    List.copyOf(members.values()).forEach(this::stopMember);
+    stopAllMembers();
     IntStream.range(0, 3).forEach(this::startMember);
     appendValues(1, 10);
     waitUntilAllHaveEveryValue();
@@ -228,6 +225,11 @@ abstract class LogContract {
     }
     members.put(number, new Member(number, host, stateMachine, opening.join()));
     return members.get(number);
+  }
+
+  private void stopAllMembers() {
+    members.values().forEach(member -> member.group.close());
+    List.copyOf(members.values()).forEach(this::stopMember);
   }
 
   private void stopMember(Member member) {

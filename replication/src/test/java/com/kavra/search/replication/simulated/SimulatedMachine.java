@@ -1,5 +1,9 @@
 package com.kavra.search.replication.simulated;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import com.kavra.search.model.NodeId;
@@ -17,11 +21,9 @@ public final class SimulatedMachine {
           RaftSettings.DEFAULT.heartbeatInterval(),
           RaftSettings.DEFAULT.electionTimeout(),
           4096,
-          2048,
-          0);
+          2048, 16 << 10);
 
-  private static final Configuration DISK_CONFIGURATION =
-      Configuration.unix().toBuilder().setBlockSize(1024).build();
+  private static final long DEFAULT_DISK_BYTES = 1L << 30;
 
   /** What a node is built from. Valid until its process crashes. */
   public record Boot(SimulatedProcess process, Transport transport, LogFactory logFactory) {}
@@ -29,9 +31,17 @@ public final class SimulatedMachine {
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final String host;
-  private final Path dataDirectory = Jimfs.newFileSystem(DISK_CONFIGURATION).getPath("/data");
+  private final Path dataDirectory;
+private final Path fillerFile;
 
   public SimulatedMachine(Simulator simulator, SimulatedNetwork network, String host) {
+    this(simulator, network, host, DEFAULT_DISK_BYTES);
+  }
+
+  public SimulatedMachine(Simulator simulator, SimulatedNetwork network, String host, long diskBytes) {
+    Configuration disk = Configuration.unix().toBuilder().setBlockSize(1024).setMaxSize(diskBytes).build();
+    this.dataDirectory = Jimfs.newFileSystem(disk).getPath("/data");
+    this.fillerFile = dataDirectory.resolveSibling("filler");
     this.simulator = simulator;
     this.network = network;
     this.host = host;
@@ -44,6 +54,25 @@ public final class SimulatedMachine {
   /** Returns a directory that does not exist at first. */
   public Path getDataDirectory() {
     return dataDirectory;
+  }
+
+  /** Uses up the disk, except for about {@code freeBytes}, until {@link #freeDisk}. */
+  public void fillDisk(long freeBytes) {
+    try {
+      Files.deleteIfExists(fillerFile);
+      long usableBytes = Files.getFileStore(fillerFile.getRoot()).getUsableSpace();
+      Files.write(fillerFile, new byte[(int) Math.max(0, usableBytes - freeBytes)]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void freeDisk() {
+    try {
+      Files.deleteIfExists(fillerFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Starts a process that listens on {@code SimulatedNetwork.getAddress(getHost())}. */

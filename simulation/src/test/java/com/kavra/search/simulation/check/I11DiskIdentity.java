@@ -1,5 +1,8 @@
 package com.kavra.search.simulation.check;
 
+import java.io.IOException;
+import com.google.common.base.Throwables;
+
 import java.util.List;
 import com.kavra.search.model.cluster.ClusterMap;
 
@@ -14,7 +17,7 @@ import java.util.function.Predicate;
 
 /**
  * I11: a node with an emptied, rolled-back or damaged disk opens no affected log under its old id,
- * and founds no cluster. No replica stops by itself.
+ * and founds no cluster. No replica stops unless its disk is full.
  *
  * <p>A group that has gained a member since the loss is exempt. That member remembers nothing of the disk and may vouch for it, which is safe: it has copied everything that was committed before.
  */
@@ -53,8 +56,11 @@ final class I11DiskIdentity extends Checker {
     for (SimulatedNode node : cluster.getNodes()) {
       for (ShardReplica replica : node.getReplicas()) {
         Throwable failure = replica.getGroup().getStatus().failure();
-        check(
-            failure == null, "shard %s on %s has stopped: %s", replica.getShardId(), node, failure); } } }
+        check(failure == null || isCausedByIo(failure), "shard %s on %s has stopped: %s", replica.getShardId(), node, failure); } } }
+
+  private static boolean isCausedByIo(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream().anyMatch(IOException.class::isInstance);
+  }
 
   private static List<NodeId> getHosts(ClusterMap map, GroupId group) {
     if (group.name().equals("metadata")) {

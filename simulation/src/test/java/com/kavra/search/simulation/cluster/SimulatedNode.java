@@ -30,7 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class SimulatedNode {
   private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedNode.class);
 
-  private final SimulatedCluster cluster;
+  private static final long DISK_BYTES = 2 << 20;
+
+private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
   private final NodeDescription description;
   private SimulatedProcess process;
@@ -40,7 +42,7 @@ public final class SimulatedNode {
 
   SimulatedNode(SimulatedCluster cluster, String name) {
     this.cluster = cluster;
-    this.machine = new SimulatedMachine(cluster.getSimulator(), cluster.getNetwork(), name);
+    this.machine = new SimulatedMachine(cluster.getSimulator(), cluster.getNetwork(), name, DISK_BYTES);
     int port = SimulatedNetwork.getAddress(name).getPort();
     this.description = new NodeDescription(name, "default", name, port - 100, port);
   }
@@ -67,7 +69,9 @@ public final class SimulatedNode {
     return clusterNode.getMapSource().getMap();
   }
 
-  public Path getDataDirectory() {
+  public SimulatedMachine getMachine() { return machine; }
+
+public Path getDataDirectory() {
     return machine.getDataDirectory();
   }
 
@@ -123,11 +127,13 @@ public final class SimulatedNode {
 
   void start(boolean bootstrap) {
     SplittableRandom random = cluster.getSimulator().getRandom().split();
-    DataDirectory directory;
+DataDirectory directory;
     try {
       directory = DataDirectory.open(getDataDirectory(), description, bootstrap, random);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.info("{} cannot start: {}", this, e.toString());
+      cluster.getSimulator().schedule(Duration.ofSeconds(1), this::ensureRunning);
+      return;
     }
     id = directory.getNodeId();
     LOGGER.info("Starting {} as {}", this, id);

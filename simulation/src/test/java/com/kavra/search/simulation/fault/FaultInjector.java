@@ -53,7 +53,7 @@ stepFaultProbability = random.nextInt(3) * 0.03;
   public void injectFault() {
     SimulatedNode node = selectVictim();
     Duration duration = Duration.ofNanos(simulator.drawSkewedNanos(MAX_FAULT_DURATION));
-    int kind = random.nextInt(12);
+    int kind = random.nextInt(13);
     LOGGER.info("Fault {} on {} for {}", kind, node, duration);
     switch (kind) {
       case 0, 1, 2 -> crashFor(node, duration);
@@ -68,6 +68,10 @@ stepFaultProbability = random.nextInt(3) * 0.03;
       }
       case 8 -> node.getProcess().shiftWallClock(Duration.ofSeconds(random.nextInt(-120, 120)));
       case 9 -> transferLeadership(node);
+      case 11 -> {
+        node.getMachine().fillDisk(random.nextBoolean() ? 0 : random.nextInt(20_000));
+        simulator.schedule(duration.multipliedBy(2), node.getMachine()::freeDisk);
+      }
       case 10 -> {
         node.stopGracefully();
         simulator.schedule(duration, node::ensureRunning);
@@ -113,7 +117,8 @@ network.heal(); network.setMaxDelay(Duration.ofMillis(1));
     network.setLateMessages(0, Duration.ZERO);
     network.setDuplicates(0, _ -> false);
     for (SimulatedNode node : cluster.getNodes()) {
-      if (node.isStopping()) {
+      node.getMachine().freeDisk();
+if (node.isStopping()) {
         node.crash();
       }
       node.ensureRunning();
