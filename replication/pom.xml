@@ -32,6 +32,19 @@
 
   <build>
     <plugins>
+      <!-- The contract tests on real sockets mostly wait for timeouts, so they run concurrently. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled=true
+              junit.jupiter.execution.parallel.config.strategy=fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism=3
+            </configurationParameters>
+          </properties>
+        </configuration>
+      </plugin>
       <!-- Shares the simulated executor, network and log with the tests of later modules. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

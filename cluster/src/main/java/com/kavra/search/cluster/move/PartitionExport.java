@@ -51,7 +51,12 @@ final class PartitionExport {
     this.executor = source.getWriterExecutor();
     this.target = target;
     request = new StageMessage.Request(target.shardId(), id);
-    directory = source.getDirectory().getExportsDirectory().resolve(id.toString());
+    // A failed attempt with the same id may still be deleting its directory.
+    directory =
+        source
+            .getDirectory()
+            .getExportsDirectory()
+            .resolve(id + "_" + executor.getMonotonicNanos());
     schema = source.getStateMachine().getMetadata().getSchema();
     filesShared =
         source

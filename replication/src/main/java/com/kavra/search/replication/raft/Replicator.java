@@ -46,7 +46,12 @@ final class Replicator {
   private boolean isProbing = true;
   private boolean isReadingDisk;
   private boolean isAdmitted;
-private boolean isDiskAlmostFull;
+
+  /**
+   * Assumed until the first response, so that leaders with full disks do not hand over in a cycle.
+   */
+  private boolean isDiskAlmostFull = true;
+
   private boolean isStopped;
 
   Replicator(RaftMember member, NodeId follower) {
@@ -81,9 +86,11 @@ private boolean isDiskAlmostFull;
     return isAdmitted && !isProbing && nextIndex > outline.getLastIndex();
   }
 
-  boolean isDiskAlmostFull() { return isDiskAlmostFull; }
+  boolean isDiskAlmostFull() {
+    return isDiskAlmostFull;
+  }
 
-void stop() {
+  void stop() {
     isStopped = true;
   }
 
@@ -124,7 +131,7 @@ void stop() {
     lastContactNanos = context.getMonotonicNanos();
     acknowledgedRound = Math.max(acknowledgedRound, response.round());
     isAdmitted |= response.isAdmitted();
-isDiskAlmostFull = response.isDiskAlmostFull();
+    isDiskAlmostFull = response.isDiskAlmostFull();
     if (response.matchIndex() < outline.getBaseIndex()
         || response.matchTerm() == outline.getTerm(response.matchIndex())) {
       matchIndex = Math.max(matchIndex, response.matchIndex());

@@ -35,8 +35,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** What every {@link ReplicatedLog} must do, observed through the group that runs on it. */
+@Execution(ExecutionMode.CONCURRENT)
 abstract class LogContract {
   private static final List<NodeId> FOUNDERS = getIds(0, 1, 2);
   private static final int LARGE_COMMAND_BYTES = 1 << 20;
@@ -62,7 +65,10 @@ abstract class LogContract {
   }
 
   @AfterEach
-  void closeEnvironment() { stopAllMembers(); environment.close(); }
+  void closeEnvironment() {
+    stopAllMembers();
+    environment.close();
+  }
 
   @Test
   void appliesTheSameCommandsInOrderOnEveryMember() {
