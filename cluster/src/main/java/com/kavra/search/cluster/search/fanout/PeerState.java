@@ -14,7 +14,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class PeerState {
   /** A load report is ignored after this long, so that a node that was avoided is tried again. */
-  private static final long REPORT_LIFETIME_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long REPORT_LIFETIME_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final long LAG_LIFETIME_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final long RECOVERY_PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -102,7 +104,7 @@ final class PeerState {
 
   /** Records that a replica on the node was slow to pass a read barrier. */
   void markLagging(long nowNanos) {
-    lagExpiryNanos = nowNanos + REPORT_LIFETIME_NANOS;
+    lagExpiryNanos = nowNanos + LAG_LIFETIME_NANOS;
   }
 
   boolean isLagging(long nowNanos) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaSelector {
   /** The queue delay that is worth enduring to save a round trip and its serialization. */
-  private static final long LOCAL_BONUS_NANOS = Duration.ofMillis(8).toNanos();
+  private static final long LOCAL_BONUS_NANOS = Duration.ofMillis(4).toNanos();
 
   private static final long SHARED_NODE_BONUS_NANOS = Duration.ofMillis(16).toNanos();
   private static final long LAGGING_PENALTY_NANOS = Duration.ofMillis(16).toNanos();
@@ -90,7 +90,8 @@ final class ReplicaSelector {
     long cost = peer.isLagging(nowNanos) ? LAGGING_PENALTY_NANOS : 0;
     cost += peer.isOverloaded(nowNanos) ? OVERLOADED_PENALTY_NANOS : 0;
     if (isLocal(peer)) {
-      return cost + scheduler.estimateQueueDelayNanos() - LOCAL_BONUS_NANOS;
+      // Halved, so that nodes that are all busy do not pass searches to each other.
+      return cost + scheduler.estimateQueueDelayNanos() / 2 - LOCAL_BONUS_NANOS;
     }
     cost += peer.isSuspected() ? 2 * UNREACHABLE_PENALTY_NANOS : 0;
     cost += map.isReachable(peer.getNodeId()) ? 0 : UNREACHABLE_PENALTY_NANOS;

@@ -1,0 +1,46 @@
+# Fan-out and exact cover
+
+## Problem
+
+Every search touches every shard, and must cover each partition exactly once (I6) while partitions move
+and generations open, with a cluster map that may be many versions old. At 160 nodes a node serves 50,000
+sub-requests a second, so the overhead of one has a budget of 10 µs.
+
+## One mechanism for all reads
+
+Searches, GETs, the statistics round and the statistics build all need the same barrier, cover, failover and
+cancellation. They share `FanOut` and `ReadServer`, and differ only in the function applied to a snapshot. A
+GET is a read of one slot in every generation.
+
+The unit is a *claim*: some partitions and the shard believed to own them. Open claims are disjoint, and a
+claim is settled once. That is the whole argument for exactness, and it holds with hedges, because accepting a
+reply abandons every other request that shares a claim with it.
+
+A reply lists exceptions, not the partitions it covered. The usual reply is then two bytes for each shard, and
+the replica recognises the usual request by one array comparison against an answer cached by the identity of its
+partition table.
+
+### A search during a cutover
+
+Between `FENCE` and `ACTIVATE` no shard owns the partition. Waiting would tie search latency to two log commits,
+and to an election if a leader dies in between. Instead the coordinator asks the target, and if the target has
+not activated that epoch, returns to the source with a permit. The target's barrier began after the search did,
+so no write can have been acknowledged there before the search. This costs two extra round trips and never
+waits. The alternative, in which the source itself checks with the target, saves one of them but needs a
+second protocol.
+
+### Releasing snapshots
+
+A node keeps its snapshots from the query to the fetch. Of 53 nodes at most 10 have a hit on a page of 10, so a
+release message to each of the others would nearly double the messages. Releases ride on the next sub-request
+to that node, and a 2 s lease covers a coordinator that is idle or dead. A search that outlives its lease runs
+again with a long one.
+
+## Bugs that the tests found
+
+| Symptom | Cause |
+|---|---|
+| One replica of three was never chosen | Ties were broken by a counter that advanced in step with the number of shards. It is now hashed. |
+| A read failed although all nodes were up, with 1% message loss | A claim is never sent twice to one node, so three lost messages exhausted it. A request that the node does not know is now given up after a second. |
+| One 429 in a few thousand searches on an idle cluster | A reply set "overloaded until" to its own time to clear it, and a search that had read the clock just before saw that as the future. The simulation has one thread and could not find this; the first real run did. |
+

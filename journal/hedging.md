@@ -1,0 +1,37 @@
+# Hedging
+
+## Problem
+
+At 160 nodes some node is always pausing, and every search visits a third of them. A paused node keeps its
+sockets open, so nothing fails; the search just waits. The target is that no search takes more than 50 ms.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Wait for the controller's failure detector | Takes seconds. |
+| Hedge after a fixed delay, or at a latency percentile | Not built. Search cost has a heavy tail (p99 is about 8 times the mean), so the requests that pass any such delay are mostly the costly ones, and they are as costly on the next replica. It would double the most expensive 1% of the work, and every search that only looks cheap. |
+| Send every sub-request twice and cancel the loser | Not built. Doubles the messages and barriers, which are the scarce resource at the widest fan-out. |
+| **Probe, and hedge only if the node makes no progress** | Chosen. |
+
+The I/O thread answers a probe with the requests that it is not working on. That separates three cases that a
+timer cannot: the node is stopped (no answer), the replica is behind (the request waits at its barrier), and the
+search is just long. `FanOutTest` checks that a 500 ms search is run once.
+
+One timer serves all searches. A timer for each would be a cross-thread insertion and cancellation at the
+search rate. Ages are counted in ticks, not read from the clock, so that after its own garbage collection a
+coordinator does not find all its peers slow.
+
+With a 4 ms tick, a request is probed at 4 to 8 ms and hedged 12 ms later. The node is then avoided until it
+answers a probe, so only the searches in flight pay.
+
+A node that stops between query and fetch has the only pinned snapshots, so the hedge is a whole new run. The
+old run stays in the race. The first version failed a search after eight such runs, although the earlier ones were
+still going to answer; stalls now start at most three more runs and never fail a search.
+
+## The wrong guess
+
+Probes were expected to make false hedges rare enough to need no limit. With 160 processes on one machine every
+round trip took several ticks, half of all sub-requests were hedged, and the extra load made that worse. The tick
+now follows the median reply time; [scale-bottlenecks.md](scale-bottlenecks.md) has the figures.
+

@@ -1,0 +1,61 @@
+# Cluster-wide term statistics
+
+## Problem
+
+BM25 needs a document frequency for each query term and two totals for each field. I7 requires that a
+score not depend on the shard or replica, and that pages agree whichever node serves them. Three more
+conditions came from the main job: no cost on the hot path, no dependence on the controller or any one
+node, and scores close to OpenSearch's right after a load, also on an index of three documents.
+
+Lucene's own `docFreq` fails the first condition twice. It is per shard, and it counts deleted documents,
+so it differs between replicas that merged at different times. Everything below counts live documents.
+
+## Options
+
+Only the last was built; the others were rejected by calculation.
+
+| Option | Why not |
+|---|---|
+| A statistics round before every search | Doubles the fan-out and the barriers, and counts live postings for each term each time. Scores also drift with every write, so `search_after` on a score skips or repeats hits. |
+| A per-term cache on each coordinator | With 200,000 terms and 160 coordinators, most searches miss and pay that round. Entries of different ages disagree between nodes. |
+| The same with values rounded to 1% steps | Nodes still disagree whenever a count is near a step. |
+| Each shard pins a snapshot at a log index, and terms are counted on it lazily | Exact and shared, but has the same misses, keeps old segments on disk, and loses the pin at a restart. |
+| A table in the metadata log | Megabytes through the controller's log, and no new version while the controller is down. |
+| A whole table in every node's memory, and searches wait for a rebuild | A bulk load makes the table stale continuously, so searches during a load would wait for seconds. |
+| **A whole table, and the statistics round as the fallback** | Chosen. |
+
+The two halves cover each other's weakness. The table makes the steady state free. The round is always
+right, so nothing ever has to wait for a table, and the table needs no consensus: any node may build one,
+and the higher number wins. Both are reads with exact cover and count the same things, so for an unchanged
+corpus they give identical scores and the switch between them is invisible.
+
+## Noticing that the table is stale
+
+The first idea was to compare document counts. That misses a title edit on a tiny index, where one edit
+changes a frequency from 0 to 1. So each shard counts the writes that create, delete or re-analyse a
+document. The counter is replicated state, moves do not change it, and it rides on every search reply. A
+coordinator learns from the search itself that its table was wrong, and runs that one search again.
+
+A single threshold of 1% does not work for large indices: the main job on 2M listings edits titles at
+7,800 a second at its target rate, which would be a new version every 2.6 s. Edits that leave the size alone
+barely move frequencies, so above 50,000 documents the trigger is 1% net growth or 50% edits.
+
+A two-level rule (rebuild at 1%, fall back at 10%) does not work for small ones. The first page after a write
+would use the old table and trigger a rebuild, and the second page would use the new one, with no write in
+between. With one threshold, scores change only at a write.
+
+During a move the target's document count includes a hidden partition, which looked like growth. Replies now
+say whether the count is exactly that of the searched partitions, and other counts are ignored.
+
+## Size
+
+Terms are stored as 64-bit hashes in a sorted array, 16 bytes each. A missing term counts as 1, so dropping
+the terms that occur once is exact. Beyond 524,288 terms the rarest are dropped too, which bounds a table at
+8 MB and overstates the weight of those terms.
+
+## Left open
+
+- The builder sends the table to each node itself, four at a time. While that runs, nodes differ by one
+  version. A second message that activates it everywhere at once would shorten the window.
+- With many shards each reports only its most frequent terms (2M in total), so a term near that cut-off is
+  undercounted.
