@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 final class SimulationTest {
   private static final int MAX_FAILURE_COUNT = Integer.getInteger("kavra.max.failures", 5);
 
+  private static final int PROGRESS_INTERVAL = 2000;
+
   private record Failure(long seed, Throwable cause) {}
 
   @Test
@@ -48,6 +50,9 @@ final class SimulationTest {
                   seed = nextSeed.getAndIncrement()) {
                 try {
                   summaries.add(RandomRun.run(seed));
+                  if ((seed + 1) % PROGRESS_INTERVAL == 0) {
+                    System.out.println("Seed " + seed + " passed");
+                  }
                 } catch (AssertionError | RuntimeException e) {
                   failures.add(new Failure(seed, e));
                   System.out.println("Seed " + seed + " failed: " + e);
