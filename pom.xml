@@ -317,7 +317,7 @@
         <configuration>
           <java>
             <googleJavaFormat>
-              <version>1.37.0</version>
+              <version>1.36.1</version>
             </googleJavaFormat>
           </java>
         </configuration>
@@ -350,7 +350,7 @@
                 <path>
                   <groupId>com.google.errorprone</groupId>
                   <artifactId>error_prone_core</artifactId>
-                  <version>2.53.0</version>
+                  <version>1.36.1</version>
                 </path>
                 <path>
                   <groupId>com.uber.nullaway</groupId>

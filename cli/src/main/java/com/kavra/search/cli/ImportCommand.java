@@ -11,8 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.io.Console;
 import java.util.concurrent.Callable;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
+import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
@@ -29,6 +32,8 @@ import picocli.CommandLine.Spec;
 @Command(name = "import", description = "Imports JSON, JSON Lines or CSV files, gzipped or zipped.")
 final class ImportCommand implements Callable<Integer> {
   private static final int PROGRESS_BAR_WIDTH = 80;
+  private static final boolean IS_TERMINAL = Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+  private static final String ERASE_LINE = "\r\033[K";
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -64,7 +69,7 @@ final class ImportCommand implements Callable<Integer> {
       totalBytes += Files.size(file);
     }
     var options = new ImportOptions(index, idField, format, encoding, decimalSeparator);
-    var importer = new Importer(connection.createClient(), options, spec.commandLine().getErr());
+    var importer = new Importer(connection.createClient(), options, this::printNote);
     try (ProgressBar progressBar = createProgressBar(totalBytes)) {
       for (Path file : files) {
         importer.importFile(
@@ -84,13 +89,22 @@ final class ImportCommand implements Callable<Integer> {
     return importer.getRejectedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
+  private void printNote(String note) {
+    spec.commandLine().getErr().println(IS_TERMINAL ? ERASE_LINE + note : note);
+  }
+
+  /** On a terminal the bar redraws itself. Elsewhere it is a line every few seconds. */
   private static ProgressBar createProgressBar(long totalBytes) {
     return new ProgressBarBuilder()
         .setTaskName("Importing")
         .setInitialMax(totalBytes)
         .setUnit(" KB", 1000)
         .setStyle(ProgressBarStyle.ASCII)
-        .setConsumer(new ConsoleProgressBarConsumer(System.err, PROGRESS_BAR_WIDTH))
+        .setUpdateIntervalMillis(IS_TERMINAL ? 200 : 5000)
+        .setConsumer(
+            IS_TERMINAL
+                ? new ConsoleProgressBarConsumer(System.err, PROGRESS_BAR_WIDTH)
+                : new DelegatingProgressBarConsumer(System.err::println, PROGRESS_BAR_WIDTH))
         .build();
   }
 }

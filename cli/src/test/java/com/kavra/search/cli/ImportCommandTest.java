@@ -102,6 +102,14 @@ final class ImportCommandTest {
   }
 
   @Test
+  void namesTotalsAndNumbersThatStayText() throws IOException {
+    assertThat(runImport(writeFile("sheet.csv", "id,price,stock\n1,$5.00,2\nTotal,5,2\n"))).isOne();
+    assertThat(server.getDocuments()).containsOnlyKeys("1");
+    assertThat(messages.toString())
+        .contains("line 2: [$5.00] in column [price]", "line 3: [Total, 5, 2]");
+  }
+
+  @Test
   void keepsCodesAsText() throws IOException {
     server.setMapping("{\"properties\":{\"model\":{\"type\":\"keyword\"}}}");
     Path file = writeFile("codes.csv", "id,ean,model,new\n007,0095205,1.10,TRUE\n");

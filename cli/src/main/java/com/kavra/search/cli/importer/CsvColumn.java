@@ -1,11 +1,13 @@
 package com.kavra.search.cli.importer;
 
 import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.model.mapping.DateFormat;
 import java.math.BigDecimal;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
@@ -24,13 +26,19 @@ final class CsvColumn {
     NONE
   }
 
+  /** Matches what a reader would take for a number or a date, such as $5, 12% or 31/01/2026. */
+  private static final Pattern FORMATTED_VALUE =
+      Pattern.compile("\\p{Sc}?[-+ ]?\\p{Nd}[\\p{Nd}\\p{P} ]*\\p{Sc}?");
+
+  private static final DateFormat ISO_DATE = DateFormat.forPattern(DateFormat.DEFAULT_PATTERN);
+
   private final String name;
   private final Declaration declaration;
   private final Set<DecimalSeparator> possibleSeparators;
   private final Map<DecimalSeparator, Boolean> hasFraction = new EnumMap<>(DecimalSeparator.class);
   private boolean isBoolean = true;
-  private long numberCount;
-  private long textCount;
+  private long cellCount;
+  private long numberLikeCount;
   private @Nullable String firstText;
   private @Nullable String firstAmbiguity;
 
@@ -50,6 +58,7 @@ final class CsvColumn {
     if (declaration == Declaration.STRING) {
       return;
     }
+    cellCount++;
     isBoolean &= cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false");
     Map<DecimalSeparator, BigDecimal> readings = new EnumMap<>(DecimalSeparator.class);
     for (DecimalSeparator separator : possibleSeparators) {
@@ -60,25 +69,28 @@ final class CsvColumn {
       }
     }
     if (readings.isEmpty()) {
-      textCount++;
+      if (FORMATTED_VALUE.matcher(cell).matches() && !ISO_DATE.matches(cell)) {
+        numberLikeCount++;
+      }
       firstText = firstText != null ? firstText : describeCell(cell, inputName, lineNumber);
       return;
     }
-    numberCount++;
+    numberLikeCount++;
     possibleSeparators.retainAll(readings.keySet());
     if (firstAmbiguity == null && Set.copyOf(readings.values()).size() > 1) {
       firstAmbiguity = describeCell(cell, inputName, lineNumber);
     }
   }
 
-  /** Throws if the numbers have two readings. Tells the user if a few cells make a column text. */
+  /** Throws if the numbers have two readings. Tells the user if apparent numbers become text. */
   void checkType(RowSink sink) {
     if (isNumeric() && possibleSeparators.size() > 1 && firstAmbiguity != null) {
       throw new CommandException(
           firstAmbiguity + " has two readings; pass --decimal-separator point or comma");
     }
-    if (!isNumeric() && numberCount > textCount) {
-      sink.printNote(firstText + " is not a number, so the column is imported as text");
+    if (!isNumeric() && 2 * numberLikeCount > cellCount) {
+      sink.printNote(
+          firstText + " is not a plain number or an ISO date, so the column is imported as text");
     }
   }
 
@@ -97,7 +109,8 @@ final class CsvColumn {
   }
 
   private boolean isNumeric() {
-    return declaration == Declaration.NUMBER || (declaration == Declaration.NONE && textCount == 0);
+    return declaration == Declaration.NUMBER
+        || (declaration == Declaration.NONE && firstText == null);
   }
 
   private String describeCell(String cell, String inputName, long lineNumber) {

@@ -8,11 +8,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads a CSV input twice: to find the type of each column, then to convert the rows. */
 final class CsvRowReader {
+  private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?totals?:?");
+
   private final CsvTable table;
   private final String inputName;
   private final RowSink sink;
@@ -25,6 +28,11 @@ final class CsvRowReader {
     this.inputName = input.name();
     this.sink = sink;
     List<String> names = table.header().cells();
+    if (options.idField() != null && !names.contains(options.idField())) {
+      throw new CommandException(
+          "%s: --id-field [%s] is not one of the columns %s"
+              .formatted(getLocation(table.header()), options.idField(), names));
+    }
     for (String name : names) {
       if (!name.isEmpty() && names.indexOf(name) != names.lastIndexOf(name)) {
         throw new CommandException(
@@ -46,6 +54,9 @@ final class CsvRowReader {
   }
 
   private void observeLine(Line line) {
+    if (isFooter(line)) {
+      return;
+    }
     for (int i = 0; i < Math.min(columns.size(), line.cells().size()); i++) {
       if (!line.cells().get(i).isEmpty()) {
         columns.get(i).observeCell(line.cells().get(i), inputName, line.number());
@@ -54,6 +65,10 @@ final class CsvRowReader {
   }
 
   private void convertLine(Line line) {
+    if (isFooter(line)) {
+      sink.rejectRow(getLocation(line), line.cells() + " looks like a total or a footnote");
+      return;
+    }
     ObjectNode document = Json.MAPPER.createObjectNode();
     for (int i = 0; i < line.cells().size(); i++) {
       String cell = line.cells().get(i);
@@ -68,6 +83,11 @@ final class CsvRowReader {
       document.set(columns.get(i).getName(), columns.get(i).convertCell(cell));
     }
     sink.acceptRow(new Row(inputName, line.number(), document));
+  }
+
+  private boolean isFooter(Line line) {
+    return (line.cells().size() == 1 && columns.size() > 2)
+        || TOTAL_LABEL.matcher(line.cells().getFirst()).matches();
   }
 
   private String getLocation(Line line) {

@@ -8,13 +8,13 @@ import com.kavra.search.cli.client.RestResponse;
 import com.kavra.search.cli.importer.ImportOptions.Format;
 import com.kavra.search.model.KavraException;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -27,14 +27,14 @@ public final class Importer {
 
   private final RestClient client;
   private final ImportOptions options;
-  private final PrintWriter messages;
+  private final Consumer<String> messages;
   private final RowSink sink = new RoutingSink();
   private final LongAdder storedCount = new LongAdder();
   private final AtomicLong rejectedCount = new AtomicLong();
   private final List<BulkSender> senders;
 
   /** {@code messages} receives notes and the reasons for rejected rows. */
-  public Importer(RestClient client, ImportOptions options, PrintWriter messages) {
+  public Importer(RestClient client, ImportOptions options, Consumer<String> messages) {
     this.client = client;
     this.options = options;
     this.messages = messages;
@@ -133,7 +133,7 @@ public final class Importer {
 
     @Override
     public void printNote(String note) {
-      messages.println(CharMatcher.javaIsoControl().replaceFrom(note, ' '));
+      messages.accept(CharMatcher.javaIsoControl().replaceFrom(note, ' '));
     }
   }
 }
