@@ -4,6 +4,7 @@ import com.kavra.search.cli.client.CommandException;
 import com.kavra.search.cli.importer.DecimalSeparator;
 import com.kavra.search.cli.importer.ImportOptions;
 import com.kavra.search.cli.importer.Importer;
+import java.io.Console;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -12,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.io.Console;
 import java.util.concurrent.Callable;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
@@ -32,7 +32,8 @@ import picocli.CommandLine.Spec;
 @Command(name = "import", description = "Imports JSON, JSON Lines or CSV files, gzipped or zipped.")
 final class ImportCommand implements Callable<Integer> {
   private static final int PROGRESS_BAR_WIDTH = 80;
-  private static final boolean IS_TERMINAL = Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+  private static final boolean IS_TERMINAL =
+      Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
   private static final String ERASE_LINE = "\r\033[K";
 
   @Spec private CommandSpec spec = CommandSpec.create();

@@ -1,10 +1,9 @@
 package com.kavra.search.scheduler;
 
-import java.util.concurrent.ThreadLocalRandom;
-
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**

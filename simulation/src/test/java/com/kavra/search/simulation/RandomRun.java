@@ -75,7 +75,8 @@ public final class RandomRun {
         new ShardSettings(
             shard.maxEntryBytes(),
             /* pipelineThresholdBytes= */ 1,
-            shard.maxQueuedBytes(), shard.minEntryInterval(),
+            shard.maxQueuedBytes(),
+            shard.minEntryInterval(),
             Duration.ofSeconds(40),
             Duration.ofSeconds(4));
     return defaults

@@ -1,18 +1,16 @@
 package com.kavra.search.acceptance.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.HttpURLConnection;
-import java.net.URI;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
 import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublishers;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,7 +64,10 @@ class FeatureTimingIT {
   }
 
   private List<String> listSlowerFeatures(RestClient kavra, RestClient openSearch) {
-    requestsByFeature.values().forEach(requests -> List.of(kavra, openSearch).forEach(client -> warmUp(client, requests)));
+    requestsByFeature
+        .values()
+        .forEach(
+            requests -> List.of(kavra, openSearch).forEach(client -> warmUp(client, requests)));
     List<String> slowerFeatures = new ArrayList<>();
     System.out.println(
         "| Feature | Kavra Search, µs | OpenSearch, µs | Ratio |\n|---|---|---|---|");
@@ -220,10 +221,14 @@ class FeatureTimingIT {
     return (System.nanoTime() - startNanos) / 1000 / requests.size();
   }
 
-  /** Blocks on one kept-alive socket. The asynchronous client adds more time than most requests take. */
+  /**
+   * Blocks on one kept-alive socket. The asynchronous client adds more time than most requests
+   * take.
+   */
   private static void send(String baseUrl, Request request) {
     try {
-      var connection = (HttpURLConnection) URI.create(baseUrl + request.path()).toURL().openConnection();
+      var connection =
+          (HttpURLConnection) URI.create(baseUrl + request.path()).toURL().openConnection();
       connection.setRequestMethod(request.method());
       if (!request.body().isEmpty()) {
         connection.setRequestProperty("Content-Type", "application/json");

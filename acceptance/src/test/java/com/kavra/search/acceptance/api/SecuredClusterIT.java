@@ -1,10 +1,7 @@
 package com.kavra.search.acceptance.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
-import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
@@ -18,12 +15,10 @@ import com.kavra.search.server.node.NodeConfig;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -40,14 +35,16 @@ import org.slf4j.LoggerFactory;
 class SecuredClusterIT {
   private static final int NODE_COUNT = 3;
   private static final String HOST = "127.0.0.1";
-  private static final Logger ROOT_LOGGER = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+  private static final Logger ROOT_LOGGER =
+      (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
 
   private static final class LogRecorder extends AppenderBase<ILoggingEvent> {
     final StringBuilder text = new StringBuilder();
 
     @Override
     protected void append(ILoggingEvent event) {
-      text.append(event.getFormattedMessage()).append(ThrowableProxyUtil.asString(event.getThrowableProxy()));
+      text.append(event.getFormattedMessage())
+          .append(ThrowableProxyUtil.asString(event.getThrowableProxy()));
     }
   }
 
@@ -66,19 +63,29 @@ class SecuredClusterIT {
     for (Role role : Role.values()) {
       keys.put(role, Files.readString(secrets.getApiKeyFile(role)).strip());
     }
-    var tls = (JdkSslContext) SslContextBuilder.forClient().sslProvider(SslProvider.JDK)
-        .trustManager(secrets.getCaCertificateFile().toFile()).build();
+    var tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(secrets.getCaCertificateFile().toFile())
+                .build();
     httpClient = RestClient.createHttpClientBuilder().sslContext(tls.context()).build();
     basePort = TestCluster.findBasePort(NODE_COUNT);
     for (int index = 0; index < NODE_COUNT; index++) {
       Map<String, String> properties =
           Map.of(
-              "node.name", "node-" + index,
-              "data.directory", directory.resolve("node-" + index).toString(),
-              "http.port", Integer.toString(basePort + index),
-              "cluster.seeds", HOST + ":" + (basePort + 1000),
-              "security.directory", secrets.getHostDirectory(HOST).toString(),
-              "security.https", "true");
+              "node.name",
+              "node-" + index,
+              "data.directory",
+              directory.resolve("node-" + index).toString(),
+              "http.port",
+              Integer.toString(basePort + index),
+              "cluster.seeds",
+              HOST + ":" + (basePort + 1000),
+              "security.directory",
+              secrets.getHostDirectory(HOST).toString(),
+              "security.https",
+              "true");
       nodes.add(KavraNode.start(NodeConfig.parse(properties, /* bootstrap= */ index == 0)));
     }
     RestClient admin = createClient(0, keys.get(Role.ADMIN));
@@ -95,39 +102,75 @@ class SecuredClusterIT {
 
   @Test
   void writeThroughOneNodeIsFoundThroughAnother() {
-    createClient(1, keys.get(Role.WRITE)).put("/shop/_doc/lamp", "{\"title\":\"lamp\"}").requireSuccess();
+    createClient(1, keys.get(Role.WRITE))
+        .put("/shop/_doc/lamp", "{\"title\":\"lamp\"}")
+        .requireSuccess();
 
-    assertThat(createClient(2, keys.get(Role.SEARCH))
-            .post("/shop/_count", "{\"query\":{\"match\":{\"title\":\"lamp\"}}}").requireSuccess().get("count").asInt())
+    assertThat(
+            createClient(2, keys.get(Role.SEARCH))
+                .post("/shop/_count", "{\"query\":{\"match\":{\"title\":\"lamp\"}}}")
+                .requireSuccess()
+                .get("count")
+                .asInt())
         .isEqualTo(1);
   }
 
-  /** The unknown parameter stops a request that has passed the role check, before it has an effect. */
+  /**
+   * The unknown parameter stops a request that has passed the role check, before it has an effect.
+   */
   @ParameterizedTest
   @CsvSource({
-    "SEARCH, GET /", "SEARCH, GET /metrics", "SEARCH, GET /_kavra/console", "SEARCH, GET /_kavra/cluster",
-    "SEARCH, GET /_cat/shards", "SEARCH, GET /shop/_doc/1", "SEARCH, POST /shop/_search", "SEARCH, POST /_msearch",
-    "SEARCH, POST /_mget", "WRITE, PUT /shop/_doc/1", "WRITE, POST /shop/_doc", "WRITE, PUT /shop/_create/1",
-    "WRITE, POST /shop/_update/1", "WRITE, DELETE /shop/_doc/1", "WRITE, POST /_bulk", "ADMIN, PUT /other",
-    "ADMIN, DELETE /shop", "ADMIN, PUT /shop/_mapping", "ADMIN, PUT /shop/_settings", "ADMIN, POST /_aliases",
-    "ADMIN, PUT /shop/_alias/a", "ADMIN, DELETE /shop/_alias/a", "ADMIN, POST /_kavra/shop/move",
-    "ADMIN, DELETE /_kavra/moves/1", "ADMIN, POST /_kavra/shop/rollover", "ADMIN, POST /_kavra/nodes/node-1/drain",
-    "ADMIN, POST /_kavra/indexing/pause", "ADMIN, POST /_kavra/indexing/resume"
+    "SEARCH, GET /",
+    "SEARCH, GET /metrics",
+    "SEARCH, GET /_kavra/console",
+    "SEARCH, GET /_kavra/cluster",
+    "SEARCH, GET /_cat/shards",
+    "SEARCH, GET /shop/_doc/1",
+    "SEARCH, POST /shop/_search",
+    "SEARCH, POST /_msearch",
+    "SEARCH, POST /_mget",
+    "WRITE, PUT /shop/_doc/1",
+    "WRITE, POST /shop/_doc",
+    "WRITE, PUT /shop/_create/1",
+    "WRITE, POST /shop/_update/1",
+    "WRITE, DELETE /shop/_doc/1",
+    "WRITE, POST /_bulk",
+    "ADMIN, PUT /other",
+    "ADMIN, DELETE /shop",
+    "ADMIN, PUT /shop/_mapping",
+    "ADMIN, PUT /shop/_settings",
+    "ADMIN, POST /_aliases",
+    "ADMIN, PUT /shop/_alias/a",
+    "ADMIN, DELETE /shop/_alias/a",
+    "ADMIN, POST /_kavra/shop/move",
+    "ADMIN, DELETE /_kavra/moves/1",
+    "ADMIN, POST /_kavra/shop/rollover",
+    "ADMIN, POST /_kavra/nodes/node-1/drain",
+    "ADMIN, POST /_kavra/indexing/pause",
+    "ADMIN, POST /_kavra/indexing/resume"
   })
   void endpointRequiresItsRole(Role requiredRole, String request) {
     assertThat(sendForStatus(request, null)).isEqualTo(401);
     assertThat(sendForStatus(request, keys.get(Role.ADMIN) + "x")).isEqualTo(401);
     keys.forEach(
         (role, key) ->
-            assertThat(sendForStatus(request, key)).as("%s", role).isEqualTo(role.compareTo(requiredRole) < 0 ? 403 : 400));
+            assertThat(sendForStatus(request, key))
+                .as("%s", role)
+                .isEqualTo(role.compareTo(requiredRole) < 0 ? 403 : 400));
   }
 
   private static int sendForStatus(String request, String key) {
     String[] methodAndPath = request.split(" ", 2);
-    return createClient(0, key).send(methodAndPath[0], methodAndPath[1] + "?unknown", BodyPublishers.noBody()).status();
+    return createClient(0, key)
+        .send(methodAndPath[0], methodAndPath[1] + "?unknown", BodyPublishers.noBody())
+        .status();
   }
 
   private static RestClient createClient(int nodeIndex, String key) {
-    return new RestClient(httpClient, "https://" + HOST + ":" + (basePort + nodeIndex), key, RestClient.DEFAULT_TIMEOUT);
+    return new RestClient(
+        httpClient,
+        "https://" + HOST + ":" + (basePort + nodeIndex),
+        key,
+        RestClient.DEFAULT_TIMEOUT);
   }
 }

@@ -25,7 +25,19 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs OpenSearch's own YAML REST tests, except those that {@code yaml-exclusions.yml} lists. */
 class YamlRestIT {
   private static final List<String> DIRECTORIES =
-      List.of("index", "create", "get", "mget", "exists", "delete", "update", "bulk", "count", "search", "msearch", "search.aggregation");
+      List.of(
+          "index",
+          "create",
+          "get",
+          "mget",
+          "exists",
+          "delete",
+          "update",
+          "bulk",
+          "count",
+          "search",
+          "msearch",
+          "search.aggregation");
 
   record Exclusions(List<String> adapted, List<Group> excluded) {}
 
@@ -59,7 +71,9 @@ class YamlRestIT {
   @Test
   void everyExclusionPatternMatchesACase() {
     assertThat(exclusions.excluded().stream().flatMap(group -> group.cases().stream()))
-        .filteredOn(pattern -> listApplicableCases().noneMatch(testCase -> matchesAny(List.of(pattern), testCase)))
+        .filteredOn(
+            pattern ->
+                listApplicableCases().noneMatch(testCase -> matchesAny(List.of(pattern), testCase)))
         .isEmpty();
   }
 
@@ -67,7 +81,12 @@ class YamlRestIT {
   void documentedCountsAreCurrent() throws IOException {
     List<String> rows = new ArrayList<>();
     for (String directory : DIRECTORIES) {
-      rows.add(formatCounts(directory, listApplicableCases().filter(testCase -> testCase.getDirectory().equals(directory)).toList()));
+      rows.add(
+          formatCounts(
+              directory,
+              listApplicableCases()
+                  .filter(testCase -> testCase.getDirectory().equals(directory))
+                  .toList()));
     }
     rows.add(formatCounts("All", listApplicableCases().toList()));
     listApplicableCases()
@@ -75,20 +94,32 @@ class YamlRestIT {
         .collect(groupingBy(Group::reason, counting()))
         .forEach((reason, count) -> rows.add("| " + count + " | " + reason + " |"));
 
-    assertThat(rows).isSubsetOf(Files.readAllLines(ApiTarget.getProjectDirectory().resolve("docs/compatibility.md")));
+    assertThat(rows)
+        .isSubsetOf(
+            Files.readAllLines(ApiTarget.getProjectDirectory().resolve("docs/compatibility.md")));
   }
 
   private static String formatCounts(String label, List<Case> cases) {
-    List<Case> included = cases.stream().filter(testCase -> findExclusion(testCase).isEmpty()).toList();
-    long adaptedCount = included.stream().filter(testCase -> matchesAny(exclusions.adapted(), testCase)).count();
+    List<Case> included =
+        cases.stream().filter(testCase -> findExclusion(testCase).isEmpty()).toList();
+    long adaptedCount =
+        included.stream().filter(testCase -> matchesAny(exclusions.adapted(), testCase)).count();
     return "| %s | %d | %d | %d | %d |"
-        .formatted(label, included.size() - adaptedCount, adaptedCount, cases.size() - included.size(), cases.size());
+        .formatted(
+            label,
+            included.size() - adaptedCount,
+            adaptedCount,
+            cases.size() - included.size(),
+            cases.size());
   }
 
   private static void runCase(Case testCase) {
     target.client().delete("/*").requireSuccess();
     YamlCaseRunner runner = new YamlCaseRunner(suite.apis(), target.client());
-    assertThatCode(() -> runner.run(matchesAny(exclusions.adapted(), testCase) ? testCase.adaptSetup() : testCase))
+    assertThatCode(
+            () ->
+                runner.run(
+                    matchesAny(exclusions.adapted(), testCase) ? testCase.adaptSetup() : testCase))
         .as(testCase.name())
         .doesNotThrowAnyException();
   }
@@ -98,7 +129,9 @@ class YamlRestIT {
   }
 
   private static Optional<Group> findExclusion(Case testCase) {
-    return exclusions.excluded().stream().filter(group -> matchesAny(group.cases(), testCase)).findFirst();
+    return exclusions.excluded().stream()
+        .filter(group -> matchesAny(group.cases(), testCase))
+        .findFirst();
   }
 
   private static boolean matchesAny(List<String> patterns, Case testCase) {

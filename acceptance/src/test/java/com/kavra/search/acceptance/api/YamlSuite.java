@@ -1,6 +1,5 @@
 package com.kavra.search.acceptance.api;
 
-import tools.jackson.databind.node.ObjectNode;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.net.JarURLConnection;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /**
@@ -21,8 +21,13 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 record YamlSuite(Map<String, JsonNode> apis, List<YamlSuite.Case> cases) {
   static final YAMLMapper YAML = new YAMLMapper();
 
-  private static final List<String> UNSUPPORTED_TYPES = List.of("ip", "binary", "geo_point", "half_float");
-  private static final List<String> UNSUPPORTED_SETTINGS = List.of("number_of_routing_shards", "index.max_docvalue_fields_search", "index.max_script_fields");
+  private static final List<String> UNSUPPORTED_TYPES =
+      List.of("ip", "binary", "geo_point", "half_float");
+  private static final List<String> UNSUPPORTED_SETTINGS =
+      List.of(
+          "number_of_routing_shards",
+          "index.max_docvalue_fields_search",
+          "index.max_script_fields");
   private static final String API_PREFIX = "rest-api-spec/api/";
   private static final String TEST_PREFIX = "rest-api-spec/test/";
 
@@ -45,13 +50,14 @@ record YamlSuite(Map<String, JsonNode> apis, List<YamlSuite.Case> cases) {
           write.remove("routing");
         }
         JsonNode definition = step.at("/do/indices.create/body");
-        for (JsonNode settings : List.of(definition.path("settings"), definition.at("/settings/index"))) {
+        for (JsonNode settings :
+            List.of(definition.path("settings"), definition.at("/settings/index"))) {
           if (settings instanceof ObjectNode object) {
             object.remove(UNSUPPORTED_SETTINGS);
           }
         }
         for (JsonNode field : definition.findParents("type")) {
-          
+
           if (UNSUPPORTED_TYPES.contains(field.get("type").asString(""))) {
             ((ObjectNode) field).removeAll().put("enabled", false);
           }

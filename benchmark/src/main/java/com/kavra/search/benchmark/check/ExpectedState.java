@@ -132,7 +132,9 @@ public final class ExpectedState implements RowDirectory {
     }
   }
 
-  /** Returns the writes that settle every row. The caller must apply them all, with no run active. */
+  /**
+   * Returns the writes that settle every row. The caller must apply them all, with no run active.
+   */
   public List<Update> takeRepairs() {
     List<Update> repairs = new ArrayList<>(failedDeletes);
     failedDeletes.clear();

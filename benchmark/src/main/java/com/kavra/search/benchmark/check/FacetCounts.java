@@ -43,8 +43,10 @@ final class FacetCounts {
     results.recordCheck(
         Check.FACETS,
         Arrays.equals(actual, priceBuckets),
-        () -> ResponseChecker.describe(
-            search, "price buckets %s, expected %s".formatted(buckets, Arrays.toString(priceBuckets))));
+        () ->
+            ResponseChecker.describe(
+                search,
+                "price buckets %s, expected %s".formatted(buckets, Arrays.toString(priceBuckets))));
   }
 
   /** Counts may fall short only by the error bound that the response itself declares. */
@@ -69,7 +71,9 @@ final class FacetCounts {
     results.recordCheck(
         Check.FACETS,
         isCorrect,
-        () -> ResponseChecker.describe(search, "buckets %s, expected %s".formatted(buckets, expected)));
+        () ->
+            ResponseChecker.describe(
+                search, "buckets %s, expected %s".formatted(buckets, expected)));
   }
 
   private static int getDocumentCount(JsonNode bucket) {

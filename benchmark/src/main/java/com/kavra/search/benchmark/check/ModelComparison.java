@@ -94,7 +94,9 @@ public final class ModelComparison {
     results.recordCheck(
         Check.FINAL_STATE,
         hit.listing().equals(expected),
-        () -> "a hit and its expected state differ: " + Probe.summarize(List.of(hit.listing(), expected)));
+        () ->
+            "a hit and its expected state differ: "
+                + Probe.summarize(List.of(hit.listing(), expected)));
   }
 
   private void checkScores(List<NaiveSearch> searches) {
@@ -108,7 +110,9 @@ public final class ModelComparison {
       results.recordCheck(
           Check.SCORE,
           median <= MAX_MEDIAN_SCORE_ERROR,
-          () -> "median relative score error is %.3f, limit %s".formatted(median, MAX_MEDIAN_SCORE_ERROR));
+          () ->
+              "median relative score error is %.3f, limit %s"
+                  .formatted(median, MAX_MEDIAN_SCORE_ERROR));
     }
   }
 
@@ -164,7 +168,8 @@ public final class ModelComparison {
       for (Answer answer : answers) {
         Search search = answer.search();
         NaiveScorer scorer =
-            search.sort() == Search.Sort.RELEVANCE && search.query() instanceof TextQuery.Words words
+            search.sort() == Search.Sort.RELEVANCE
+                    && search.query() instanceof TextQuery.Words words
                 ? new NaiveScorer(words, title, description)
                 : null;
         searches.add(new NaiveSearch(search, answer.response(), scorer));

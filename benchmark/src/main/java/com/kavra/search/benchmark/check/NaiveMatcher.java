@@ -52,7 +52,8 @@ final class NaiveMatcher {
       case ALL_WORDS -> containsAllWords(listing.title(), words);
       case ANY_WORD -> containsAnyWord(listing.title(), words);
       case SEVERAL_FIELDS ->
-          containsAllWords(listing.title(), words) || containsAllWords(listing.description(), words);
+          containsAllWords(listing.title(), words)
+              || containsAllWords(listing.description(), words);
       case TITLE_PHRASE -> listing.title().countPhrase(words) > 0;
       case DESCRIPTION_PHRASE -> listing.description().countPhrase(words) > 0;
     };

@@ -73,7 +73,8 @@ final class NaiveSearch {
     smallestSortKeys.addAll(other.smallestSortKeys);
     betterIds.addAll(other.betterIds);
     Arrays.setAll(
-        documentFrequencies, index -> documentFrequencies[index] + other.documentFrequencies[index]);
+        documentFrequencies,
+        index -> documentFrequencies[index] + other.documentFrequencies[index]);
   }
 
   /** Compares the response with the listings that were added. */
@@ -85,7 +86,9 @@ final class NaiveSearch {
     if (search.sort() != Search.Sort.RELEVANCE) {
       List<Integer> expected = smallestSortKeys.stream().sorted().skip(search.from()).toList();
       List<Integer> actual =
-          response.hits().stream().map(hit -> search.sort().getAscendingKey(hit.listing())).toList();
+          response.hits().stream()
+              .map(hit -> search.sort().getAscendingKey(hit.listing()))
+              .toList();
       results.recordCheck(
           Check.SORTED_PAGE,
           actual.equals(expected),
@@ -104,7 +107,8 @@ final class NaiveSearch {
     }
     return response.hits().stream()
         .mapToDouble(
-            hit -> hit.score() / bm25.computeScore(hit.listing(), documentFrequencies, listingCount))
+            hit ->
+                hit.score() / bm25.computeScore(hit.listing(), documentFrequencies, listingCount))
         .map(ratio -> Math.abs(ratio - 1))
         .max();
   }
@@ -120,13 +124,19 @@ final class NaiveSearch {
           case EXACT -> isExact;
           case DEFAULT ->
               isExact
-                  || (value == DEFAULT_COUNT_LIMIT && matchCount >= value && relation.equals("gte"));
+                  || (value == DEFAULT_COUNT_LIMIT
+                      && matchCount >= value
+                      && relation.equals("gte"));
         };
     int hitCount = response.hits().size();
     results.recordCheck(
         Check.COUNT,
         isTotalCorrect && hitCount == ResponseChecker.computePageSize(search, matchCount),
-        () -> describe(search, "%d hits and total %s, expected %d matches".formatted(hitCount, total, matchCount)));
+        () ->
+            describe(
+                search,
+                "%d hits and total %s, expected %d matches"
+                    .formatted(hitCount, total, matchCount)));
   }
 
   private void checkRanking(NaiveScorer bm25, CheckResults results) {

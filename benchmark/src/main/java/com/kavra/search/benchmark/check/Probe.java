@@ -32,15 +32,23 @@ public record Probe(Search search, List<Listing> expectedListings) {
     results.recordCheck(
         check,
         actual.equals(expectedListings),
-        () -> ResponseChecker.describe(
-            search, "hits %s, expected %s".formatted(summarize(actual), summarize(expectedListings))));
+        () ->
+            ResponseChecker.describe(
+                search,
+                "hits %s, expected %s".formatted(summarize(actual), summarize(expectedListings))));
   }
 
   static List<String> summarize(List<Listing> listings) {
     return listings.stream()
-        .map(listing ->
-            "%s (priceCents %d, stock %d, popularity %d, title '%s')"
-                .formatted(listing.getId(), listing.priceCents(), listing.stock(), listing.popularity(), listing.title()))
+        .map(
+            listing ->
+                "%s (priceCents %d, stock %d, popularity %d, title '%s')"
+                    .formatted(
+                        listing.getId(),
+                        listing.priceCents(),
+                        listing.stock(),
+                        listing.popularity(),
+                        listing.title()))
         .toList();
   }
 

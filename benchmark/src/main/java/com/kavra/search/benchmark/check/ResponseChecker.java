@@ -79,7 +79,11 @@ public final class ResponseChecker {
     results.recordCheck(
         Check.ORDER,
         sortValue == source.required(field).doubleValue(),
-        () -> describe(search, "hit %s has sort value %s but %s %s".formatted(id, sortValue, field, source.get(field))));
+        () ->
+            describe(
+                search,
+                "hit %s has sort value %s but %s %s"
+                    .formatted(id, sortValue, field, source.get(field))));
     return new Hit(listing, 0);
   }
 

@@ -102,7 +102,8 @@ public final class ConnectionPool {
   /** Fails the exchanges that are overdue, and retries failed connects. Call it periodically. */
   public void enforceTimeouts() {
     long nowNanos = System.nanoTime();
-    while (!waiting.isEmpty() && nowNanos - waiting.element().submittedNanos() > MAX_WAIT.toNanos()) {
+    while (!waiting.isEmpty()
+        && nowNanos - waiting.element().submittedNanos() > MAX_WAIT.toNanos()) {
       failExchange(waiting.remove().exchange(), Exchange.Failure.NOT_SENT);
     }
     List.copyOf(connections).forEach(connection -> connection.closeIfExpired(nowNanos));

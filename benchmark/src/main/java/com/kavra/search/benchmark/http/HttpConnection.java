@@ -31,7 +31,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.pool = pool;
     this.channel = channel;
     this.headers =
-        " HTTP/1.1\r\nHost: " + authority + "\r\nContent-Type: application/json\r\nContent-Length: ";
+        " HTTP/1.1\r\nHost: "
+            + authority
+            + "\r\nContent-Type: application/json\r\nContent-Length: ";
   }
 
   void sendRequest(Exchange newExchange) {

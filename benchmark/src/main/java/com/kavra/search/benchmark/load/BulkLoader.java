@@ -39,7 +39,8 @@ public final class BulkLoader {
     sendBatches(
         (int) Math.ceilDiv(listingCount, BATCH_SIZE),
         batch ->
-            LongStream.range((long) batch * BATCH_SIZE, Math.min(listingCount, (batch + 1L) * BATCH_SIZE))
+            LongStream.range(
+                    (long) batch * BATCH_SIZE, Math.min(listingCount, (batch + 1L) * BATCH_SIZE))
                 .<Update>mapToObj(number -> new Update.Create(listings.generateListing(number)))
                 .toList());
   }
@@ -54,7 +55,9 @@ public final class BulkLoader {
     Runnable sender =
         () -> {
           try {
-            for (int batch = nextBatch.getAndIncrement(); batch < batchCount; batch = nextBatch.getAndIncrement()) {
+            for (int batch = nextBatch.getAndIncrement();
+                batch < batchCount;
+                batch = nextBatch.getAndIncrement()) {
               sendBatch(batches.apply(batch));
             }
           } finally {

@@ -44,11 +44,15 @@ public final class RateLimits {
     double seconds = plan.duration().toMillis() / 1e3;
     double searchCount = plan.getSearchRate() * seconds;
     double writeCount =
-        plan.getUpdateRate(context.settings()) * seconds / WriteSender.getUpdatesPerRequest(context);
+        plan.getUpdateRate(context.settings())
+            * seconds
+            / WriteSender.getUpdatesPerRequest(context);
     boolean limitsWrites = context.settings().freshness() == Freshness.IMMEDIATE;
     // 1.1% allows for the Poisson variation of the request count.
-    return recorder.countSlowerThan(RequestClass.SIMPLE_SEARCH, MAX_P99_MILLIS) > 0.011 * searchCount
-        || (limitsWrites && recorder.countSlowerThan(RequestClass.WRITE, MAX_P99_MILLIS) > 0.011 * writeCount)
+    return recorder.countSlowerThan(RequestClass.SIMPLE_SEARCH, MAX_P99_MILLIS)
+            > 0.011 * searchCount
+        || (limitsWrites
+            && recorder.countSlowerThan(RequestClass.WRITE, MAX_P99_MILLIS) > 0.011 * writeCount)
         || !findErrors(plan.variant(), recorder.summarizeTraffic()).isEmpty();
   }
 
@@ -86,7 +90,8 @@ public final class RateLimits {
   }
 
   private static void checkQueue(RunResult run, RequestClass requestClass, List<String> missed) {
-    double median = run.windows().isEmpty() ? 0 : run.windows().getLast().getLatency(requestClass).p50();
+    double median =
+        run.windows().isEmpty() ? 0 : run.windows().getLast().getLatency(requestClass).p50();
     if (median > MAX_FINAL_MEDIAN_MILLIS) {
       missed.add("%s median %.0f ms in the last window".formatted(requestClass.getLabel(), median));
     }

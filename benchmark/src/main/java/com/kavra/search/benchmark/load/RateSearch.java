@@ -29,7 +29,10 @@ public final class RateSearch {
    * @param runner runs a plan and returns whether its rate was sustained
    */
   public RateSearch(
-      Variant variant, Duration stepDuration, Duration confirmationDuration, Predicate<TrafficPlan> runner) {
+      Variant variant,
+      Duration stepDuration,
+      Duration confirmationDuration,
+      Predicate<TrafficPlan> runner) {
     this.variant = variant;
     this.stepDuration = stepDuration;
     this.confirmationDuration = confirmationDuration;
@@ -50,7 +53,10 @@ public final class RateSearch {
       if (passedRate == 0) {
         rate = missedRate / BRACKET_FACTOR;
       } else {
-        rate = Double.isInfinite(missedRate) ? passedRate * BRACKET_FACTOR : Math.sqrt(passedRate * missedRate);
+        rate =
+            Double.isInfinite(missedRate)
+                ? passedRate * BRACKET_FACTOR
+                : Math.sqrt(passedRate * missedRate);
       }
     }
     return passedRate == 0 ? OptionalDouble.empty() : confirmRate(passedRate);
@@ -66,7 +72,8 @@ public final class RateSearch {
     double rate = stepRate;
     for (int attempt = 0; attempt < MAX_CONFIRMATION_COUNT; attempt++) {
       if (confirmationDuration.isZero()
-          || runner.test(new TrafficPlan(variant, Purpose.CONFIRMATION, rate, confirmationDuration))) {
+          || runner.test(
+              new TrafficPlan(variant, Purpose.CONFIRMATION, rate, confirmationDuration))) {
         return OptionalDouble.of(rate);
       }
       rate *= CONFIRMATION_BACKOFF;

@@ -36,7 +36,9 @@ final class WriteSender {
     this.usesBulkRequests = variant.usesBulkRequests();
     this.indexPath = "/" + context.settings().index();
     this.refreshParameter =
-        context.settings().freshness() == Freshness.WAIT_FOR_REFRESH ? "refresh=wait_for" : "refresh=false";
+        context.settings().freshness() == Freshness.WAIT_FOR_REFRESH
+            ? "refresh=wait_for"
+            : "refresh=false";
   }
 
   static int getUpdatesPerRequest(RunContext context) {
@@ -70,14 +72,19 @@ final class WriteSender {
               "POST",
               "/_update/" + id + "?retry_on_conflict=" + Update.RETRY_ON_CONFLICT + "&",
               "{\"doc\":" + partial.toDocJson() + "}");
-      case Update.Create create -> createRequest("PUT", "/_doc/" + id + "?", create.listing().toJson());
+      case Update.Create create ->
+          createRequest("PUT", "/_doc/" + id + "?", create.listing().toJson());
       case Update.Delete _ -> createRequest("DELETE", "/_doc/" + id + "?", "");
     };
   }
 
   private Exchange.Request createRequest(String method, String pathAndQuery, String body) {
     return new Exchange.Request(
-        method, indexPath + pathAndQuery + refreshParameter, body, true, RunContext.REQUEST_TIMEOUT);
+        method,
+        indexPath + pathAndQuery + refreshParameter,
+        body,
+        true,
+        RunContext.REQUEST_TIMEOUT);
   }
 
   /** Returns whether the outcome is a correct answer, as "not found" after a delete is. */
@@ -124,7 +131,9 @@ final class WriteSender {
         successCount += applyOutcome(updates.get(item), outcomes.get(item), body) ? 1 : 0;
       }
       if (successCount > 0) {
-        context.recorder().recordSuccess(RequestClass.WRITE, intendedNanos, completedNanos, successCount);
+        context
+            .recorder()
+            .recordSuccess(RequestClass.WRITE, intendedNanos, completedNanos, successCount);
       }
       if (outcomes.getLast().isSuccess()) {
         probes.offerAcknowledgedUpdate(updates.getLast());

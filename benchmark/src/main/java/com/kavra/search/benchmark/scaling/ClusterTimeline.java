@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
-/** The history of the cluster map, built from answers to {@code GET /_kavra/cluster}. Thread-safe. */
+/**
+ * The history of the cluster map, built from answers to {@code GET /_kavra/cluster}. Thread-safe.
+ */
 public final class ClusterTimeline {
   /**
    * The cluster at one time.
@@ -35,9 +37,12 @@ public final class ClusterTimeline {
         cluster
             .required("nodes")
             .valueStream()
-            .filter(node -> node.required("reachable").asBoolean() && !node.required("drained").asBoolean())
+            .filter(
+                node ->
+                    node.required("reachable").asBoolean() && !node.required("drained").asBoolean())
             .toList();
-    long nodesWithDataCount = nodes.stream().filter(node -> node.required("replica_count").asInt() > 0).count();
+    long nodesWithDataCount =
+        nodes.stream().filter(node -> node.required("replica_count").asInt() > 0).count();
     JsonNode generations =
         cluster
             .required("indices")
@@ -66,7 +71,8 @@ public final class ClusterTimeline {
   private void countMoves(JsonNode generation) {
     JsonNode owners = generation.required("shards_by_slot");
     for (int slot = 0; slot < owners.size(); slot++) {
-      JsonNode previous = ownersByPartition.put(generation.required("number") + "/" + slot, owners.get(slot));
+      JsonNode previous =
+          ownersByPartition.put(generation.required("number") + "/" + slot, owners.get(slot));
       if (previous != null && !previous.equals(owners.get(slot))) {
         movedPartitionCount++;
       }

@@ -8,7 +8,11 @@ import java.time.Duration;
  * @param steadyDuration how long the cluster is left alone before, between and after the changes
  */
 public record ScalingPlan(
-    int initialNodeCount, int peakNodeCount, int finalNodeCount, int rolloverCount, Duration steadyDuration) {
+    int initialNodeCount,
+    int peakNodeCount,
+    int finalNodeCount,
+    int rolloverCount,
+    Duration steadyDuration) {
   public ScalingPlan {
     if (peakNodeCount < initialNodeCount || peakNodeCount < finalNodeCount) {
       throw new IllegalArgumentException(

@@ -68,8 +68,18 @@ public record Listing(
   }
 
   public Listing withTitle(Text newTitle) {
-    return new Listing(number, newTitle, description, brand, category, seller, condition,
-        priceCents, stock, popularity, createdEpochSecond);
+    return new Listing(
+        number,
+        newTitle,
+        description,
+        brand,
+        category,
+        seller,
+        condition,
+        priceCents,
+        stock,
+        popularity,
+        createdEpochSecond);
   }
 
   /** Returns the document source: 0.7 to 1.3 KB of ASCII. */

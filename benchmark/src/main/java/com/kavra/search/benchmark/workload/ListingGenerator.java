@@ -89,8 +89,7 @@ public final class ListingGenerator {
     if (random.nextInt(10) < 7) {
       termIds[0] = getBrandTermId(identity.brand());
     }
-    termIds[random.nextInt(1, termIds.length)] =
-        getNounTermId(identity.category());
+    termIds[random.nextInt(1, termIds.length)] = getNounTermId(identity.category());
     return new Text(termIds);
   }
 
@@ -114,7 +113,8 @@ public final class ListingGenerator {
 
   /** Returns the word that has frequency rank {@code rank} among the category's own words. */
   static int getTopicTermId(int category, int rank) {
-    return FIRST_TOPIC_TERM_ID + (category * 1_201 + rank * 37) % (Vocabulary.SIZE - FIRST_TOPIC_TERM_ID);
+    return FIRST_TOPIC_TERM_ID
+        + (category * 1_201 + rank * 37) % (Vocabulary.SIZE - FIRST_TOPIC_TERM_ID);
   }
 
   static int getBrandTermId(int brand) {

@@ -13,10 +13,10 @@ import java.util.stream.IntStream;
 /**
  * Generates a stream of searches. Confined to one thread.
  *
- * <p>A search describes a random listing as a shopper would: mostly by its product noun and by words
- * that are common in its category, so that postings are long and most pages are full. Filters,
- * sort, page size and hit count are drawn for each request, so a repeated text is rarely a repeated
- * request.
+ * <p>A search describes a random listing as a shopper would: mostly by its product noun and by
+ * words that are common in its category, so that postings are long and most pages are full.
+ * Filters, sort, page size and hit count are drawn for each request, so a repeated text is rarely a
+ * repeated request.
  */
 public final class SearchGenerator {
   private static final int NEW_TEXT_PERCENT = 30;

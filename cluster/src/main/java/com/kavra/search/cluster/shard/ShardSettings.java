@@ -18,15 +18,26 @@ import java.time.Duration;
 public record ShardSettings(
     int maxEntryBytes,
     int pipelineThresholdBytes,
-    int maxQueuedBytes, Duration minEntryInterval,
+    int maxQueuedBytes,
+    Duration minEntryInterval,
     Duration tombstoneRetention,
     Duration sessionIdleTimeout) {
   public static final ShardSettings DEFAULT =
       new ShardSettings(
-          512 << 10, 32 << 10, 32 << 20, Duration.ofMillis(5), Duration.ofMinutes(10), Duration.ofMinutes(10));
+          512 << 10,
+          32 << 10,
+          32 << 20,
+          Duration.ofMillis(5),
+          Duration.ofMinutes(10),
+          Duration.ofMinutes(10));
 
   public ShardSettings withTombstoneRetention(Duration retention) {
     return new ShardSettings(
-        maxEntryBytes, pipelineThresholdBytes, maxQueuedBytes, minEntryInterval, retention, sessionIdleTimeout);
+        maxEntryBytes,
+        pipelineThresholdBytes,
+        maxQueuedBytes,
+        minEntryInterval,
+        retention,
+        sessionIdleTimeout);
   }
 }

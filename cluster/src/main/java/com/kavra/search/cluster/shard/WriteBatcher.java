@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.shard;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.shard.protocol.BatchResult;
@@ -11,6 +10,7 @@ import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,13 +116,16 @@ final class WriteBatcher {
 
   /** Continues at once, or at the end of the minimum interval if writes overlap. */
   private void scheduleNextEntry(boolean doWritesOverlap) {
-    long remainingNanos = lastEntryNanos + settings.minEntryInterval().toNanos() - writerExecutor.getMonotonicNanos();
+    long remainingNanos =
+        lastEntryNanos + settings.minEntryInterval().toNanos() - writerExecutor.getMonotonicNanos();
     if (doWritesOverlap && remainingNanos > 0 && !isPacing) {
       isPacing = true;
-      writerExecutor.schedule(Duration.ofNanos(remainingNanos), () -> {
-        isPacing = false;
-        appendEntries();
-      });
+      writerExecutor.schedule(
+          Duration.ofNanos(remainingNanos),
+          () -> {
+            isPacing = false;
+            appendEntries();
+          });
     }
     writerExecutor.execute(this::appendEntries);
   }

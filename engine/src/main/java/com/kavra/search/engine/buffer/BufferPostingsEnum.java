@@ -62,12 +62,15 @@ final class BufferPostingsEnum extends PostingsEnum {
   public int advance(int target) {
     int[] values = entries.ints();
     // The first move can be long. An escaped position reads as a negative document.
-    for (int stride = Integer.highestOneBit(entries.length() - nextDocumentIndex); stride > 8 && document < 0; stride >>>= 1) {
+    for (int stride = Integer.highestOneBit(entries.length() - nextDocumentIndex);
+        stride > 8 && document < 0;
+        stride >>>= 1) {
       int index = nextDocumentIndex + stride;
       int entryDocument = index < entries.length() ? Occurrences.getDocument(values[index]) : -1;
       nextDocumentIndex = entryDocument >= 0 && entryDocument < target ? index : nextDocumentIndex;
     }
-    while (nextDocumentIndex < entries.length() && Occurrences.getDocument(values[nextDocumentIndex]) < target) {
+    while (nextDocumentIndex < entries.length()
+        && Occurrences.getDocument(values[nextDocumentIndex]) < target) {
       nextDocumentIndex++;
     }
     return nextDoc();

@@ -132,7 +132,10 @@ final class LeafSearch {
   private void applyCachedRanking(QueryPlan query, Matcher hitFilter, Scratch scratch) {
     RankedMatches.Key key = state.rankingKey();
     TopHits topHits = state.topHits();
-    if (key == null || topHits == null || leaf.isGrowing() || leaf.getMaxDocument() < MIN_DOCUMENTS_TO_CACHE_RANKING) {
+    if (key == null
+        || topHits == null
+        || leaf.isGrowing()
+        || leaf.getMaxDocument() < MIN_DOCUMENTS_TO_CACHE_RANKING) {
       return;
     }
     RankedMatches ranking = context.findOptionalValue(key);

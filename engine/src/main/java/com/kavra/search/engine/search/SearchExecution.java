@@ -1,9 +1,7 @@
 package com.kavra.search.engine.search;
 
-import com.kavra.search.engine.search.cache.CacheSession;
-
 import com.kavra.search.engine.EngineSnapshot;
-import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.result.QueryResult;

@@ -1,11 +1,10 @@
 package com.kavra.search.engine.search;
 
-import com.kavra.search.engine.search.cache.CacheSession;
-
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.match.Conjunction;

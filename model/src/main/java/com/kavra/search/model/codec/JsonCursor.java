@@ -27,7 +27,11 @@ import tools.jackson.core.json.JsonFactory;
 public final class JsonCursor {
   /** Without charset detection the input is always UTF-8, so token offsets are byte offsets. */
   private static final JsonFactory FACTORY =
-      Json.MAPPER.tokenStreamFactory().rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+      Json.MAPPER
+          .tokenStreamFactory()
+          .rebuild()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .build();
 
   private static final int MAX_QUOTED_LENGTH = 200;
 
@@ -48,7 +52,8 @@ public final class JsonCursor {
 
   /** Reads the one JSON value in {@code length} bytes from {@code offset}. */
   public static <T> T parse(byte[] bytes, int offset, int length, Function<JsonCursor, T> reader) {
-    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length)) {
+    try (JsonParser parser =
+        FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length)) {
       if (parser.nextToken() == null) {
         throw createError("expected a JSON object, but found no content");
       }
@@ -65,7 +70,8 @@ public final class JsonCursor {
   /** Returns the client's error for malformed JSON or JSON past a limit. */
   public static KavraException describeSyntaxError(JacksonException cause) {
     TokenStreamLocation location = cause.getLocation();
-    String message = cause.getOriginalMessage().replaceAll(" ?\\(start marker at .*|, from `.*`", "");
+    String message =
+        cause.getOriginalMessage().replaceAll(" ?\\(start marker at .*|, from `.*`", "");
     return location == null || location.getLineNr() < 1
         ? createError("malformed JSON: %s", message)
         : createError(

@@ -31,7 +31,8 @@ public final class MappingBuilder {
     List<String> names = Splitter.on('.').splitToList(path);
     if (names.stream().anyMatch(String::isBlank)) {
       throw ErrorType.MAPPER_PARSING.createException(
-          "field name cannot contain only the character [.], be empty, or have an empty part between dots, got [%s]", path);
+          "field name cannot contain only the character [.], be empty, or have an empty part between dots, got [%s]",
+          path);
     }
     if (names.size() > MAX_DEPTH) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(

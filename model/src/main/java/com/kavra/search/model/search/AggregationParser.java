@@ -1,7 +1,5 @@
 package com.kavra.search.model.search;
 
-import java.util.Map;
-import java.util.IdentityHashMap;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
@@ -14,8 +12,10 @@ import com.kavra.search.model.search.Aggregation.Interval;
 import com.kavra.search.model.search.Aggregation.MetricType;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,7 @@ final class AggregationParser {
 
   private Aggregation readAggregation(String name) {
     Builder builder = null;
- byte[] meta = null;
+    byte[] meta = null;
     List<Aggregation> children = List.of();
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       if (key.equals("aggs") || key.equals("aggregations")) {
@@ -185,7 +185,8 @@ final class AggregationParser {
     List<Interval> ranges = Objects.requireNonNullElse(options.ranges, List.of());
     if (ranges.isEmpty() || ranges.size() > MAX_RANGE_COUNT) {
       throw createError(
-          "[ranges] of [%s] must have 1 to %d entries, got %d", name, MAX_RANGE_COUNT, ranges.size());
+          "[ranges] of [%s] must have 1 to %d entries, got %d",
+          name, MAX_RANGE_COUNT, ranges.size());
     }
     ranges.sort(Comparator.comparingDouble(Interval::from).thenComparingDouble(Interval::to));
     return children ->

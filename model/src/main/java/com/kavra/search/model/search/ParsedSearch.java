@@ -1,6 +1,7 @@
 package com.kavra.search.model.search;
 
 import java.util.Map;
+
 /**
  * A search together with its JSON form, which sub-requests carry to other nodes. {@link
  * SearchRequestParser#parse} of {@code json} equals {@code request}.
@@ -8,7 +9,8 @@ import java.util.Map;
  * @param aggregationMetadata the {@code meta} objects that the response echoes, by identity
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would cost each search.
-public record ParsedSearch(SearchRequest request, byte[] json, Map<Aggregation, byte[]> aggregationMetadata) {
+public record ParsedSearch(
+    SearchRequest request, byte[] json, Map<Aggregation, byte[]> aggregationMetadata) {
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
     return SearchRequestParser.parseSearch(json);

@@ -1,6 +1,5 @@
 package com.kavra.search.model.search;
 
-import java.util.Map;
 import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import static com.kavra.search.model.ErrorType.TOO_LARGE;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
@@ -11,6 +10,7 @@ import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the body of a search. A field outside the supported subset is an error that names it. */
@@ -75,9 +75,20 @@ public final class SearchRequestParser {
     checkPaging();
     boolean isDefaultSort = sort.equals(DEFAULT_SORT) && searchAfter.isEmpty();
     return new SearchRequest(
-        query, postFilter, from, size, isDefaultSort ? List.of() : sort, searchAfter,
-        trackTotalHitsUpTo, trackScores, source, version, seqNoPrimaryTerm, aggregations,
-        highlight, timeout);
+        query,
+        postFilter,
+        from,
+        size,
+        isDefaultSort ? List.of() : sort,
+        searchAfter,
+        trackTotalHitsUpTo,
+        trackScores,
+        source,
+        version,
+        seqNoPrimaryTerm,
+        aggregations,
+        highlight,
+        timeout);
   }
 
   private void readField(String key) {

@@ -1,8 +1,6 @@
 package com.kavra.search.model.search;
 
-import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 
 /**
@@ -51,7 +49,9 @@ public record SourceFilter(boolean fetch, List<String> includes, List<String> ex
     return fetch && includes.isEmpty() && excludes.isEmpty();
   }
 
-  /** Returns the selected fields of the JSON object {@code source}, with their values as written. */
+  /**
+   * Returns the selected fields of the JSON object {@code source}, with their values as written.
+   */
   public byte[] apply(byte[] source) {
     return isIdentity() ? source : new SourceProjection(this, source).project();
   }

@@ -10,9 +10,9 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * Applies a {@link SourceFilter} to one document by copying byte ranges, so that no value is decoded
- * or reformatted. As in OpenSearch, an object or array that ends up empty is dropped unless it was
- * included itself.
+ * Applies a {@link SourceFilter} to one document by copying byte ranges, so that no value is
+ * decoded or reformatted. As in OpenSearch, an object or array that ends up empty is dropped unless
+ * it was included itself.
  */
 final class SourceProjection {
   /** Stored documents were validated on write. */
@@ -56,8 +56,7 @@ final class SourceProjection {
       String path = prefix.isEmpty() ? parser.currentName() : prefix + parser.currentName();
       JsonToken token = parser.nextToken();
       boolean isIncluded = isParentIncluded || matchesPathOrParent(filter.includes(), path);
-      if (matchesPathOrParent(filter.excludes(), path)
-          || (!isIncluded && !token.isStructStart())) {
+      if (matchesPathOrParent(filter.excludes(), path) || (!isIncluded && !token.isStructStart())) {
         parser.skipChildren();
         continue;
       }

@@ -51,12 +51,18 @@ class SearchRequestParserTest {
         .containsExactly(
             new SearchQuery.MultiMatch(
                 List.of(new BoostedField("title", 3), new BoostedField("brand", 1)),
-                "usb hub", MultiMatchType.BEST_FIELDS, 0, 0, MatchOptions.DEFAULT, 1));
+                "usb hub",
+                MultiMatchType.BEST_FIELDS,
+                0,
+                0,
+                MatchOptions.DEFAULT,
+                1));
     assertThat(bool.filter())
         .containsExactly(
             new SearchQuery.Range(
                 "price", new Scalar.Integral(5), false, new Scalar.Decimal(9.5), true, null, 1),
-            new SearchQuery.Terms("brand", List.of(new Scalar.Text("a"), new Scalar.Integral(1)), 1));
+            new SearchQuery.Terms(
+                "brand", List.of(new Scalar.Text("a"), new Scalar.Integral(1)), 1));
   }
 
   @Test
@@ -73,19 +79,29 @@ class SearchRequestParserTest {
 
     assertThat(terms.order())
         .containsExactly(
-            new BucketOrder.Metric(0, Aggregation.MetricType.MAX, true), new BucketOrder.Key(false));
+            new BucketOrder.Metric(0, Aggregation.MetricType.MAX, true),
+            new BucketOrder.Key(false));
   }
 
   @Test
   void highlightFieldInheritsOptionsThatFollowIt() {
     assertThat(parse(STOREFRONT_SEARCH).highlight().fields())
-        .containsExactly(new Highlight.Field("title", "<b>", "</em>", 100, 5, 0, true, false, false));
+        .containsExactly(
+            new Highlight.Field("title", "<b>", "</em>", 100, 5, 0, true, false, false));
   }
 
   @ParameterizedTest
   @CsvSource({
-    "2, 5, 2", "-2, 5, 3", "75%, 5, 3", "-25%, 5, 4", "9, 5, 9", "-9, 5, 0", "3<90%, 3, 3",
-    "3<90%, 10, 9", "2<-25% 9<-3, 8, 6", "2<-25% 9<-3, 12, 9"
+    "2, 5, 2",
+    "-2, 5, 3",
+    "75%, 5, 3",
+    "-25%, 5, 4",
+    "9, 5, 9",
+    "-9, 5, 0",
+    "3<90%, 3, 3",
+    "3<90%, 10, 9",
+    "2<-25% 9<-3, 8, 6",
+    "2<-25% 9<-3, 12, 9"
   })
   void computesMinimumShouldMatch(String text, int clauseCount, int expected) {
     assertThat(MinimumShouldMatch.parse(text).getRequiredCount(clauseCount)).isEqualTo(expected);

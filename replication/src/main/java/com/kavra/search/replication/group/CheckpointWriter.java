@@ -38,7 +38,7 @@ final class CheckpointWriter {
   private static final int MARKS_PER_RETENTION = 8;
 
   /** {@code neededIndex} is the first log entry that the peer has not applied or copied. */
- private record Lease(CheckpointOffer offer, long neededIndex, long expiryNanos) {}
+  private record Lease(CheckpointOffer offer, long neededIndex, long expiryNanos) {}
 
   private final GroupContext context;
   private final ReplicationSettings settings;
@@ -153,16 +153,21 @@ final class CheckpointWriter {
 
   void renewLease(NodeId peer) {
     long expiryNanos = context.getMonotonicNanos() + LEASE_NANOS;
-    leases.computeIfPresent(peer, (_, lease) -> new Lease(lease.offer, lease.neededIndex, expiryNanos));
+    leases.computeIfPresent(
+        peer, (_, lease) -> new Lease(lease.offer, lease.neededIndex, expiryNanos));
   }
 
-  /** Extends the lease of a peer that is working through the log between its checkpoint and ours. */
+  /**
+   * Extends the lease of a peer that is working through the log between its checkpoint and ours.
+   */
   void recordPeerProgress(NodeId peer, long appliedIndex) {
     Lease lease = leases.get(peer);
     if (lease != null
         && appliedIndex >= lease.neededIndex
         && appliedIndex < durableCheckpoint.getIndex()) {
-      leases.put(peer, new Lease(lease.offer, appliedIndex + 1, context.getMonotonicNanos() + LEASE_NANOS));
+      leases.put(
+          peer,
+          new Lease(lease.offer, appliedIndex + 1, context.getMonotonicNanos() + LEASE_NANOS));
     }
   }
 
@@ -215,7 +220,8 @@ final class CheckpointWriter {
     String name = "checkpoint/" + context.groupId() + "/" + peer + "/" + checkpoint.getIndex();
     CheckpointOffer offer = new CheckpointOffer(name, checkpoint.getIndex());
     context.fileTransfer().share(name, stateMachine.pinCheckpoint());
-    leases.put(peer, new Lease(offer, offer.index() + 1, context.getMonotonicNanos() + LEASE_NANOS));
+    leases.put(
+        peer, new Lease(offer, offer.index() + 1, context.getMonotonicNanos() + LEASE_NANOS));
     return offer;
   }
 

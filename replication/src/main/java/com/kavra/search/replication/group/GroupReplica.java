@@ -327,7 +327,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   private void recordProgress(FollowerProgress progress) {
     tracker.recordProgress(progress, context.getMonotonicNanos());
-checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
+    checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
     followerProgress = tracker.getFollowerProgress();
     if (leader != null) {
       leader.advance();

@@ -176,7 +176,9 @@ final class Follower implements Role {
               reportedIndex,
               outline.getTerm(reportedIndex),
               rejectedIndex,
-              retryIndex, isAdmitted, store.isDiskAlmostFull()));
+              retryIndex,
+              isAdmitted,
+              store.isDiskAlmostFull()));
     }
   }
 }

@@ -1,7 +1,5 @@
 package com.kavra.search.replication.raft;
 
-import java.util.Comparator;
-
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
@@ -11,9 +9,9 @@ import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
 import com.kavra.search.replication.raft.RaftMessage.TakeOver;
 import com.kavra.search.replication.raft.storage.LogOutline;
 import com.kavra.search.replication.raft.storage.LogStore;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * at a time, so that any two configurations in use share a majority.
  */
 final class Leader implements Role {
-  
+
   private static final int MAX_PENDING_READS = 4096;
 
   private record PendingRead(long round, long readIndex, CompletableFuture<Long> future) {}
@@ -50,7 +48,7 @@ final class Leader implements Role {
   private final Map<NodeId, Replicator> replicators = new TreeMap<>();
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
   private long round;
-  
+
   private @Nullable VoterChange voterChange;
   private @Nullable Transfer transfer;
 
@@ -61,7 +59,6 @@ final class Leader implements Role {
     this.outline = store.getOutline();
     this.term = member.getTerm();
     this.firstIndexOfTerm = outline.getLastIndex() + 1;
-    
   }
 
   @Override
@@ -291,7 +288,11 @@ final class Leader implements Role {
     }
   }
 
-  private boolean canHandOverTo(Replicator replicator, long nowNanos) { return voterChange == null && transfer == null && !replicator.isDiskAlmostFull() && nowNanos - replicator.getLastContactNanos() < context.getElectionTimeoutNanos() / 2;
+  private boolean canHandOverTo(Replicator replicator, long nowNanos) {
+    return voterChange == null
+        && transfer == null
+        && !replicator.isDiskAlmostFull()
+        && nowNanos - replicator.getLastContactNanos() < context.getElectionTimeoutNanos() / 2;
   }
 
   private boolean hasContactWithMajority(long nowNanos, long timeoutNanos) {

@@ -35,7 +35,7 @@ final class RaftMember implements LogStore.Listener {
 
   private static final long FREE_SPACE_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
 
-private final RaftContext context;
+  private final RaftContext context;
   private final LogStore store;
   private final LogListener listener;
   private final long startNanos;
@@ -45,7 +45,7 @@ private final RaftContext context;
   private long commitIndex;
   private @Nullable NodeId leaderNode;
   private long announcedTerm;
-private long nextFreeSpaceCheckNanos;
+  private long nextFreeSpaceCheckNanos;
   private @Nullable ScheduledTask timer;
   private boolean isVoteResponsePending;
   private boolean isInstallingCheckpoint;
@@ -56,7 +56,7 @@ private long nextFreeSpaceCheckNanos;
     this.listener = listener;
     this.startNanos = context.getMonotonicNanos();
     this.nextFreeSpaceCheckNanos = startNanos;
-this.commitIndex = checkpointIndex;
+    this.commitIndex = checkpointIndex;
     this.role = new Follower(this, null);
   }
 

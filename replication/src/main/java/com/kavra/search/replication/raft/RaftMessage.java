@@ -74,7 +74,9 @@ sealed interface RaftMessage {
       long matchIndex,
       long matchTerm,
       long rejectedIndex,
-      long retryIndex, boolean isAdmitted, boolean isDiskAlmostFull)
+      long retryIndex,
+      boolean isAdmitted,
+      boolean isDiskAlmostFull)
       implements RaftMessage {
     static final long NONE = -1;
   }
@@ -118,7 +120,8 @@ sealed interface RaftMessage {
               .writeVarLong(response.matchTerm)
               .writeSignedVarLong(response.rejectedIndex)
               .writeSignedVarLong(response.retryIndex)
-              .writeBoolean(response.isAdmitted).writeBoolean(response.isDiskAlmostFull);
+              .writeBoolean(response.isAdmitted)
+              .writeBoolean(response.isDiskAlmostFull);
       case VoteRequest request ->
           writer
               .writeByte(VOTE_REQUEST)
@@ -158,7 +161,9 @@ sealed interface RaftMessage {
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readSignedVarLong(),
-              reader.readSignedVarLong(), reader.readBoolean(), reader.readBoolean());
+              reader.readSignedVarLong(),
+              reader.readBoolean(),
+              reader.readBoolean());
       case VOTE_REQUEST ->
           new VoteRequest(
               reader.readVarLong(),

@@ -236,7 +236,8 @@ final class GroupReplicaTest {
     assertThat(follower.stateMachine.getInstallCount()).isOne();
   }
 
-  @Test void replacesADeadVoter() {
+  @Test
+  void replacesADeadVoter() {
     otherFollower.process.crash();
     simulator.waitFor(leader.getGroup().changeVoters(1, group.getIds(0, 1, 3)));
     follower.process.crash();

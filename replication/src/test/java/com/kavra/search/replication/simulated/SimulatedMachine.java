@@ -1,9 +1,5 @@
 package com.kavra.search.replication.simulated;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import com.kavra.search.model.NodeId;
@@ -11,6 +7,9 @@ import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.raft.RaftLogFactory;
 import com.kavra.search.replication.raft.RaftSettings;
 import com.kavra.search.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A host with an in-memory disk that outlives the processes that run on it. */
@@ -21,7 +20,8 @@ public final class SimulatedMachine {
           RaftSettings.DEFAULT.heartbeatInterval(),
           RaftSettings.DEFAULT.electionTimeout(),
           4096,
-          2048, 16 << 10);
+          2048,
+          16 << 10);
 
   private static final long DEFAULT_DISK_BYTES = 1L << 30;
 
@@ -32,14 +32,16 @@ public final class SimulatedMachine {
   private final SimulatedNetwork network;
   private final String host;
   private final Path dataDirectory;
-private final Path fillerFile;
+  private final Path fillerFile;
 
   public SimulatedMachine(Simulator simulator, SimulatedNetwork network, String host) {
     this(simulator, network, host, DEFAULT_DISK_BYTES);
   }
 
-  public SimulatedMachine(Simulator simulator, SimulatedNetwork network, String host, long diskBytes) {
-    Configuration disk = Configuration.unix().toBuilder().setBlockSize(1024).setMaxSize(diskBytes).build();
+  public SimulatedMachine(
+      Simulator simulator, SimulatedNetwork network, String host, long diskBytes) {
+    Configuration disk =
+        Configuration.unix().toBuilder().setBlockSize(1024).setMaxSize(diskBytes).build();
     this.dataDirectory = Jimfs.newFileSystem(disk).getPath("/data");
     this.fillerFile = dataDirectory.resolveSibling("filler");
     this.simulator = simulator;

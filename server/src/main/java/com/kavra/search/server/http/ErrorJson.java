@@ -1,9 +1,9 @@
 package com.kavra.search.server.http;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import com.kavra.search.model.KavraException;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes the {@code error} field in OpenSearch's two forms. */

@@ -14,7 +14,9 @@ public record HttpLimits(
     int maxBodyBytes, long maxInFlightBytes, int maxConnectionCount, Duration transferTimeout) {
   private static final int MAX_BODY_BYTES = 100 << 20;
 
-  /** Returns the limits for a heap size. A bulk takes several times its size while it is applied. */
+  /**
+   * Returns the limits for a heap size. A bulk takes several times its size while it is applied.
+   */
   public static HttpLimits forHeap(long heapBytes) {
     long maxInFlightBytes = heapBytes / 8;
     return new HttpLimits(

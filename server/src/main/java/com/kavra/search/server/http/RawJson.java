@@ -1,7 +1,5 @@
 package com.kavra.search.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.io.SerializedString;
 

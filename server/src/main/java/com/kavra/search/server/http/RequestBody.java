@@ -19,7 +19,7 @@ final class RequestBody {
 
   private static final int INFLATE_STEP_BYTES = 8192;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
- private static final byte[] EMPTY = new byte[0];
+  private static final byte[] EMPTY = new byte[0];
 
   private final MemoryBudget budget;
   private final int maxBytes;
@@ -55,7 +55,8 @@ final class RequestBody {
       inflate();
     }
     int markLength = BYTE_ORDER_MARK.length;
-    boolean hasMark = length >= markLength && Arrays.equals(bytes, 0, markLength, BYTE_ORDER_MARK, 0, markLength);
+    boolean hasMark =
+        length >= markLength && Arrays.equals(bytes, 0, markLength, BYTE_ORDER_MARK, 0, markLength);
     if (hasMark || length < bytes.length) {
       bytes = Arrays.copyOfRange(bytes, hasMark ? markLength : 0, length);
     }

@@ -1,11 +1,11 @@
 package com.kavra.search.server.http;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Utf8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import com.kavra.search.model.ErrorType;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;

@@ -3,7 +3,6 @@ package com.kavra.search.server.http;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.search.TimeValues;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;

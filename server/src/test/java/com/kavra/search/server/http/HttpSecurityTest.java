@@ -84,7 +84,8 @@ class HttpSecurityTest {
     try (RawConnection connection = new RawConnection(server)) {
       connection.send(formatHead("POST /admin", "Authorization: ApiKey admin-key")).readResponse();
 
-      assertThat(connection.send(formatHead("GET /unknown")).readResponse().status()).isEqualTo(401);
+      assertThat(connection.send(formatHead("GET /unknown")).readResponse().status())
+          .isEqualTo(401);
     }
   }
 
@@ -137,13 +138,17 @@ class HttpSecurityTest {
   void contentTypesOfHtmlFormsAreRefused(String type) throws IOException {
     startServer(HttpServerConfig.of(ADDRESS, AccessPolicy.LOCAL));
 
-    assertStatus(formatHead("POST /write", "Content-Type: " + type, "Content-Length: 2") + "{}", 406);
+    assertStatus(
+        formatHead("POST /write", "Content-Type: " + type, "Content-Length: 2") + "{}", 406);
   }
 
   @Test
   void httpsServerAnswersOnlyOverTls(@TempDir Path directory) throws Exception {
     X509Bundle identity =
-        new CertificateBuilder().subject("CN=node").setIsCertificateAuthority(true).buildSelfSigned();
+        new CertificateBuilder()
+            .subject("CN=node")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
     Path certificate = Files.writeString(directory.resolve("crt"), identity.getCertificatePEM());
     Path key = Files.writeString(directory.resolve("key"), identity.getPrivateKeyPEM());
     startServer(HttpServerConfig.of(ADDRESS, AccessPolicy.LOCAL).withHttps(certificate, key));
@@ -152,10 +157,13 @@ class HttpSecurityTest {
 
     try (RawConnection secure =
             new RawConnection(
-                client.getSocketFactory().createSocket(ADDRESS.getAddress(), server.getAddress().getPort()));
+                client
+                    .getSocketFactory()
+                    .createSocket(ADDRESS.getAddress(), server.getAddress().getPort()));
         RawConnection plain = new RawConnection(server)) {
       assertThat(secure.send(formatHead("GET /search")).readResponse().status()).isEqualTo(200);
-      assertThatIOException().isThrownBy(() -> plain.send(formatHead("GET /search")).readResponse());
+      assertThatIOException()
+          .isThrownBy(() -> plain.send(formatHead("GET /search")).readResponse());
     }
   }
 

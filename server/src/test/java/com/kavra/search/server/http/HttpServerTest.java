@@ -28,7 +28,8 @@ class HttpServerTest {
   private static final String JSON_TYPE = "Content-Type: application/json";
 
   /** The responses of the started {@code /read} and {@code /write} requests. */
-  private final BlockingQueue<CompletableFuture<RestResponse>> started = new LinkedBlockingQueue<>();
+  private final BlockingQueue<CompletableFuture<RestResponse>> started =
+      new LinkedBlockingQueue<>();
 
   private HttpServer server;
   private RawConnection connection;
@@ -42,7 +43,9 @@ class HttpServerTest {
     Router router = new Router();
     router.register(
         Route.of(Role.WRITE, "POST", "/echo").withBody(),
-        request -> RestResponse.ofJson(200, json -> RawJson.writeValue(json, request.getBody())).toFuture());
+        request ->
+            RestResponse.ofJson(200, json -> RawJson.writeValue(json, request.getBody()))
+                .toFuture());
     router.register(
         Route.of(Role.SEARCH, "GET HEAD", "/name/{name}"),
         request -> createText(request.getPathVariable("name")).toFuture());
@@ -50,7 +53,8 @@ class HttpServerTest {
     router.register(Route.of(Role.WRITE, "POST", "/write").withBody(), this::startDeferred);
     HttpLimits limits = new HttpLimits(MAX_BODY_BYTES, 2L * MAX_BODY_BYTES, 100, transferTimeout);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = HttpServer.start(new HttpServerConfig(address, AccessPolicy.LOCAL, null, limits), router);
+    server =
+        HttpServer.start(new HttpServerConfig(address, AccessPolicy.LOCAL, null, limits), router);
     connection = new RawConnection(server);
   }
 
@@ -129,12 +133,13 @@ class HttpServerTest {
 
     String body = createJsonString(150_000);
     assertThat(sendCompressed(compress(body)).body()).isEqualTo(body);
- assertThat(sendCompressed(compress("\uFEFF{}")).body()).isEqualTo("{}");
+    assertThat(sendCompressed(compress("\uFEFF{}")).body()).isEqualTo("{}");
   }
 
   @Test
   void asksForTheBodyOnlyIfTheHeadIsAcceptable() throws IOException {
-    connection.send(formatHead("POST /echo", JSON_TYPE, "Content-Length: 2", "Expect: 100-continue"));
+    connection.send(
+        formatHead("POST /echo", JSON_TYPE, "Content-Length: 2", "Expect: 100-continue"));
     assertThat(connection.readHead().status()).isEqualTo(100);
     assertThat(connection.send("{}").readResponse().body()).isEqualTo("{}");
 
@@ -241,7 +246,8 @@ class HttpServerTest {
   }
 
   private CompletableFuture<RestResponse> startDeferred(RestRequest request) {
-    CompletableFuture<RestResponse> response = request.cancelOnDisconnect(new CompletableFuture<>());
+    CompletableFuture<RestResponse> response =
+        request.cancelOnDisconnect(new CompletableFuture<>());
     started.add(response);
     return response;
   }
@@ -254,7 +260,8 @@ class HttpServerTest {
 
   private Response sendCompressed(byte[] body) throws IOException {
     String head =
-        formatHead("POST /echo", JSON_TYPE, "Content-Encoding: gzip", "Content-Length: " + body.length);
+        formatHead(
+            "POST /echo", JSON_TYPE, "Content-Encoding: gzip", "Content-Length: " + body.length);
     return connection.send(head).send(body).readResponse();
   }
 

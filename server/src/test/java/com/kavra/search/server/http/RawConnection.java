@@ -59,7 +59,8 @@ public final class RawConnection implements AutoCloseable {
   }
 
   Response readHead() throws IOException {
-    int status = Integer.parseInt(readLine().substring("HTTP/1.1 ".length(), "HTTP/1.1 200".length()));
+    int status =
+        Integer.parseInt(readLine().substring("HTTP/1.1 ".length(), "HTTP/1.1 200".length()));
     Map<String, String> headers = new HashMap<>();
     for (String line = readLine(); !line.isEmpty(); line = readLine()) {
       String[] parts = line.split(": ", 2);

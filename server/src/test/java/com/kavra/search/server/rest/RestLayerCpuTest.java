@@ -61,9 +61,12 @@ class RestLayerCpuTest {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     String bulk =
         IntStream.range(1_000_000, 1_000_000 + BULK_SIZE)
-            .mapToObj("{\"update\":{\"_id\":\"%d\"}}\n{\"doc\":{\"price\":19.99,\"stock\":7}}\n"::formatted)
+            .mapToObj(
+                "{\"update\":{\"_id\":\"%d\"}}\n{\"doc\":{\"price\":19.99,\"stock\":7}}\n"
+                    ::formatted)
             .collect(joining());
-    try (HttpServer server = HttpServer.start(HttpServerConfig.of(address, AccessPolicy.LOCAL), router)) {
+    try (HttpServer server =
+        HttpServer.start(HttpServerConfig.of(address, AccessPolicy.LOCAL), router)) {
       measure(server, "search", "POST /listings/_search", SEARCH, 1);
       measure(server, "update", "POST /listings/_update/1000000", "{\"doc\":{\"price\":19.99}}", 1);
       measure(server, "bulk item", "POST /listings/_bulk", bulk, BULK_SIZE);
@@ -71,7 +74,8 @@ class RestLayerCpuTest {
   }
 
   /** The first round is a warm-up. */
-  private static void measure(HttpServer server, String name, String target, String body, int itemCount)
+  private static void measure(
+      HttpServer server, String name, String target, String body, int itemCount)
       throws IOException {
     byte[] request = RawConnection.formatJsonRequest(target, body).getBytes(UTF_8);
     List<RawConnection> connections = new ArrayList<>();
@@ -82,7 +86,12 @@ class RestLayerCpuTest {
     for (int round = 0; round < ROUND_COUNT; round++) {
       long startCpuNanos = sumServerCpuNanos();
       long requestCount = sendRequests(connections, request);
-      rounds.add("%.2f".formatted((double) (sumServerCpuNanos() - startCpuNanos) / 1e3 / (double) (requestCount * itemCount)));
+      rounds.add(
+          "%.2f"
+              .formatted(
+                  (double) (sumServerCpuNanos() - startCpuNanos)
+                      / 1e3
+                      / (double) (requestCount * itemCount)));
     }
     System.out.println("CPU microseconds, " + name + ": " + rounds.subList(1, ROUND_COUNT));
     for (RawConnection connection : connections) {
@@ -90,7 +99,8 @@ class RestLayerCpuTest {
     }
   }
 
-  private static long sendRequests(List<RawConnection> connections, byte[] request) throws IOException {
+  private static long sendRequests(List<RawConnection> connections, byte[] request)
+      throws IOException {
     long requestCount = 0;
     for (long end = System.nanoTime() + ROUND_DURATION.toNanos(); System.nanoTime() < end; ) {
       for (RawConnection connection : connections) {
@@ -107,14 +117,16 @@ class RestLayerCpuTest {
   private static long sumServerCpuNanos() {
     return Thread.getAllStackTraces().keySet().stream()
         .filter(thread -> thread.getName().startsWith("http"))
-        .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+        .mapToLong(
+            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
         .sum();
   }
 
   private static CompletableFuture<List<WriteOutcome>> acknowledge(List<WriteRequest> writes) {
     List<WriteOutcome> outcomes = new ArrayList<>(writes.size());
     for (WriteRequest write : writes) {
-      outcomes.add(new WriteOutcome.Success(write.index(), write.id(), WriteResult.UPDATED, 12, 345_678));
+      outcomes.add(
+          new WriteOutcome.Success(write.index(), write.id(), WriteResult.UPDATED, 12, 345_678));
     }
     return CompletableFuture.completedFuture(outcomes);
   }
@@ -122,8 +134,11 @@ class RestLayerCpuTest {
   private static final class FixedSearchCoordinator implements SearchCoordinator {
     private final SearchResponse response =
         new SearchResponse(
-            1, new TotalHits(1234, true), 9.87f,
-            IntStream.range(0, HIT_COUNT).mapToObj(FixedSearchCoordinator::createHit).toList(), List.of());
+            1,
+            new TotalHits(1234, true),
+            9.87f,
+            IntStream.range(0, HIT_COUNT).mapToObj(FixedSearchCoordinator::createHit).toList(),
+            List.of());
 
     private static SearchResponse.Hit createHit(int rank) {
       byte[] source = ("{\"title\":\"" + "x".repeat(1000) + "\"}").getBytes(UTF_8);

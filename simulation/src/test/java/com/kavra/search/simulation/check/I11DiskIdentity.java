@@ -1,17 +1,15 @@
 package com.kavra.search.simulation.check;
 
-import java.io.IOException;
 import com.google.common.base.Throwables;
-
-import java.util.List;
-import com.kavra.search.model.cluster.ClusterMap;
-
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -19,7 +17,8 @@ import java.util.function.Predicate;
  * I11: a node with an emptied, rolled-back or damaged disk opens no affected log under its old id,
  * and founds no cluster. No replica stops unless its disk is full.
  *
- * <p>A group that has gained a member since the loss is exempt. That member remembers nothing of the disk and may vouch for it, which is safe: it has copied everything that was committed before.
+ * <p>A group that has gained a member since the loss is exempt. That member remembers nothing of
+ * the disk and may vouch for it, which is safe: it has copied everything that was committed before.
  */
 final class I11DiskIdentity extends Checker {
   private final Map<NodeId, Predicate<GroupId>> lostGroupsByNode = new HashMap<>();
@@ -56,7 +55,15 @@ final class I11DiskIdentity extends Checker {
     for (SimulatedNode node : cluster.getNodes()) {
       for (ShardReplica replica : node.getReplicas()) {
         Throwable failure = replica.getGroup().getStatus().failure();
-        check(failure == null || isCausedByIo(failure), "shard %s on %s has stopped: %s", replica.getShardId(), node, failure); } } }
+        check(
+            failure == null || isCausedByIo(failure),
+            "shard %s on %s has stopped: %s",
+            replica.getShardId(),
+            node,
+            failure);
+      }
+    }
+  }
 
   private static boolean isCausedByIo(Throwable failure) {
     return Throwables.getCausalChain(failure).stream().anyMatch(IOException.class::isInstance);

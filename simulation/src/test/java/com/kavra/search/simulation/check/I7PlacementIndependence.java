@@ -1,9 +1,5 @@
 package com.kavra.search.simulation.check;
 
-import java.util.Set;
-import java.util.ArrayList;
-import java.time.Duration;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.cluster.search.query.SearchResponse;
@@ -12,9 +8,12 @@ import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.engine.Listing;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -38,7 +37,6 @@ final class I7PlacementIndependence extends Checker {
 
   I7PlacementIndependence(SimulatedCluster cluster) {
     super("I7", cluster);
-    
   }
 
   @Override
@@ -56,8 +54,10 @@ final class I7PlacementIndependence extends Checker {
   private List<List<ScoredId>> searchEveryNode() {
     List<List<ScoredId>> pages = new ArrayList<>();
     for (SimulatedNode node : cluster.getServingNodes()) {
-      var response = node.getClusterNode().getSearchService().search(SimulatedCluster.INDEX_NAME, SEARCH);
-      pages.add(cluster.getSimulator().waitFor(response).hits().stream().map(ScoredId::of).toList());
+      var response =
+          node.getClusterNode().getSearchService().search(SimulatedCluster.INDEX_NAME, SEARCH);
+      pages.add(
+          cluster.getSimulator().waitFor(response).hits().stream().map(ScoredId::of).toList());
     }
     return pages;
   }
@@ -65,7 +65,7 @@ final class I7PlacementIndependence extends Checker {
   private void checkPage(List<ScoredId> page) {
     Map<String, Float> scoresByWord = new TreeMap<>();
     for (ScoredId hit : page) {
-      
+
       check(
           scoresByWord.computeIfAbsent(hit.word, _ -> hit.score) == hit.score,
           "equal titles have different scores: %s",

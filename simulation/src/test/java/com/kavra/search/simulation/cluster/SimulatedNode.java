@@ -32,7 +32,7 @@ public final class SimulatedNode {
 
   private static final long DISK_BYTES = 2 << 20;
 
-private final SimulatedCluster cluster;
+  private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
   private final NodeDescription description;
   private SimulatedProcess process;
@@ -42,7 +42,8 @@ private final SimulatedCluster cluster;
 
   SimulatedNode(SimulatedCluster cluster, String name) {
     this.cluster = cluster;
-    this.machine = new SimulatedMachine(cluster.getSimulator(), cluster.getNetwork(), name, DISK_BYTES);
+    this.machine =
+        new SimulatedMachine(cluster.getSimulator(), cluster.getNetwork(), name, DISK_BYTES);
     int port = SimulatedNetwork.getAddress(name).getPort();
     this.description = new NodeDescription(name, "default", name, port - 100, port);
   }
@@ -69,9 +70,11 @@ private final SimulatedCluster cluster;
     return clusterNode.getMapSource().getMap();
   }
 
-  public SimulatedMachine getMachine() { return machine; }
+  public SimulatedMachine getMachine() {
+    return machine;
+  }
 
-public Path getDataDirectory() {
+  public Path getDataDirectory() {
     return machine.getDataDirectory();
   }
 
@@ -127,7 +130,7 @@ public Path getDataDirectory() {
 
   void start(boolean bootstrap) {
     SplittableRandom random = cluster.getSimulator().getRandom().split();
-DataDirectory directory;
+    DataDirectory directory;
     try {
       directory = DataDirectory.open(getDataDirectory(), description, bootstrap, random);
     } catch (IOException | UncheckedIOException e) {

@@ -1,7 +1,5 @@
 package com.kavra.search.simulation.fault;
 
-import java.util.Set;
-
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
@@ -9,6 +7,7 @@ import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,19 +28,19 @@ public final class FaultInjector {
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final SplittableRandom random;
-private double stepFaultProbability;
+  private double stepFaultProbability;
 
   public FaultInjector(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.network = cluster.getNetwork();
     this.random = simulator.getRandom().split();
-network.addListener(this::interruptProtocolStep);
+    network.addListener(this::interruptProtocolStep);
   }
 
   /** Draws how unreliable the network and protocol steps are until {@link #endAllFaults}. */
   public void degradeNetwork() {
-stepFaultProbability = random.nextInt(3) * 0.03;
+    stepFaultProbability = random.nextInt(3) * 0.03;
     network.setMaxDelay(Duration.ofMillis(1L << random.nextInt(7)));
     network.setLossProbability(random.nextInt(3) == 0 ? 0.01 : 0);
     network.setLateMessages(random.nextBoolean() ? 0.02 : 0, Duration.ofSeconds(8));
@@ -112,13 +111,14 @@ stepFaultProbability = random.nextInt(3) * 0.03;
   public void endAllFaults() {
     LOGGER.info("Ending all faults");
     stepFaultProbability = 0;
-network.heal(); network.setMaxDelay(Duration.ofMillis(1));
+    network.heal();
+    network.setMaxDelay(Duration.ofMillis(1));
     network.setLossProbability(0);
     network.setLateMessages(0, Duration.ZERO);
     network.setDuplicates(0, _ -> false);
     for (SimulatedNode node : cluster.getNodes()) {
       node.getMachine().freeDisk();
-if (node.isStopping()) {
+      if (node.isStopping()) {
         node.crash();
       }
       node.ensureRunning();
@@ -133,7 +133,8 @@ if (node.isStopping()) {
         || random.nextDouble() >= stepFaultProbability) {
       return;
     }
-    SimulatedNode node = cluster.getNode(random.nextBoolean() ? message.fromHost() : message.toHost());
+    SimulatedNode node =
+        cluster.getNode(random.nextBoolean() ? message.fromHost() : message.toHost());
     Duration duration = Duration.ofNanos(simulator.drawSkewedNanos(MAX_STEP_FAULT_DURATION));
     simulator.schedule(
         Duration.ofNanos(random.nextInt(3_000_000)),

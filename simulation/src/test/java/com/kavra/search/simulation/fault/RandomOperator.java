@@ -1,17 +1,16 @@
 package com.kavra.search.simulation.fault;
 
-import com.kavra.search.replication.simulated.SimulatedNetwork;
-import com.kavra.search.cluster.shard.protocol.ShardCommand;
-import com.kavra.search.cluster.shard.protocol.ShardMessages.CommandRequest;
-
 import static com.kavra.search.simulation.cluster.SimulatedCluster.INDEX_NAME;
 
 import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages.CommandRequest;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -35,17 +34,17 @@ public final class RandomOperator {
   private final List<BooleanSupplier> requestEndConditions = new ArrayList<>();
   private int rolloverCount;
   private boolean hasDrained;
-private boolean isStopped;
+  private boolean isStopped;
 
   public RandomOperator(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.random = cluster.getSimulator().getRandom().split();
-cluster.getNetwork().addListener(this::abortDuringCutover);
+    cluster.getNetwork().addListener(this::abortDuringCutover);
   }
 
   /** Sends nothing more, and runs until the requests so far are answered. */
- public void stop() {
-isStopped = true;
+  public void stop() {
+    isStopped = true;
     requestEndConditions.forEach(cluster.getSimulator()::waitUntil);
   }
 
@@ -108,7 +107,9 @@ isStopped = true;
       LOGGER.info("Aborting move {} through {}", activate.move(), node);
       cluster
           .getSimulator()
-          .schedule(Duration.ZERO, () -> node.getClusterNode().getAdmin().abortMove(activate.move().epoch()));
+          .schedule(
+              Duration.ZERO,
+              () -> node.getClusterNode().getAdmin().abortMove(activate.move().epoch()));
     }
   }
 

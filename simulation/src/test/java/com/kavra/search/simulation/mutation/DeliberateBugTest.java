@@ -27,13 +27,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Shows that the checkers can fail. Each bug is compiled into a copy of the classes that it edits,
- * and the simulation runs on those until a checker objects, so shipping code needs no switch for it.
+ * and the simulation runs on those until a checker objects, so shipping code needs no switch for
+ * it.
  */
 @Tag("long")
 final class DeliberateBugTest {
   private static final long MAX_SEED_COUNT = Long.getLong("kavra.seed.count", 20_000);
   private static final int SEEDS_PER_BATCH = 32;
-  private static final Path PROJECT_DIRECTORY = Path.of(System.getProperty("kavra.project.directory"));
+  private static final Path PROJECT_DIRECTORY =
+      Path.of(System.getProperty("kavra.project.directory"));
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
   @ParameterizedTest
@@ -43,7 +45,9 @@ final class DeliberateBugTest {
     Optional<String> violation = Optional.empty();
     try (URLClassLoader loader = createClassLoader(directory)) {
       Method run = loader.loadClass(RandomRun.class.getName()).getMethod("run", long.class);
-      for (long first = 0; violation.isEmpty() && first < MAX_SEED_COUNT; first += SEEDS_PER_BATCH) {
+      for (long first = 0;
+          violation.isEmpty() && first < MAX_SEED_COUNT;
+          first += SEEDS_PER_BATCH) {
         violation =
             LongStream.range(first, first + SEEDS_PER_BATCH)
                 .parallel()
@@ -72,7 +76,8 @@ final class DeliberateBugTest {
 
   private static void compileEdits(DeliberateBug bug, Path directory) throws IOException {
     List<String> arguments =
-        new ArrayList<>(List.of("-proc:none", "-parameters", "-cp", CLASS_PATH, "-d", directory.toString()));
+        new ArrayList<>(
+            List.of("-proc:none", "-parameters", "-cp", CLASS_PATH, "-d", directory.toString()));
     for (Edit edit : bug.getEdits()) {
       Path source =
           PROJECT_DIRECTORY
@@ -83,7 +88,8 @@ final class DeliberateBugTest {
       arguments.add(Files.writeString(copy, applyEdit(edit, Files.readString(source))).toString());
     }
     int exitCode =
-        ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new));
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, null, arguments.toArray(String[]::new));
     assertThat(exitCode).as("the exit code of javac for %s", bug).isZero();
   }
 

@@ -10,6 +10,8 @@ public interface CacheKey<V extends LeafValue> {
   /** Returns the approximate heap size of this key. */
   long getMemoryBytes();
 
- /** Returns whether the value is a ranking, whose lookups are counted separately. */
- default boolean isRanking() { return false; }
+  /** Returns whether the value is a ranking, whose lookups are counted separately. */
+  default boolean isRanking() {
+    return false;
+  }
 }

@@ -1,7 +1,5 @@
 package com.kavra.search.engine.search.cache;
 
-import static java.util.Objects.requireNonNull;
-
 import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
@@ -68,9 +66,11 @@ public final class LeafContext {
     session.putValue(scope, key, value);
   }
 
-  public EngineSnapshot getSnapshot() { return snapshot; }
+  public EngineSnapshot getSnapshot() {
+    return snapshot;
+  }
 
- public Leaf getLeaf() {
+  public Leaf getLeaf() {
     return leaf;
   }
 
@@ -127,9 +127,7 @@ public final class LeafContext {
     V value;
     try {
       LeafKey.Loader<V> loader =
-          unfinishedLoader != null
-              ? (LeafKey.Loader<V>) unfinishedLoader
-              : key.createLoader(this);
+          unfinishedLoader != null ? (LeafKey.Loader<V>) unfinishedLoader : key.createLoader(this);
       do {
         value = loader.advance();
       } while (value == null && !slice.isExpired());
@@ -139,7 +137,8 @@ public final class LeafContext {
     }
     if (value != null) {
       retain(value);
-      if (!leaf.isGrowing()) { session.putValue(scope, key, value);
+      if (!leaf.isGrowing()) {
+        session.putValue(scope, key, value);
       }
     }
     return value;

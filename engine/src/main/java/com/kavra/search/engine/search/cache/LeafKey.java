@@ -1,7 +1,5 @@
 package com.kavra.search.engine.search.cache;
 
-import com.kavra.search.engine.EngineSnapshot;
-import com.kavra.search.engine.Leaf;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

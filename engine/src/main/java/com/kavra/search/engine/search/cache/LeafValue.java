@@ -5,6 +5,8 @@ public interface LeafValue {
   /** Returns the approximate heap size. */
   long getMemoryBytes();
 
- /** Loads the memory that a search reads first. The result has no meaning. */
- default int touch() { return 0; }
+  /** Loads the memory that a search reads first. The result has no meaning. */
+  default int touch() {
+    return 0;
+  }
 }

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search.cache;
 
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 

@@ -10,7 +10,7 @@ public final class Bm25 {
 
   private static final byte[] LENGTH_CODES = encodeLengths();
 
- private final float averageLength;
+  private final float averageLength;
   private final float[] inverseNorms = new float[DECODED_LENGTHS.length];
 
   /** Creates the function for a field with these totals, which may be 0 while statistics lag. */
@@ -63,7 +63,10 @@ public final class Bm25 {
 
   /** Returns the one-byte code of a field length. */
   static int encodeLength(int tokenCount) {
-    return Byte.toUnsignedInt(tokenCount < LENGTH_CODES.length ? LENGTH_CODES[tokenCount] : SmallFloat.intToByte4(tokenCount));
+    return Byte.toUnsignedInt(
+        tokenCount < LENGTH_CODES.length
+            ? LENGTH_CODES[tokenCount]
+            : SmallFloat.intToByte4(tokenCount));
   }
 
   private static byte[] encodeLengths() {

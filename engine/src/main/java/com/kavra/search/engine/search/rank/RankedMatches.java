@@ -43,9 +43,11 @@ public record RankedMatches(int[] documents, float[] scores, boolean isComplete)
     }
 
     @Override
- public boolean isRanking() { return true; }
+    public boolean isRanking() {
+      return true;
+    }
 
- private static boolean writePlan(BinaryWriter writer, QueryPlan plan, TermWeight[] weights) {
+    private static boolean writePlan(BinaryWriter writer, QueryPlan plan, TermWeight[] weights) {
       return switch (plan) {
         case QueryPlan.All _ -> writePlans(writer.writeByte(0), List.of(), weights);
         case QueryPlan.Constant(QueryPlan filter, float score) ->
@@ -125,9 +127,11 @@ public record RankedMatches(int[] documents, float[] scores, boolean isComplete)
   }
 
   @Override
- public int touch() { return documents.length + scores.length; }
+  public int touch() {
+    return documents.length + scores.length;
+  }
 
- /** Returns how many of the matches {@code filter} accepts. */
+  /** Returns how many of the matches {@code filter} accepts. */
   public int countHits(Matcher filter, Scratch scratch) {
     int[] batch = scratch.borrowInts();
     System.arraycopy(documents, 0, batch, 0, documents.length);

@@ -1,17 +1,17 @@
 package com.kavra.search.engine.search.sort;
 
-import com.kavra.search.model.query.Scalar;
-import org.jspecify.annotations.Nullable;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order of a request's hits, resolved against a mapping. Immutable.
@@ -48,7 +48,9 @@ public record SortPlan(
       } catch (IllegalArgumentException e) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "invalid [search_after] or [missing] value for sort key [%s]: %s, got %s",
-            key instanceof SortKey.Field field ? field.field() : columns.size(), e.getMessage(), describeValue(request, key, columns.size()));
+            key instanceof SortKey.Field field ? field.field() : columns.size(),
+            e.getMessage(),
+            describeValue(request, key, columns.size()));
       }
     }
     return new SortPlan(
@@ -118,6 +120,9 @@ public record SortPlan(
     if (!request.searchAfter().isEmpty()) {
       values.add(request.searchAfter().get(keyIndex));
     }
-    return values.stream().map(value -> value == null ? "null" : value.asText()).toList().toString();
+    return values.stream()
+        .map(value -> value == null ? "null" : value.asText())
+        .toList()
+        .toString();
   }
 }

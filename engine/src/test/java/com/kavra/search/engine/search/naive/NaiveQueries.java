@@ -187,7 +187,12 @@ final class NaiveQueries {
     FieldMapping field = mapping.findField(fieldName);
     List<String> words = NaiveDocument.tokenize(field, text);
     if (isPrefix && words.size() == 1) {
-      return scoreBm25(field, boost, new long[] {countDocuments(field, text)}, document -> document.listTerms(field).stream().filter(term -> term.startsWith(text)).count());
+      return scoreBm25(
+          field,
+          boost,
+          new long[] {countDocuments(field, text)},
+          document ->
+              document.listTerms(field).stream().filter(term -> term.startsWith(text)).count());
     }
     long[] frequencies =
         words.stream()

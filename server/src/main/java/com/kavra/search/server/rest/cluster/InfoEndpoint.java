@@ -10,7 +10,9 @@ import java.util.Objects;
 import org.apache.lucene.util.Version;
 import tools.jackson.core.JsonGenerator;
 
-/** {@code GET /}. It answers on a node that has not joined a cluster, so it suits liveness checks. */
+/**
+ * {@code GET /}. It answers on a node that has not joined a cluster, so it suits liveness checks.
+ */
 public final class InfoEndpoint {
   static final String CLUSTER_NAME = "kavra";
 

@@ -8,7 +8,8 @@ public final class Responses {
   public static final RestResponse ACKNOWLEDGED =
       RestResponse.ofJson(
           200,
-          json -> json.writeStartObject().writeBooleanProperty("acknowledged", true).writeEndObject());
+          json ->
+              json.writeStartObject().writeBooleanProperty("acknowledged", true).writeEndObject());
 
   private Responses() {}
 

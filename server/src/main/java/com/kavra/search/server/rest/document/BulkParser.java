@@ -57,14 +57,16 @@ final class BulkParser {
           write.kind.getActionName(), lines.getLineNumber());
     }
     try {
-      return new BulkItem.Valid(write.kind, write.build(body, lines.getOffset(), lines.getLength()));
+      return new BulkItem.Valid(
+          write.kind, write.build(body, lines.getOffset(), lines.getLength()));
     } catch (KavraException e) {
       return new BulkItem.Invalid(write.kind, write.index, write.id, e);
     }
   }
 
   private WriteBuilder readActionLine() {
-    WriteBuilder compact = new CompactLineScanner(body, lines.getOffset(), lines.getLength()).scanAction(defaultIndex);
+    WriteBuilder compact =
+        new CompactLineScanner(body, lines.getOffset(), lines.getLength()).scanAction(defaultIndex);
     if (compact != null) {
       return compact;
     }

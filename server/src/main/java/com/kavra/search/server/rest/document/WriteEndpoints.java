@@ -73,7 +73,8 @@ public final class WriteEndpoints {
     router.register(
         createSingleRoute("DELETE", "/{index}/_doc/{id}"),
         request -> writeDocument(request, WriteKind.DELETE));
-    router.register(createRoute("PUT POST", "/_bulk", "/{index}/_bulk").withBody(), this::writeBulk);
+    router.register(
+        createRoute("PUT POST", "/_bulk", "/{index}/_bulk").withBody(), this::writeBulk);
   }
 
   private static Route createRoute(String methods, String... paths) {
@@ -117,13 +118,15 @@ public final class WriteEndpoints {
         writes.add(valid.request());
       }
     }
-    return coordinator.write(writes, options.timeout()).thenApply(
-        outcomes ->
-            WriteResponses.renderBulk(
-                items,
-                addInvalidItems(items, outcomes),
-                Responses.computeTookMillis(startNanos),
-                options.forcedRefresh()));
+    return coordinator
+        .write(writes, options.timeout())
+        .thenApply(
+            outcomes ->
+                WriteResponses.renderBulk(
+                    items,
+                    addInvalidItems(items, outcomes),
+                    Responses.computeTookMillis(startNanos),
+                    options.forcedRefresh()));
   }
 
   /** Returns an outcome for each item, given those of the valid items. */

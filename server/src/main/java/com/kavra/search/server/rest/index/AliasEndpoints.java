@@ -42,7 +42,8 @@ public final class AliasEndpoints {
     String[] aliasPaths = {"/{index}/_alias/{name}", "/{index}/_aliases/{name}"};
     router.register(
         Route.of(Role.ADMIN, "POST", "/_aliases").withParameters(CONTROLLER_TIMEOUTS).withBody(),
-        request -> update(JsonCursor.parse(request.getRequiredBody(), AliasEndpoints::readActions)));
+        request ->
+            update(JsonCursor.parse(request.getRequiredBody(), AliasEndpoints::readActions)));
     router.register(
         Route.of(Role.ADMIN, "PUT POST", aliasPaths).withParameters(CONTROLLER_TIMEOUTS).withBody(),
         this::putAlias);

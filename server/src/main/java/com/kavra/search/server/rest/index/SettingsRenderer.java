@@ -10,7 +10,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Renders the settings of an index as OpenSearch does: every value is a string or a list of them. */
+/**
+ * Renders the settings of an index as OpenSearch does: every value is a string or a list of them.
+ */
 final class SettingsRenderer {
   /** Shown even when they have their default. */
   private static final List<IndexSetting> ALWAYS_SHOWN =

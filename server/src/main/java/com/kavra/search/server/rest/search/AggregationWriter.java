@@ -1,8 +1,5 @@
 package com.kavra.search.server.rest.search;
 
-import java.util.Map;
-import com.kavra.search.model.search.Aggregation;
-import com.kavra.search.server.http.RawJson;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.AggregationResult.Bucket;
 import com.kavra.search.engine.search.result.AggregationResult.FilterResult;
@@ -11,8 +8,11 @@ import com.kavra.search.engine.search.result.AggregationResult.MetricResult;
 import com.kavra.search.engine.search.result.AggregationResult.RangeBucket;
 import com.kavra.search.engine.search.result.AggregationResult.RangeResult;
 import com.kavra.search.engine.search.result.AggregationResult.TermsResult;
+import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.Aggregation.MetricType;
+import com.kavra.search.server.http.RawJson;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,7 +24,11 @@ import tools.jackson.core.JsonGenerator;
  *
  * @param requests the aggregations of this level, in the order of their results
  */
-record AggregationWriter(JsonGenerator json, boolean typedKeys, Map<Aggregation, byte[]> metadata, List<Aggregation> requests) {
+record AggregationWriter(
+    JsonGenerator json,
+    boolean typedKeys,
+    Map<Aggregation, byte[]> metadata,
+    List<Aggregation> requests) {
   /** Returns the buckets at all levels. */
   static int countBuckets(List<AggregationResult> results) {
     int count = 0;
@@ -62,31 +66,33 @@ record AggregationWriter(JsonGenerator json, boolean typedKeys, Map<Aggregation,
       if (meta != null) {
         RawJson.writeValue(json.writeName("meta"), meta);
       }
-      new AggregationWriter(json, typedKeys, metadata, request.subAggregations()).writeFields(result);
+      new AggregationWriter(json, typedKeys, metadata, request.subAggregations())
+          .writeFields(result);
       json.writeEndObject();
     }
   }
 
   /** Writes the fields of the result whose sub-aggregations are this level. */
   private void writeFields(AggregationResult result) {
-      switch (result) {
-        case TermsResult terms -> {
-          json.writeNumberProperty("doc_count_error_upper_bound", 0)
-              .writeNumberProperty("sum_other_doc_count", terms.otherDocCount());
-          writeBuckets(terms.buckets(), null, this::writeBucket);
-        }
-        case HistogramResult histogram ->
-            writeBuckets(
-                histogram.buckets(),
-                histogram.keyed() ? AggregationWriter::formatKey : null,
-                this::writeBucket);
-        case RangeResult range ->
-            writeBuckets(
-                range.buckets(),
-                range.keyed() ? RangeBucket::key : null,
-                bucket -> writeRangeBucket(bucket, range.keyed()));
-        case FilterResult filter -> writeContent(filter.docCount(), filter.subAggregations());
-        case MetricResult metric -> writeMetric(metric); }
+    switch (result) {
+      case TermsResult terms -> {
+        json.writeNumberProperty("doc_count_error_upper_bound", 0)
+            .writeNumberProperty("sum_other_doc_count", terms.otherDocCount());
+        writeBuckets(terms.buckets(), null, this::writeBucket);
+      }
+      case HistogramResult histogram ->
+          writeBuckets(
+              histogram.buckets(),
+              histogram.keyed() ? AggregationWriter::formatKey : null,
+              this::writeBucket);
+      case RangeResult range ->
+          writeBuckets(
+              range.buckets(),
+              range.keyed() ? RangeBucket::key : null,
+              bucket -> writeRangeBucket(bucket, range.keyed()));
+      case FilterResult filter -> writeContent(filter.docCount(), filter.subAggregations());
+      case MetricResult metric -> writeMetric(metric);
+    }
   }
 
   /** Writes an array of buckets or, given {@code keyFunction}, an object. */

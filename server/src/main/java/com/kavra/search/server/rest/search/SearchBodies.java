@@ -18,7 +18,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Turns a request into one JSON body, so that other nodes need nothing else to run the search. */
 final class SearchBodies {
-  /** URL parameters that replace the body's field of the same name. The parser takes quoted values. */
+  /**
+   * URL parameters that replace the body's field of the same name. The parser takes quoted values.
+   */
   static final List<String> SCALAR_PARAMETERS =
       List.of(
           "from",
@@ -37,7 +39,9 @@ final class SearchBodies {
 
   private SearchBodies() {}
 
-  /** Parses {@code body}, which may be empty, with the URL parameters of {@code request} applied. */
+  /**
+   * Parses {@code body}, which may be empty, with the URL parameters of {@code request} applied.
+   */
   static ParsedSearch parseSearch(byte[] body, RestRequest request, ResponseFormat format) {
     byte[] json = body.length == 0 ? EMPTY_OBJECT : body;
     if (!request.hasParameters()) {
@@ -53,8 +57,10 @@ final class SearchBodies {
       merged.put("track_total_hits", true);
     }
     merged.setAll(
-        (ObjectNode) JsonCursor.parse(json, cursor -> Json.MAPPER.readTree(cursor.readRawObject())));
-    ParsedSearch search = ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(merged.setAll(overrides)));
+        (ObjectNode)
+            JsonCursor.parse(json, cursor -> Json.MAPPER.readTree(cursor.readRawObject())));
+    ParsedSearch search =
+        ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(merged.setAll(overrides)));
     int countLimit = search.request().trackTotalHitsUpTo();
     if (format.totalHitsAsInt()
         && countLimit != SearchRequest.TRACK_ALL_HITS

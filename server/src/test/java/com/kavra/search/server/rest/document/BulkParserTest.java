@@ -18,7 +18,8 @@ class BulkParserTest {
       "{\"update\":{\"_index\":\"shop\",\"_id\":\"17\",\"retry_on_conflict\":3}}";
   private static final String UPDATE = "{\"doc\":{\"a\":{\"b\":\"}\\\"{\"},\"c\":[1]}}";
   private static final List<String> FRAGMENTS =
-      List.of("{", "}", "\"", "\\", ",", ":", "0", "é", "\t", "", ",\"_id\":\"2\"", "},\"upsert\":{");
+      List.of(
+          "{", "}", "\"", "\\", ",", ":", "0", "é", "\t", "", ",\"_id\":\"2\"", "},\"upsert\":{");
 
   @Test
   void acceptsCrLfAndBlankLinesBetweenItems() {
@@ -43,7 +44,9 @@ class BulkParserTest {
 
       String actual = describe(action + "\n" + update + "\n");
 
-      assertThat(actual).as("%s %s", action, update).isEqualTo(describe(" " + action + "\n " + update + "\n"));
+      assertThat(actual)
+          .as("%s %s", action, update)
+          .isEqualTo(describe(" " + action + "\n " + update + "\n"));
       acceptedCount += actual.startsWith("UPDATE") ? 1 : 0;
     }
     assertThat(acceptedCount).isBetween(3000, 7000);
@@ -69,8 +72,10 @@ class BulkParserTest {
     }
     var update = (WriteAction.Update) valid.request().action();
     try {
-      String patch = new String(JsonCursor.parse(update.patch(), JsonCursor::readRawObject), ISO_8859_1);
-      return "%s %s %s %s %s".formatted(item.kind(), item.index(), item.id(), patch, update.upsert() != null);
+      String patch =
+          new String(JsonCursor.parse(update.patch(), JsonCursor::readRawObject), ISO_8859_1);
+      return "%s %s %s %s %s"
+          .formatted(item.kind(), item.index(), item.id(), patch, update.upsert() != null);
     } catch (KavraException e) {
       return "the item fails";
     }
