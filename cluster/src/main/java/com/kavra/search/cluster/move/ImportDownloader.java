@@ -101,7 +101,8 @@ final class ImportDownloader {
                   if (staging.isCancelled) {
                     discardStaging(request.export());
                   } else if (failure != null) {
-                    LOG.warn(
+                    // Routine when the source has changed its leader, which withdraws the export.
+                    LOG.info(
                         "Shard {} cannot stage export {}: {}",
                         replica.getShardId(),
                         request.export(),

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entry has a fixed cost of one to two milliseconds of CPU over all replicas, so batches wait
  * while one is in flight and then leave together. When writes overlap, small entries are also kept
- * a minimum interval apart. An idle shard, or one with a single sequential client, adds no delay. A
- * second entry overlaps the first only when it is large enough to be worth its cost. Confined to
- * the writer thread.
+ * a minimum interval apart. An idle shard, or one with a single sequential client, adds no delay.
+ * Entries overlap only when they are large enough to be worth their cost. Confined to the writer
+ * thread.
  */
 final class WriteBatcher {
   /** Enough for sending, syncing and applying full entries to overlap in a bulk load. */

@@ -13,7 +13,14 @@ public record WriteSettings(long maxPendingBytes, int maxChunkBytes, Duration ba
   public static final WriteSettings DEFAULT =
       new WriteSettings(32 << 20, 1 << 20, Duration.ofMillis(1));
 
-  public WriteSettings withMaxPendingBytes(long bytes) {
-    return new WriteSettings(bytes, maxChunkBytes, batchDelay);
+  /**
+   * Returns the defaults, with a lower limit for a small heap: a pending write exists in several
+   * copies.
+   */
+  public static WriteSettings createForHeap(long heapBytes) {
+    return new WriteSettings(
+        Math.min(DEFAULT.maxPendingBytes, heapBytes / 32),
+        DEFAULT.maxChunkBytes,
+        DEFAULT.batchDelay);
   }
 }

@@ -81,7 +81,7 @@ public record NodeConfig(
             ShardSettings.DEFAULT.withTombstoneRetention(
                 reader.getDuration(
                     "shard.tombstone_retention", ShardSettings.DEFAULT.tombstoneRetention())),
-            WriteSettings.DEFAULT);
+            WriteSettings.createForHeap(Runtime.getRuntime().maxMemory()));
     LogLibrary logLibrary = reader.getEnum("replication.log", LogLibrary.DEFAULT);
     reader.rejectUnreadKeys();
     return new NodeConfig(
