@@ -16,10 +16,11 @@ multi_match, phrase:
   query: {multi_match: {query: $TEXT, fields: [title, short_description], type: phrase}}
 match_phrase: {query: {match_phrase: {title: $TEXT}}}
 match_phrase, slop: {query: {match_phrase: {title: {query: $TEXT, slop: 3}}}}
-match_phrase_prefix: {query: {match_phrase_prefix: {title: $TEXT}}}
-match_phrase_prefix, short: {query: {match_phrase_prefix: {title: $PREFIX}}}
+match_phrase_prefix: {query: {match_phrase_prefix: {title: {query: $TEXT}}}}
+match_phrase_prefix, short: {query: {match_phrase_prefix: {title: {query: $PREFIX}}}}
 term: {query: {term: {title: $WORD}}}
 term, keyword: {query: {term: {supplier: {value: $WORD, case_insensitive: true}}}}
+term, boolean: {query: {bool: {must: {match: {title: $TEXT}}, filter: {term: {attr_b_touchscreen: true}}}}}
 terms: {query: {terms: {supplier: [Canon, Xerox, $WORD]}}}
 terms, numbers: {query: {terms: {price: [995, 4995, $PRICE]}}}
 range: {query: {range: {price: {gte: $PRICE, lt: 30000}}}}
@@ -30,7 +31,7 @@ bool:
     bool:
       must: *match
       filter: {range: {price: {lte: $PRICE}}}
-      should: [{term: {attr_b_touchscreen: true}}, {match: {short_description: $TEXT}}]
+      should: [{term: {attr_t_product_colour: Black}}, {match: {short_description: $TEXT}}]
       must_not: {term: {supplier: HP}}
 bool, minimum_should_match:
   query:

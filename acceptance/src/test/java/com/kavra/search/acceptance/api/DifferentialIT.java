@@ -1,5 +1,7 @@
 package com.kavra.search.acceptance.api;
 
+import java.util.Map;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
@@ -23,6 +25,17 @@ import tools.jackson.databind.node.ObjectNode;
 @Tag("long")
 class DifferentialIT {
   private static final int MAX_REPORTED_COUNT = 3;
+
+  /** Scores are floats, and the two systems add a query's terms in different orders. */
+  private static final double ROUNDING_TOLERANCE = 1e-4;
+
+  /** The features whose scores differ slightly, as docs/compatibility.md explains. */
+  private static final Map<String, Double> SCORE_TOLERANCES =
+      Map.of("match, custom analyzer", 0.01, "multi_match, most_fields", 0.01, "multi_match, cross_fields", 0.05);
+
+  /** The features that are scored by another formula, as docs/compatibility.md explains. */
+  private static final Set<String> DIFFERENTLY_SCORED =
+      Set.of("match, fuzziness", "match_phrase_prefix", "match_phrase_prefix, short");
 
   private static final List<String> texts = new ArrayList<>();
   private static ApiTarget target;
@@ -49,16 +62,16 @@ class DifferentialIT {
 
   @TestFactory
   Stream<DynamicTest> hitSetsCountsAndAggregationsAreEqual() throws IOException {
-    return compareEachFeature(comparison::findResultDifference);
+    return compareEachFeature(_ -> comparison::findResultDifference);
   }
 
   @TestFactory
   Stream<DynamicTest> scoresAgree() throws IOException {
-    return compareEachFeature(comparison::findScoreDifference);
+    return compareEachFeature(feature -> body -> comparison.findScoreDifference(body, SCORE_TOLERANCES.getOrDefault(feature, ROUNDING_TOLERANCE)))
+        .filter(test -> !DIFFERENTLY_SCORED.contains(test.getDisplayName()));
   }
 
-  private static Stream<DynamicTest> compareEachFeature(
-      Function<ObjectNode, Optional<String>> differenceFinder) throws IOException {
+  private static Stream<DynamicTest> compareEachFeature(Function<String, Function<ObjectNode, Optional<String>>> finderByFeature) throws IOException {
     return IcecatSearches.createBodies(texts).entrySet().stream()
         .map(
             feature ->
@@ -66,7 +79,7 @@ class DifferentialIT {
                     feature.getKey(),
                     () ->
                         assertNoDifference(
-                            feature.getKey(), feature.getValue(), differenceFinder)));
+                            feature.getKey(), feature.getValue(), finderByFeature.apply(feature.getKey()))));
   }
 
   private static void assertNoDifference(

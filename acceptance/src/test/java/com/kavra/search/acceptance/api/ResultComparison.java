@@ -13,8 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 record ResultComparison(RestClient kavra, RestClient openSearch, String index) {
   private static final int PAGE_SIZE = 10_000;
 
-  /** Scores are floats, and the two systems add a query's terms in different orders. */
-  private static final double SCORE_TOLERANCE = 1e-4;
+  
 
   private static final double SUM_TOLERANCE = 1e-12;
 
@@ -36,12 +35,12 @@ record ResultComparison(RestClient kavra, RestClient openSearch, String index) {
   }
 
   /** Compares the scores of the first page. Its ids may differ, since ties break differently. */
-  Optional<String> findScoreDifference(ObjectNode body) {
+  Optional<String> findScoreDifference(ObjectNode body, double tolerance) {
     JsonNode actual = send(kavra, body).requireSuccess();
     JsonNode expected = send(openSearch, body).requireSuccess();
-    Optional<String> difference = compareAt("/hits/max_score", actual, expected, SCORE_TOLERANCE);
+    Optional<String> difference = compareAt("/hits/max_score", actual, expected, tolerance);
     for (int rank = 0; rank < expected.at("/hits/hits").size() && difference.isEmpty(); rank++) {
-      difference = compareAt("/hits/hits/" + rank + "/_score", actual, expected, SCORE_TOLERANCE);
+      difference = compareAt("/hits/hits/" + rank + "/_score", actual, expected, tolerance);
     }
     return difference;
   }
@@ -69,6 +68,10 @@ record ResultComparison(RestClient kavra, RestClient openSearch, String index) {
   private RestResponse send(RestClient client, ObjectNode body) {
     ObjectNode exact = body.deepCopy().put("track_total_hits", true);
     requestExactBuckets(exact.path("aggs"));
+    if (client == openSearch && exact.at("/query/match_phrase_prefix/title") instanceof ObjectNode options) {
+      // By default it keeps the first 50 expansions in segment order, which changes between runs.
+      options.put("max_expansions", 1024);
+    }
     return client.post("/" + index + "/_search", exact.toString());
   }
 

@@ -1,0 +1,35 @@
+# Checking compatibility with OpenSearch
+
+Existing clients must work unchanged, and nothing that could change a result may be ignored. Tests
+written from memory of OpenSearch only confirm that memory, so each check has an outside reference.
+
+| Check | Reference | What it found |
+|---|---|---|
+| Official Java and JavaScript clients | Run against OpenSearch 3.5 first | One wrong expectation: OpenSearch refuses `weight` beside `field_value_factor` outside `functions`. Kavra Search accepts it. |
+| YAML REST tests | OpenSearch's own assertions | Missing aggregation `meta`, `op_type` in a bulk action, `index` in a not-found error, `_term` order; an `include` list that failed on an index without the field; `exists` on `_source` that matched nothing instead of failing. |
+| Differential run on real products | A running OpenSearch | One-word `match_phrase_prefix` had a constant score, so type-ahead was unranked. Smaller score differences, listed in docs/compatibility.md. |
+| Timing of every feature | A running OpenSearch | The slow cases that the main benchmark does not have: sorts on a keyword with a value for each document, aggregations on a multi-valued keyword, queries on numbers alone, and metadata reads. |
+| Probing by hand | | `/_doc/caf%E9` and `/_doc/caf%E8` were the same document, because malformed UTF-8 was replaced instead of refused. |
+
+## The YAML runner
+
+OpenSearch's runner needs its whole test framework, so the project has a small one of its own. Running it
+against OpenSearch exposed a bug in it (array bodies), and also a pitfall: it skips teardown sections,
+so cluster settings from excluded cases stayed behind and broke the next differential run.
+
+Only 140 cases passed at first, and most failures said nothing about the subset: a file's shared setup
+declares one `ip` or `binary` field, and all 70 of its cases fail. Excluding those files would have
+dropped every `terms`, `range` and `exists` case. They now run with the unsupported parts of the setup
+removed and are counted separately; three of the findings above came from them.
+
+Where a case inside the subset matched a message, the message was changed. Four cases stay excluded for
+wording alone: they expect advice to use scroll or a script, which would be wrong here, a spelling
+suggestion, or the text of a JSON library's exception.
+
+## Wrong guesses
+
+- **OpenSearch with one shard was assumed to give exact `terms` counts.** Version 3.5 reported a
+  `doc_count_error_upper_bound` above 0 for 42 of 201 brand facets on one shard. The comparison now sends
+  a large `shard_size`.
+- **The first timing used `java.net.http.HttpClient`**, and even `GET /` took 330 µs on both systems,
+  which flattened every ratio. The test now blocks on one socket.
