@@ -77,10 +77,10 @@ final class NumericEncoding {
       FieldMapping field, String text, boolean roundUp, long nowMillis) {
     return switch (field.type()) {
       case LONG, INTEGER, SHORT, BYTE -> parseDecimal(text);
-      case SCALED_FLOAT ->
-          parseDecimal(text).multiply(BigDecimal.valueOf(field.getScalingFactor()));
+
       case DATE ->
           BigDecimal.valueOf(DateMath.evaluate(text, field.getDateFormat(), roundUp, nowMillis));
+      // Rounded like a stored value, so that a query for a value as written finds its document.
       default -> BigDecimal.valueOf(encodeValue(field, text));
     };
   }

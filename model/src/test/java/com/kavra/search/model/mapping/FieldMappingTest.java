@@ -3,6 +3,7 @@ package com.kavra.search.model.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.kavra.search.model.codec.Json;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,15 @@ final class FieldMappingTest {
     assertThat(field.encodeRange("1.5", true, "4", false, 0)).isEqualTo(new EncodedRange(2, 3));
     assertThat(field.encodeRange("1.5", true, "1.5", true, 0).isEmpty()).isTrue();
     assertThat(field.encodeRange("1e30", true, null, true, 0).isEmpty()).isTrue();
+  }
+
+  @Test
+  void roundsScaledFloatBoundsLikeValues() {
+    String definition =
+        "{\"properties\": {\"p\": {\"type\": \"scaled_float\", \"scaling_factor\": 100}}}";
+    FieldMapping field = MappingParser.parse(Json.MAPPER.readTree(definition)).findField("p");
+    assertThat(field.encodeRange("19.991", true, "19.991", true, 0))
+        .isEqualTo(new EncodedRange(1999, 1999));
   }
 
   @ParameterizedTest
