@@ -236,7 +236,7 @@ final class NettyTransportTest {
         Files.writeString(directory.resolve("node.key"), node.getPrivateKeyPEM()));
   }
 
-  private static InetSocketAddress findFreeAddress() {
+  static InetSocketAddress findFreeAddress() {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return (InetSocketAddress) socket.getLocalSocketAddress();
     } catch (IOException e) {

@@ -1,0 +1,76 @@
+# Read barrier
+
+## Problem
+
+A search must see every write that was acknowledged before it began, on whichever replica serves it. Raft's
+answer is ReadIndex: ask the leader, which confirms with a majority that it still leads. But every search
+touches every shard, so one dead leader anywhere stalls all searches until its successor is elected. With
+160 nodes, some leader is always pausing.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Leader leases | They rest on clocks, and a paused process breaks them. They stall during elections too. Not built. |
+| ReadIndex | Built, and kept as `replication.read_barrier=read_index`. Measured below. |
+| Ask a majority for its applied index | Chosen. It needs writes to be acknowledged only once a majority has *applied* them. |
+
+## When the leader stops
+
+Three node processes with one core each, 20,000 listings, 400 searches and 800 updates a second through the
+two followers. The leader gets SIGSTOP. Three runs each; the figures are for the worst 5 s window.
+
+| | Leaderless | ReadIndex |
+|---|---|---|
+| Search p99, ms | 16 / 12 / 14 | 1,737 / 1,786 / 1,712 |
+| Slowest search, ms | 47 / 21 / 21 | 1,819 / 1,901 / 1,786 |
+| Slowest write, ms | 815 / 913 / 721 | 1,098 / 934 / 922 |
+| Failed requests | 0 | 0 |
+
+## Cost
+
+Three members in one process on 4 cores, with 300 entries a second. The cost is the process's CPU time with
+barriers minus that without, after warm-up, so it carries the noise of both. Three alternating runs.
+
+| µs of CPU for each read | At 30,000 reads a second | Median latency, ms |
+|---|---|---|
+| ReadIndex, one request in flight | 42 / 43 / 38 | 0.4 |
+| Leaderless, a round for every read | 33 / 34 / 34 | 0.1 to 0.2 |
+| Leaderless, rounds 0.5 ms apart | 16 / 14 / 12 | 0.5 to 0.6 |
+| Leaderless, rounds 1 ms apart (chosen) | 10 / 7 / 7 | 0.8 to 1.1 |
+
+So most of the gain over ReadIndex is the spacing, which ReadIndex could have too. The barrier's own
+advantage is availability, and fewer messages: at 3,000 reads a second, where rounds are rarely shared, it
+cost 58 to 120 µs a read and ReadIndex 253 to 328.
+
+A round costs 60 to 120 µs, nearly all of it thread wake-ups, so the floor is that cost divided by the reads
+that share a round. Rounds 2 ms apart would halve it again. That was not taken: a client with few
+connections that waits for each answer is limited to one search a round on each.
+
+The price on the write side is a commit message and a report for each follower and entry, and a second round
+trip before the acknowledgement. Both barrier modes pay it here, so the comparison does not show it. A
+300-byte entry is acknowledged in 1.0 ms, of a budget of 50.
+
+## What changed along the way
+
+- **Spacing only under load.** A round starts at once unless the last one had several readers or two are
+  still open, so a lone reader pays no delay.
+- **Ask one peer, not both.** That halves the messages. A slow peer is covered by a hedge, and the peer that
+  answered last is asked first next time, so a paused node costs one hedge delay, not one for each round.
+- **The hedge delay was a fixed 4 ms. Wrong.** With 160 processes on one machine a round trip takes 3 to 8 ms,
+  nearly every round hedged, and hedging took about 15% of the nodes' CPU time. It now follows four times the
+  median answer time.
+- **Unbounded rounds collapsed.** In one run without spacing, a cold JVM fell behind, thousands of open rounds
+  were scanned for each answer, and three quarters of the reads timed out. At most 16 rounds are open now;
+  later readers gather in the next.
+- **A replica that is behind gives up early.** When a leader dies just after telling one follower of a commit,
+  the other cannot catch up until the election. After 20 ms without progress it names the peer that is ahead,
+  and the coordinator reads there.
+
+## Restarts
+
+A restarted replica may have a lower applied index than it once reported, and would break the overlap of the
+two majorities. It stays out of barriers until it has applied a read index. Two bugs hid here, both found by
+simulation: a new leader handed out the index of its first entry before that was committed, so a replica could
+wait for an entry that was later overwritten; and a replica whose checkpoint covered the whole log became
+"recovered" without ever publishing a snapshot.

@@ -1,0 +1,58 @@
+# Simulation
+
+## Problem
+
+The bugs that matter here need a crash, a late message and a move to meet within a few milliseconds. Tests on
+real processes try a few hundred faults an hour and cannot repeat one. Even a known Elasticsearch bug showed in
+only 23 of 100 such runs.
+
+## Design
+
+| Question | Choice | Why |
+|---|---|---|
+| What runs? | The shipping `ClusterNode` | A model would find the model's bugs. Every bug below is in glue that a model leaves out. |
+| The log | A real Raft, on in-memory files | See replication-library.md. It later became the default. |
+| The engine | Sorted maps | Lucene has threads and real files, and has its own model test. |
+| The checker | Compares clients' answers with the changes that replicas apply | Partition and sequence number already order an id's changes, so no search for a linearization is needed, and a violation is reported when it happens. |
+| Deliberate bugs | Source edits, compiled by the test into a class loader of their own | No switches in shipping code. Unlike patch files, an edit that no longer matches fails the test. |
+| Messages | Encoded and decoded, as on the wire | About 16% of the CPU time, but it covers every codec and rules out shared mutable state. |
+
+A seed costs about 0.15 s of CPU: 65,000 events and 32 simulated seconds. The profile is flat, so it was not
+tuned.
+
+## Bugs found
+
+Rates are from the first run that showed each.
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| The controller abandoned a voter change while its request was still being retried. The retry added the node after its replica had been deleted, and the group lost its majority. Comparing the expected voters cannot prevent this, since they are the same again. | about 1 in 2,000 | Changes are numbered, and the first record in the group's log decides. |
+| A node was removed from a group and added again within 50 ms. It acted on the removal late, and deleted a replica that was a voter again. | 1 in 4,000 | Close the replica, confirm the latest map, then delete. |
+| A replica whose checkpoint covered its whole log never published a snapshot, and could not serve until the next write. | 1 in 2,000 | Publish at start. |
+| A move waited for ever when every voter of its target had been replaced since it began. | 1 in 900 | Also ask the hosts in the current map. |
+| A generation began to retire on counts that included a moving partition twice. | rare | Fixed in the controller. |
+| After a full disk, the clean-up of a failed export deleted the files of the next attempt. | 1 in 2,000 | A directory for each attempt. |
+| A read index named an uncommitted entry that a later leader overwrote (`GroupFaultTest`). | 1 in a few thousand | Confirm reads only once the term has a committed entry. |
+
+None of them produced a wrong answer in the simulation: all showed as a cluster that did not recover. The check
+for progress found more than the eleven invariants together.
+
+## Wrong guesses
+
+- **Random times are not enough.** At first 15 of the 16 deliberate bugs were caught, most within three seeds. The
+  other, taking a partition back without the target's abort, survived 1,000 seeds, because an abort almost never
+  arrived in the few milliseconds between fence and activation. Faults and aborts are now also triggered by the
+  sending of a protocol step, and it is caught after 146 seeds.
+- **"Settled" was too weak, twice.** An operator's request, or a write with an unknown outcome, can still be in
+  flight when the controller reports green. Checkers that assumed a quiet cluster raised false alarms.
+- **A rolled-back disk may be let in.** The checker of I11 objected when a node, cut off from its old peers, was
+  vouched for by a voter that had joined after the rollback and remembered nothing. That is safe, because the
+  newcomer has copied everything committed, and refusing would deadlock a group whose other voter is gone. The
+  checker exempts that case.
+- **An unknown outcome on a healthy cluster can be right.** With a session timeout of 4 s, a leadership transfer
+  can meet an expired session. The check of I1 repeats its requests once in that case.
+
+## Not covered
+
+A task is atomic, so the simulation never tears a write or races two threads inside one component. The log's
+recovery from torn and damaged files has its own tests.
