@@ -40,10 +40,10 @@ public record IdSlots(int slotCount, int documentMask) {
    */
   public void guessDocuments(IntUnaryOperator entries, long[] idHashes, int[] documents) {
     // A loop of its own, so that the cache misses overlap.
-    for (int i = 0; i < idHashes.length; i++) {
+    for (int i = 0; i < documents.length; i++) {
       documents[i] = entries.applyAsInt(getFirstSlot(idHashes[i]));
     }
-    for (int i = 0; i < idHashes.length; i++) {
+    for (int i = 0; i < documents.length; i++) {
       int entry = documents[i];
       int slot = getFirstSlot(idHashes[i]);
       while (entry != EMPTY && !matchesFingerprint(entry, idHashes[i])) {

@@ -28,7 +28,10 @@ public interface LeafContent {
   /** Returns a document with {@code key} that {@code filter} accepts, or {@link #NOT_FOUND}. */
   int findDocument(DocumentKey key, int documentCount, IntPredicate filter);
 
-  /** Sets each of {@code documents} to one that probably has that id hash, or to NOT_FOUND. */
+  /**
+   * Sets each of {@code documents} to one that probably has the id hash at its index, or to
+   * NOT_FOUND.
+   */
   void guessDocuments(long[] idHashes, int[] documents);
 
   /** Loads a source record into the cache. See {@link Prefetch}. */

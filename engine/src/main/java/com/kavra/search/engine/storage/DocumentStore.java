@@ -212,7 +212,7 @@ final class DocumentStore {
     leaf.getColumns().initializeRevision(document, version, seqNo);
     leaf.getColumns().setStatus(document, status);
     textChangeCount++;
-    if (leaves.freezeIfFull(leaf.getContent().getSourceRecordLength(document))) {
+    if (leaves.recordAddedDocument(leaf.getContent().getSourceRecordLength(document))) {
       freezeListener.run();
     }
   }

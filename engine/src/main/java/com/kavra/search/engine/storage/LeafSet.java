@@ -2,12 +2,15 @@ package com.kavra.search.engine.storage;
 
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
+import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,15 +26,21 @@ final class LeafSet {
   /** Adding up a chunk's memory visits every field, so it is done once per this many bytes. */
   private static final int MEMORY_CHECK_INTERVAL_BYTES = 16 << 10;
 
+  private static final int BACKLOG_SCALE = 4;
+
   private static final Comparator<OpenLeaf> ORDER =
       Comparator.comparingInt(
           leaf -> leaf.isBuffered() ? 0 : -leaf.getContent().getDocumentCount());
 
   private final EngineContext context;
   private final List<OpenLeaf> leaves = new ArrayList<>();
+
+  /** By id hash, the leaf to try first. It is only a guess, but always one of {@link #leaves}. */
+  private final Long2ObjectMap<OpenLeaf> likelyLeaves = new Long2ObjectOpenHashMap<>();
+
   private @Nullable OpenLeaf growingLeaf;
   private long uncheckedBytes;
-  private long frozenDocumentCount;
+  private long growingBytes;
   private long frozenBytes;
 
   LeafSet(EngineContext context) {
@@ -46,29 +55,21 @@ final class LeafSet {
     return leaf == growingLeaf;
   }
 
-  /** Returns the heap bytes of the buffer chunks that wait for a flush. */
-  long getFrozenBytes() {
-    return frozenBytes;
+  /** Loads what {@code operations} will read, and remembers the leaves of their ids. */
+  void prefetch(List<WriteOperation> operations) {
+    likelyLeaves.clear();
+    WritePrefetcher.prefetch(leaves, operations, likelyLeaves);
   }
 
   /** Returns the document or tombstone with {@code key} in an accepted partition. */
   @Nullable CurrentDocument find(DocumentKey key, IntPredicate partitionFilter) {
+    OpenLeaf likelyLeaf = likelyLeaves.get(key.hash());
+    CurrentDocument found = likelyLeaf == null ? null : findIn(likelyLeaf, key, partitionFilter);
     // Newest first: small tables stay in the cache, and the ids that change most are in them.
-    for (int i = leaves.size() - 1; i >= 0; i--) {
-      OpenLeaf leaf = leaves.get(i);
-      LeafContent content = leaf.getContent();
-      int document =
-          content.findDocument(
-              key,
-              Integer.MAX_VALUE,
-              candidate ->
-                  leaf.getColumns().getStatus(candidate, LATEST) != DocumentStatus.DEAD
-                      && partitionFilter.test(content.getPartitionOrdinal(candidate)));
-      if (document != LeafContent.NOT_FOUND) {
-        return new CurrentDocument(leaf, document);
-      }
+    for (int i = leaves.size() - 1; i >= 0 && found == null; i--) {
+      found = findIn(leaves.get(i), key, partitionFilter);
     }
-    return null;
+    return found;
   }
 
   /** Returns the leaf that takes new documents. Its content is a {@link BufferChunk}. */
@@ -81,65 +82,98 @@ final class LeafSet {
               IntSet.of(),
               context.backgroundExecutor());
       leaves.add(growingLeaf);
+      growingBytes = 0;
     }
     return growingLeaf;
   }
 
   /**
-   * Freezes the growing chunk if the document just added has filled it, and returns whether it did.
-   * A search pays for each chunk, and for each document of the growing one, which it cannot cache.
-   * Limits that grow with the square root of the backlog minimize the sum.
+   * Freezes the growing chunk if a document just added has filled it, and returns whether it did.
    */
-  boolean freezeIfFull(int addedBytes) {
-    EngineSettings settings = context.settings();
-    BufferChunk chunk = (BufferChunk) getGrowingLeaf().getContent();
-    double scale =
-        Math.max(1, Math.sqrt((double) frozenDocumentCount / 4 / settings.chunkDocumentCount()));
-    boolean isFull =
-        chunk.getDocumentCount()
-            >= Math.min(scale * settings.chunkDocumentCount(), BufferChunk.MAX_DOCUMENT_COUNT);
+  boolean recordAddedDocument(int addedBytes) {
     uncheckedBytes += addedBytes;
-    if (uncheckedBytes >= MEMORY_CHECK_INTERVAL_BYTES) {
+    if (growingLeaf != null && uncheckedBytes >= MEMORY_CHECK_INTERVAL_BYTES) {
       uncheckedBytes = 0;
-      isFull |=
-          getGrowingLeaf().getMemoryBytes() >= (long) (scale * (double) settings.chunkBytes());
+      growingBytes = growingLeaf.getMemoryBytes();
     }
-    if (isFull) {
-      context.analysisQueue().finishTasks();
-      chunk.freeze();
-      getGrowingLeaf().markFrozen();
-      growingLeaf = null;
-      updateBacklog();
+    return freezeIfFull();
+  }
+
+  /**
+   * Freezes the growing chunk if it is full, and returns whether it did. While another chunk waits
+   * for its flush the limits are higher: larger chunks are cheaper to flush and merge for each
+   * document, and a search pays for every chunk of a backlog.
+   */
+  boolean freezeIfFull() {
+    if (growingLeaf == null) {
+      return false;
     }
-    return isFull;
+    BufferChunk chunk = (BufferChunk) growingLeaf.getContent();
+    EngineSettings settings = context.settings();
+    int scale = hasFrozenChunk() ? BACKLOG_SCALE : 1;
+    int documentLimit =
+        Math.min(scale * settings.chunkDocumentCount(), BufferChunk.MAX_DOCUMENT_COUNT);
+    if (chunk.getDocumentCount() < documentLimit && growingBytes < scale * settings.chunkBytes()) {
+      return false;
+    }
+    context.analysisQueue().finishTasks();
+    chunk.freeze();
+    growingLeaf.markFrozen();
+    growingLeaf = null;
+    updateFrozenBytes();
+    return true;
+  }
+
+  private boolean hasFrozenChunk() {
+    return frozenBytes > 0;
+  }
+
+  /**
+   * Returns the heap bytes that flushes are certain to free. A growing chunk's normal size is not
+   * among them, because the shard may get no further write.
+   */
+  long getBacklogBytes() {
+    return growingLeaf == null || !hasFrozenChunk()
+        ? frozenBytes
+        : frozenBytes + Math.max(0, growingBytes - context.settings().chunkBytes());
   }
 
   /** Adds a leaf that no longer grows, and takes over the caller's reference. */
   void add(OpenLeaf leaf) {
     leaves.addFirst(leaf);
     leaves.sort(ORDER);
-    updateBacklog();
+    updateFrozenBytes();
   }
 
   /** Removes and releases a leaf. */
   void remove(OpenLeaf leaf) {
     context.analysisQueue().finishTasks();
     leaves.remove(leaf);
+    likelyLeaves.clear();
     if (leaf == growingLeaf) {
       growingLeaf = null;
     }
     leaf.release();
-    updateBacklog();
+    updateFrozenBytes();
   }
 
-  private void updateBacklog() {
-    frozenDocumentCount = 0;
+  private void updateFrozenBytes() {
     frozenBytes = 0;
     for (OpenLeaf leaf : leaves) {
-      if (leaf.isBuffered() && leaf != growingLeaf) {
-        frozenDocumentCount += leaf.getContent().getDocumentCount();
-        frozenBytes += leaf.getMemoryBytes();
-      }
+      frozenBytes += leaf.isBuffered() && leaf != growingLeaf ? leaf.getMemoryBytes() : 0;
     }
+  }
+
+  private static @Nullable CurrentDocument findIn(
+      OpenLeaf leaf, DocumentKey key, IntPredicate partitionFilter) {
+    LeafContent content = leaf.getContent();
+    int document =
+        content.findDocument(
+            key,
+            Integer.MAX_VALUE,
+            candidate ->
+                leaf.getColumns().getStatus(candidate, LATEST) != DocumentStatus.DEAD
+                    && partitionFilter.test(content.getPartitionOrdinal(candidate)));
+    return document == LeafContent.NOT_FOUND ? null : new CurrentDocument(leaf, document);
   }
 }

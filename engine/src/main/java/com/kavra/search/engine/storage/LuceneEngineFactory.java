@@ -20,7 +20,7 @@ public final class LuceneEngineFactory implements EngineFactory {
   private final Executor indexingExecutor;
   private final Executor backgroundExecutor;
   private final EngineSettings settings;
-  private final AtomicLong frozenBytes = new AtomicLong();
+  private final AtomicLong backlogBytes = new AtomicLong();
 
   /**
    * Creates a factory.
@@ -69,6 +69,6 @@ public final class LuceneEngineFactory implements EngineFactory {
         checkpointDirectory == null
             ? new LoadedContent(List.of(), List.of(), 0)
             : CheckpointReader.load(context, checkpointDirectory);
-    return new LuceneShardEngine(context, content, schema, frozenBytes, layoutListener);
+    return new LuceneShardEngine(context, content, schema, backlogBytes, layoutListener);
   }
 }

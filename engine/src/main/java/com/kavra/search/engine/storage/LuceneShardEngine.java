@@ -52,7 +52,7 @@ final class LuceneShardEngine implements ShardEngine {
       EngineContext context,
       LoadedContent content,
       IndexSchema schema,
-      AtomicLong nodeFrozenBytes,
+      AtomicLong nodeBacklogBytes,
       Runnable layoutListener) {
     this.context = context;
     leaves = new LeafSet(context);
@@ -65,7 +65,7 @@ final class LuceneShardEngine implements ShardEngine {
             schema,
             content.textChangeCount(),
             this::onLayoutChange);
-    meter = new ResourceMeter(context, leaves, nodeFrozenBytes);
+    meter = new ResourceMeter(context, leaves, nodeBacklogBytes);
     mergeScheduler =
         new MergeScheduler(
             context,
@@ -95,7 +95,7 @@ final class LuceneShardEngine implements ShardEngine {
   @Override
   public void prefetch(List<WriteOperation> operations) {
     if (operations.size() >= MIN_PREFETCH_COUNT) {
-      WritePrefetcher.prefetch(leaves.getLeaves(), operations);
+      leaves.prefetch(operations);
     }
   }
 
@@ -250,6 +250,7 @@ final class LuceneShardEngine implements ShardEngine {
   }
 
   private void onLayoutChange() {
+    leaves.freezeIfFull();
     mergeScheduler.startDueTasks();
     meter.measure();
   }

@@ -23,8 +23,9 @@ final class MergeScheduler {
   private static final int MAX_MERGE_COUNT = 2;
 
   /** Bounds how long a backlog's memory stays held before the first of it is freed. */
-  private static final int MAX_CHUNKS_PER_FLUSH = 4;
+  private static final int MAX_CHUNKS_PER_FLUSH = 2;
 
+  private static final int MAX_DEFERRED_SEGMENT_COUNT = 16;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EngineContext context;
@@ -93,7 +94,18 @@ final class MergeScheduler {
   }
 
   private MergePolicy.@Nullable Merge findMerge() {
-    return mergeCount == MAX_MERGE_COUNT ? null : policy.findMerge(leaves.getLeaves(), totals);
+    // While flushes are more than one chunk behind, as in a bulk load, they get the CPU. One merge
+    // of many segments afterwards is also less work than several tiers of merges meanwhile.
+    boolean isDeferred =
+        2 * leaves.getBacklogBytes() > 3 * context.settings().chunkBytes()
+            && flushCount > 0
+            && leaves.getLeaves().stream()
+                    .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
+                    .count()
+                < MAX_DEFERRED_SEGMENT_COUNT;
+    return isDeferred || mergeCount == MAX_MERGE_COUNT
+        ? null
+        : policy.findMerge(leaves.getLeaves(), totals);
   }
 
   private void start(MergePolicy.Merge merge) {

@@ -8,8 +8,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Publishes one engine's resource use, and counts its frozen chunks against the node's buffer
- * limit. The writer thread measures, and any thread may read the statistics and the limit.
+ * Publishes one engine's resource use, and counts its backlog against the node's buffer limit. The
+ * writer thread measures, and any thread may read the statistics and the limit.
  */
 final class ResourceMeter {
   private record Measurement(EngineStatistics statistics, boolean hasBacklog, long backlogNanos) {}
@@ -19,19 +19,18 @@ final class ResourceMeter {
   private final EngineContext context;
   private final Map<LeafContent, Long> checkpointedSegments = new HashMap<>();
   private final LeafSet leaves;
-  private final AtomicLong nodeFrozenBytes;
-  private long countedFrozenBytes;
+  private final AtomicLong nodeBacklogBytes;
+  private long countedBacklogBytes;
   private volatile Measurement measurement = new Measurement(EngineStatistics.EMPTY, false, 0);
 
-  ResourceMeter(EngineContext context, LeafSet leaves, AtomicLong nodeFrozenBytes) {
+  ResourceMeter(EngineContext context, LeafSet leaves, AtomicLong nodeBacklogBytes) {
     this.context = context;
     this.leaves = leaves;
-    this.nodeFrozenBytes = nodeFrozenBytes;
+    this.nodeBacklogBytes = nodeBacklogBytes;
   }
 
-  /** Growing chunks do not count: an idle shard's would never be freed. */
   boolean isBufferFull() {
-    return nodeFrozenBytes.get() >= context.settings().bufferLimitBytes();
+    return nodeBacklogBytes.get() >= context.settings().bufferLimitBytes();
   }
 
   EngineStatistics getStatistics() {
@@ -70,12 +69,12 @@ final class ResourceMeter {
   }
 
   void measure() {
-    if (leaves.getFrozenBytes() != countedFrozenBytes) {
-      nodeFrozenBytes.addAndGet(leaves.getFrozenBytes() - countedFrozenBytes);
-      countedFrozenBytes = leaves.getFrozenBytes();
+    if (leaves.getBacklogBytes() != countedBacklogBytes) {
+      nodeBacklogBytes.addAndGet(leaves.getBacklogBytes() - countedBacklogBytes);
+      countedBacklogBytes = leaves.getBacklogBytes();
     }
     long bufferDocumentCount = 0;
-    long bufferBytes = countedFrozenBytes;
+    long bufferBytes = 0;
     int segmentCount = 0;
     long columnBytes = context.undoLog().getMemoryBytes();
     long diskBytes = 0;
@@ -88,9 +87,8 @@ final class ResourceMeter {
         continue;
       }
       bufferDocumentCount += leaf.getContent().getDocumentCount();
-      if (leaves.isGrowing(leaf)) {
-        bufferBytes += leaf.getMemoryBytes();
-      } else if (oldestFrozen == null) {
+      bufferBytes += leaf.getMemoryBytes();
+      if (oldestFrozen == null && !leaves.isGrowing(leaf)) {
         oldestFrozen = leaf;
       }
     }

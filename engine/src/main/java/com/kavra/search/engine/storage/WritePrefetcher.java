@@ -5,10 +5,13 @@ import static com.kavra.search.engine.column.VersionedArray.LATEST;
 import com.kavra.search.engine.ColumnValue;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.column.MutableColumn;
+import com.kavra.search.engine.column.VersionedBits;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.Prefetch;
 import com.kavra.search.model.DocumentIds;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -19,24 +22,55 @@ import java.util.List;
 final class WritePrefetcher {
   private record Candidate(OpenLeaf leaf, int document, WriteOperation operation) {}
 
-  private WritePrefetcher() {}
+  private final List<Candidate> candidates = new ArrayList<>();
 
-  static void prefetch(List<OpenLeaf> leaves, List<WriteOperation> operations) {
-    long[] idHashes = new long[operations.size()];
-    for (int i = 0; i < idHashes.length; i++) {
-      idHashes[i] = DocumentIds.computeHash(operations.get(i).id());
+  /** The first {@link #pendingCount} of these have no candidate yet. */
+  private final WriteOperation[] operations;
+
+  private final long[] idHashes;
+  private int pendingCount;
+
+  private WritePrefetcher(List<WriteOperation> batch) {
+    operations = batch.toArray(WriteOperation[]::new);
+    pendingCount = operations.length;
+    idHashes = new long[pendingCount];
+    Arrays.setAll(idHashes, i -> DocumentIds.computeHash(operations[i].id()));
+  }
+
+  /** Prefetches, and puts the leaf that probably holds each id into {@code leavesByIdHash}. */
+  static void prefetch(
+      List<OpenLeaf> leaves, List<WriteOperation> batch, Long2ObjectMap<OpenLeaf> leavesByIdHash) {
+    WritePrefetcher prefetcher = new WritePrefetcher(batch);
+    // Largest first, so that few ids are left to probe the other leaves with.
+    for (int i = 0; i < leaves.size() && prefetcher.pendingCount > 0; i++) {
+      prefetcher.findCandidates(leaves.get(i), leavesByIdHash);
     }
-    List<Candidate> guesses = new ArrayList<>();
-    int[] documents = new int[idHashes.length];
-    for (OpenLeaf leaf : leaves) {
-      leaf.getContent().guessDocuments(idHashes, documents);
-      for (int i = 0; i < documents.length; i++) {
-        if (documents[i] != LeafContent.NOT_FOUND) {
-          guesses.add(new Candidate(leaf, documents[i], operations.get(i)));
-        }
+    prefetcher.touchCandidates();
+  }
+
+  /** An id that changes often has a dead document in most leaves, so only live ones count. */
+  private void findCandidates(OpenLeaf leaf, Long2ObjectMap<OpenLeaf> leavesByIdHash) {
+    int[] documents = new int[pendingCount];
+    leaf.getContent().guessDocuments(idHashes, documents);
+    VersionedBits liveDocuments = leaf.getColumns().getLiveDocuments();
+    long sum = 0;
+    for (int document : documents) {
+      sum += liveDocuments.touch(Math.max(0, document));
+    }
+    Prefetch.consume(sum);
+    pendingCount = 0;
+    for (int i = 0; i < documents.length; i++) {
+      if (documents[i] != LeafContent.NOT_FOUND && liveDocuments.contains(documents[i], LATEST)) {
+        candidates.add(new Candidate(leaf, documents[i], operations[i]));
+        leavesByIdHash.put(idHashes[i], leaf);
+      } else {
+        operations[pendingCount] = operations[i];
+        idHashes[pendingCount++] = idHashes[i];
       }
     }
-    List<Candidate> candidates = selectLive(guesses);
+  }
+
+  private void touchCandidates() {
     long sum = 0;
     for (Candidate candidate : candidates) {
       sum += candidate.leaf.getContent().getPartitionOrdinal(candidate.document);
@@ -48,18 +82,6 @@ final class WritePrefetcher {
       sum += touchValues(candidate);
     }
     Prefetch.consume(sum);
-  }
-
-  /** An id that changes often has a dead document in most leaves. */
-  private static List<Candidate> selectLive(List<Candidate> guesses) {
-    long sum = 0;
-    for (Candidate guess : guesses) {
-      sum += guess.leaf.getColumns().getLiveDocuments().touch(guess.document);
-    }
-    Prefetch.consume(sum);
-    guesses.removeIf(
-        guess -> !guess.leaf.getColumns().getLiveDocuments().contains(guess.document, LATEST));
-    return guesses;
   }
 
   private static long touchValues(Candidate candidate) {

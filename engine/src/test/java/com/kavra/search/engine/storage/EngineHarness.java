@@ -18,6 +18,7 @@ import com.kavra.search.model.mapping.MappingParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -42,6 +43,7 @@ public final class EngineHarness implements AutoCloseable {
   private IndexSchema schema = SCHEMA;
   private ShardEngine engine;
   private int directoryCount;
+  private int appliedCount;
 
   public EngineHarness(Path directory, EngineSettings settings) throws IOException {
     this.directory = directory;
@@ -100,6 +102,10 @@ public final class EngineHarness implements AutoCloseable {
   public OperationOutcome apply(
       PartitionId partition, WriteOperation operation, long timestampMillis) {
     WriteOperation decoded = WriteOperation.CODEC.decode(WriteOperation.CODEC.encode(operation));
+    // Hints outlive their batch, so prefetching for every other write also tests stale ones.
+    if (appliedCount++ % 2 == 0) {
+      engine.prefetch(Collections.nCopies(4, decoded));
+    }
     return engine.apply(partition, decoded, timestampMillis);
   }
 
