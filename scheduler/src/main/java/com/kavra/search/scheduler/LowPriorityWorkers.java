@@ -25,7 +25,7 @@ final class LowPriorityWorkers implements AutoCloseable {
 
   /** Wakes a worker for a task that has just been added to the queue. */
   void wakeWorker() {
-    updateState(0);
+    updateState();
     getActivePool().wakeWorker(0);
   }
 
@@ -35,8 +35,8 @@ final class LowPriorityWorkers implements AutoCloseable {
     idlePool.close();
   }
 
-  private void updateState(long taskCpuNanos) {
-    if (governor.updateState(taskCpuNanos, System.nanoTime())) {
+  private void updateState() {
+    if (governor.updateState(System.nanoTime())) {
       for (int i = 0; i < workerCount; i++) {
         getActivePool().wakeWorker(i);
       }
@@ -65,13 +65,13 @@ final class LowPriorityWorkers implements AutoCloseable {
       long cpuNanos = entry.runSlice(startNanos, ExpensiveQueue.SLICE_NANOS);
       long nowNanos = System.nanoTime();
       governor.recordSlice(nowNanos - startNanos, cpuNanos, nowNanos);
-      long taskCpuNanos = entry.getCpuNanos();
+
       if (entry.hasEnded()) {
         endedTaskConsumer.accept(entry);
       } else {
         queue.requeue(turn);
       }
-      updateState(taskCpuNanos);
+      updateState();
       if (!isActive(workerIndex)) {
         getActivePool().wakeWorker(0);
       }

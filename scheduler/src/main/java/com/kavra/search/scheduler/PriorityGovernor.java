@@ -8,19 +8,23 @@ import java.time.Duration;
  *
  * <p>Idle priority leaves simple searches undisturbed, but guarantees nothing, and a thread that
  * gets no CPU holds up the JVM's safepoints and any lock that it has. So it is used only while
- * there are long scans and the cores have time to spare, as judged by the share that the slices
+ * expensive work is heavy and the cores have time to spare, as judged by the share that the slices
  * get:
  *
  * <pre>
- * any state -- no recent long scan --&gt; WEIGHTED
- * any state -- a long scan, and spare CPU --&gt; IDLE
- * any state -- a long scan, and no spare CPU --&gt; STARVED
+ * any state -- light load --&gt; WEIGHTED
+ * any state -- heavy load, and spare CPU --&gt; IDLE
+ * any state -- heavy load, and no spare CPU --&gt; STARVED
  * </pre>
  *
  * <p>Thread-safe.
  */
 final class PriorityGovernor {
-  static final long LONG_SCAN_CPU_NANOS = Duration.ofMillis(50).toNanos();
+  /** Expensive work is heavy once it has used this much more than {@link #LIGHT_LOAD_CORES}. */
+  static final long HEAVY_EXCESS_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final double LIGHT_LOAD_CORES = 0.1;
+
   static final long MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
   static final long SAMPLE_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -45,10 +49,17 @@ final class PriorityGovernor {
   private volatile State state = State.WEIGHTED;
 
   @GuardedBy("this")
-  private long longScanExpiryNanos;
+  private long heavyLoadExpiryNanos;
 
   @GuardedBy("this")
   private long starvationExpiryNanos;
+
+  /** A leaky bucket of CPU time. */
+  @GuardedBy("this")
+  private long excessNanos;
+
+  @GuardedBy("this")
+  private long lastSliceNanos;
 
   @GuardedBy("this")
   private boolean hasSpareCpu;
@@ -60,8 +71,9 @@ final class PriorityGovernor {
   private long sampleCpuNanos;
 
   PriorityGovernor(long nowNanos) {
-    longScanExpiryNanos = nowNanos;
+    heavyLoadExpiryNanos = nowNanos;
     starvationExpiryNanos = nowNanos;
+    lastSliceNanos = nowNanos;
   }
 
   State getState() {
@@ -70,6 +82,12 @@ final class PriorityGovernor {
 
   /** Records the elapsed time and the CPU time of a slice. */
   synchronized void recordSlice(long elapsedNanos, long cpuNanos, long nowNanos) {
+    long leakedNanos = (long) (LIGHT_LOAD_CORES * (nowNanos - lastSliceNanos));
+    lastSliceNanos = nowNanos;
+    excessNanos = Math.clamp(excessNanos - leakedNanos, 0, HEAVY_EXCESS_NANOS) + cpuNanos;
+    if (excessNanos >= HEAVY_EXCESS_NANOS) {
+      heavyLoadExpiryNanos = nowNanos + MEMORY_NANOS;
+    }
     sampleElapsedNanos += elapsedNanos;
     sampleCpuNanos += cpuNanos;
     if (sampleElapsedNanos >= SAMPLE_NANOS) {
@@ -85,13 +103,10 @@ final class PriorityGovernor {
     }
   }
 
-  /** Notes a waiting task that has used {@code taskCpuNanos}. Returns whether the state changed. */
-  synchronized boolean updateState(long taskCpuNanos, long nowNanos) {
-    if (taskCpuNanos >= LONG_SCAN_CPU_NANOS) {
-      longScanExpiryNanos = nowNanos + MEMORY_NANOS;
-    }
+  /** Applies what has been recorded, and returns whether the state changed. */
+  synchronized boolean updateState(long nowNanos) {
     State previousState = state;
-    if (nowNanos - longScanExpiryNanos >= 0) {
+    if (nowNanos - heavyLoadExpiryNanos >= 0) {
       state = State.WEIGHTED;
     } else {
       state = hasSpareCpu ? State.IDLE : State.STARVED;

@@ -1,48 +1,48 @@
 package com.kavra.search.scheduler;
 
-import static com.kavra.search.scheduler.PriorityGovernor.LONG_SCAN_CPU_NANOS;
-import static com.kavra.search.scheduler.PriorityGovernor.MEMORY_NANOS;
-import static com.kavra.search.scheduler.PriorityGovernor.SAMPLE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.scheduler.PriorityGovernor.State;
 import org.junit.jupiter.api.Test;
 
 class PriorityGovernorTest {
+  private static final long MILLISECOND = 1_000_000;
+
   private final PriorityGovernor governor = new PriorityGovernor(0);
+  private long nowNanos;
 
   @Test
-  void usesIdlePriorityOnlyWhileThereAreLongScans() {
-    governor.recordSlice(SAMPLE_NANOS, SAMPLE_NANOS, 0);
-
-    assertThat(updateState(LONG_SCAN_CPU_NANOS - 1, 0)).isEqualTo(State.WEIGHTED);
-    assertThat(updateState(LONG_SCAN_CPU_NANOS, 1)).isEqualTo(State.IDLE);
-    assertThat(updateState(0, MEMORY_NANOS)).isEqualTo(State.IDLE);
-    assertThat(updateState(0, MEMORY_NANOS + 1)).isEqualTo(State.WEIGHTED);
+  void usesIdlePriorityOnlyWhileTheLoadIsHeavy() {
+    assertThat(runSlices(100, 20, 5_000)).isEqualTo(State.WEIGHTED);
+    assertThat(runSlices(100, 2, 500)).isEqualTo(State.IDLE);
+    assertThat(runSlices(100, 20, 1_000)).isEqualTo(State.IDLE);
+    assertThat(runSlices(100, 20, 2_000)).isEqualTo(State.WEIGHTED);
   }
 
   @Test
   void neverTriesIdlePriorityOnSaturatedCores() {
-    assertThat(recordSample(10, 0)).isEqualTo(State.STARVED);
-    assertThat(recordSample(10, 2 * MEMORY_NANOS)).isEqualTo(State.STARVED);
+    for (int i = 0; i < 100; i++) {
+      assertThat(runSlices(15, 1, 100)).isNotEqualTo(State.IDLE);
+    }
+    assertThat(governor.getState()).isEqualTo(State.STARVED);
   }
 
   @Test
   void leavesIdlePriorityWhenStarvedAndReturnsLater() {
-    assertThat(recordSample(50, 0)).isEqualTo(State.IDLE);
-    assertThat(recordSample(10, 1)).isEqualTo(State.IDLE);
-    assertThat(recordSample(1, 2)).isEqualTo(State.STARVED);
-    assertThat(recordSample(50, 3)).isEqualTo(State.STARVED);
-    assertThat(recordSample(50, MEMORY_NANOS + 2)).isEqualTo(State.IDLE);
+    assertThat(runSlices(50, 1, 500)).isEqualTo(State.IDLE);
+    assertThat(runSlices(15, 1, 500)).isEqualTo(State.IDLE);
+    assertThat(runSlices(1, 1, 500)).isEqualTo(State.STARVED);
+    assertThat(runSlices(50, 1, 1_000)).isEqualTo(State.STARVED);
+    assertThat(runSlices(50, 1, 1_500)).isEqualTo(State.IDLE);
   }
 
-  private State recordSample(int cpuPercent, long nowNanos) {
-    governor.recordSlice(SAMPLE_NANOS, SAMPLE_NANOS * cpuPercent / 100, nowNanos);
-    return updateState(LONG_SCAN_CPU_NANOS, nowNanos);
-  }
-
-  private State updateState(long taskCpuNanos, long nowNanos) {
-    governor.updateState(taskCpuNanos, nowNanos);
+  /** Records one slice of a millisecond in each period, and returns the state at the end. */
+  private State runSlices(int cpuPercent, int periodMillis, int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis += periodMillis) {
+      nowNanos += periodMillis * MILLISECOND;
+      governor.recordSlice(MILLISECOND, MILLISECOND * cpuPercent / 100, nowNanos);
+      governor.updateState(nowNanos);
+    }
     return governor.getState();
   }
 }
