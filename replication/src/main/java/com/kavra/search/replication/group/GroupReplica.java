@@ -6,6 +6,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CheckpointRequiredException;
 import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.ReplicatedGroup;
@@ -433,6 +434,10 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
                         });
               } catch (RefusedException e) {
                 result.completeExceptionally(e);
+              } catch (RuntimeException e) {
+                // The log may or may not hold the entry, so later results cannot be matched.
+                stopAfterFailure(e);
+                result.completeExceptionally(new OutcomeUnknownException(e.toString()));
               }
             });
     return result;
