@@ -61,11 +61,6 @@ public final class ValueIndex {
     return lowestValues.length;
   }
 
-  /** Returns the lowest value that belongs to {@code bucket}. */
-  public long getLowestValue(int bucket) {
-    return lowestValues[bucket];
-  }
-
   /** Returns the bucket that {@code value} belongs to. */
   public int findBucket(long value) {
     int bucket = 0;

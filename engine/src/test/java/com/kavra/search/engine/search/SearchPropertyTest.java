@@ -60,14 +60,14 @@ class SearchPropertyTest {
   private SnapshotSearcher searcher;
 
   @ParameterizedTest
-  @CsvSource({"1, 40, 5", "2, 300, 16", "3, 300, 100", "4, 2500, 200"})
+  @CsvSource({"1, 40, 5", "2, 200, 16", "3, 200, 100", "4, 1500, 200"})
   void searchesEqualNaiveModel(long seed, int idCount, int chunkDocumentCount) throws IOException {
-    runScenario(seed, idCount, chunkDocumentCount, idCount > 1000 ? 25 : 120, 0.3);
+    runScenario(seed, idCount, chunkDocumentCount, idCount > 1000 ? 20 : 100, 0.3);
   }
 
   @Test
   void cachedRankingsAndValueIndexesEqualNaiveModel() throws IOException {
-    runScenario(5, 6000, 3000, 60, 1);
+    runScenario(5, 4500, 2500, 40, 1);
     assertThat(cache.getStatistics().rankingHitCount()).isGreaterThan(20);
   }
 

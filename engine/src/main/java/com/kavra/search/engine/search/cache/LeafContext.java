@@ -105,7 +105,7 @@ public final class LeafContext {
       return key.getEmptyValue();
     }
     if (requestCount == values.size()) {
-      V value = leaf.isGrowing() || unfinishedLoader != null ? null : session.findValue(scope, key);
+      V value = unfinishedLoader != null ? null : findCachedValue(key);
       if (value == null) {
         value = load(key);
       }
@@ -137,11 +137,32 @@ public final class LeafContext {
     }
     if (value != null) {
       retain(value);
-      if (!leaf.isGrowing()) {
-        session.putValue(scope, key, value);
-      }
+      cacheValue(key, value);
     }
     return value;
+  }
+
+  private <V extends LeafValue> @Nullable V findCachedValue(LeafKey<V> key) {
+    if (!leaf.isGrowing()) {
+      return session.findValue(scope, key);
+    }
+    GrowingValue<V> growing =
+        key.isCostly() ? session.findValue(scope, new GrowingValue.Key<>(key)) : null;
+    return growing == null ? null : growing.findValue(leaf.getMaxDocument());
+  }
+
+  private <V extends LeafValue> void cacheValue(LeafKey<V> key, V value) {
+    if (!leaf.isGrowing()) {
+      session.putValue(scope, key, value);
+    } else if (key.isCostly()) {
+      GrowingValue.Key<V> growingKey = new GrowingValue.Key<>(key);
+      GrowingValue<V> growing = session.findValue(scope, growingKey);
+      if (growing == null) {
+        session.putValue(scope, growingKey, new GrowingValue<>(leaf.getMaxDocument(), value));
+      } else {
+        growing.setValue(leaf.getMaxDocument(), value);
+      }
+    }
   }
 
   private void retain(LeafValue value) {

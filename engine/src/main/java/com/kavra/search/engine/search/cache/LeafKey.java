@@ -14,6 +14,11 @@ public interface LeafKey<V extends LeafValue> extends CacheKey<V> {
   /** Returns a new loader of the value in the leaf of {@code context}. */
   Loader<V> createLoader(LeafContext context) throws IOException;
 
+  /** Returns whether loading takes long even in a small leaf. */
+  default boolean isCostly() {
+    return true;
+  }
+
   /** Returns the value in a leaf that has no documents. */
   V getEmptyValue();
 }

@@ -34,9 +34,37 @@ public final class ColumnMatcher extends Matcher {
 
   /** Returns the documents that have one of {@code sortedValues}. */
   public static Matcher matchValues(NumericColumn column, long[] sortedValues) {
-    return Conjunction.intersect(
-        matchRange(column, sortedValues[0], sortedValues[sortedValues.length - 1]),
-        matchAny(column, value -> Arrays.binarySearch(sortedValues, value) >= 0));
+    LongPredicate isListed = value -> Arrays.binarySearch(sortedValues, value) >= 0;
+    if (column.isMultiValued()) {
+      return matchAny(column, isListed);
+    }
+    // A bit for the hash of each listed value rejects most others without a search.
+    long hashBits =
+        Arrays.stream(sortedValues)
+            .map(value -> 1L << hashValue(value))
+            .reduce(0, (left, right) -> left | right);
+    return new ProbeMatcher(0.2f, PROBE_NANOS) {
+      @Override
+      public int retain(int[] documents, int count, Scratch scratch) {
+        long[] values = scratch.borrowLongs();
+        column.gather(documents, count, values);
+        int keptCount = 0;
+        for (int i = 0; i < count; i++) {
+          if ((hashBits >>> hashValue(values[i]) & 1) != 0
+              && values[i] != NumericColumn.ABSENT
+              && isListed.test(values[i])) {
+            documents[keptCount++] = documents[i];
+          }
+        }
+        scratch.release(values);
+        return keptCount;
+      }
+    };
+  }
+
+  /** Returns a number from 0 to 63. */
+  private static int hashValue(long value) {
+    return (int) (value * 0x9E3779B97F4A7C15L >>> 58);
   }
 
   @Override

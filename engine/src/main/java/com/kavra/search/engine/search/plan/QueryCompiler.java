@@ -26,7 +26,12 @@ public final class QueryCompiler {
 
   /** Returns a plan with the matches and the scores of {@code query}. */
   public QueryPlan compileScoring(SearchQuery query) {
-    return compile(query, Boost.ONE);
+    QueryPlan plan = compile(query, Boost.ONE);
+    // With equal scores the order is that of all documents, whose ranking can be cached.
+    return plan instanceof QueryPlan.Constant(QueryPlan filter, float score)
+        ? new QueryPlan.Filtered(
+            new QueryPlan.Constant(new QueryPlan.All(), score), List.of(filter), List.of())
+        : plan;
   }
 
   /** Returns a plan with the matches of {@code query}, whose scores must not be used. */

@@ -28,6 +28,11 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
       return TermLoaders.createLoader(this, context);
     }
 
+    @Override
+    public boolean isCostly() {
+      return false;
+    }
+
     /** Returns the unpositioned postings in {@code leaf}, or null if it lacks the term. */
     @Nullable PostingsEnum openPostings(Leaf leaf) throws IOException {
       Terms terms = leaf.getTerms(field);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes the best documents of single terms, each of which lowers the bound of all others. */
 final class ImpactTierSource implements TierSource {
   /** Tiers may cost this share of the scan that they could save. */
-  private static final float MAX_COST_SHARE = 0.5f;
+  private static final float MAX_COST_SHARE = 0.2f;
 
   private final Scorer scorer;
   private final TopHits topHits;

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.sort;
 
+import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.engine.search.result.SortValue;
@@ -17,6 +18,21 @@ record KeywordSortColumn(SortKey.Field key) implements SortColumn {
   @Override
   public Reader openReader(LeafContext context) {
     return new OrdinalReader(key, context.getValue(new KeywordOrdinals.Key(key.field())));
+  }
+
+  @Override
+  public Values openValues(LeafContext context) {
+    TermIds termIds = context.getLeaf().findTermIds(key.field());
+    if (termIds == null) {
+      return openReader(context);
+    }
+    return (document, _) -> {
+      int[] id = {document};
+      termIds.gatherIds(id, 1, id);
+      return id[0] == TermIds.NONE
+          ? toSortValue(key.missingValue())
+          : new SortValue.OfString(termIds.getTerm(id[0], new BytesRef()).utf8ToString());
+    };
   }
 
   @Override

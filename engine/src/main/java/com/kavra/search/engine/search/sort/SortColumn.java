@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
  * earlier. Comparing keys rejects nearly all documents without creating a {@link SortValue}.
  */
 public interface SortColumn {
-  /** The column in one leaf. Not thread-safe. */
-  interface Reader {
-    /** Sets {@code keys[i]} to the key of {@code documents[i]}, which has {@code scores[i]}. */
-    void computeKeys(int[] documents, int count, float[] scores, long[] keys);
-
+  /** The values of the column in one leaf. Not thread-safe. */
+  interface Values {
     /** Returns the value that the response shows. */
     SortValue getValue(int document, float score);
+  }
+
+  /** The values and keys of the column in one leaf. Not thread-safe. */
+  interface Reader extends Values {
+    /** Sets {@code keys[i]} to the key of {@code documents[i]}, which has {@code scores[i]}. */
+    void computeKeys(int[] documents, int count, float[] scores, long[] keys);
 
     /** Returns a key such that lower keys sort before {@code value}, and higher keys after it. */
     long encodeValue(SortValue value);
@@ -26,6 +29,11 @@ public interface SortColumn {
 
   /** Returns the reader for a leaf; see {@link LeafContext} for suspension. */
   Reader openReader(LeafContext context);
+
+  /** Like {@link #openReader}, for a column that is not the first, and so needs no keys. */
+  default Values openValues(LeafContext context) {
+    return openReader(context);
+  }
 
   /** Converts a value of {@code search_after}, or throws {@link IllegalArgumentException}. */
   SortValue parseValue(@Nullable Scalar value);

@@ -26,7 +26,7 @@ public final class TopHits {
 
   private final int limit;
   private final SortColumn firstColumn;
-  private final SortColumn.Reader[][] readersByLeaf;
+  private final SortColumn.Values[][] valuesByLeaf;
   private final KeyHeap heap;
 
   private final long[] candidateKeys;
@@ -62,7 +62,7 @@ public final class TopHits {
 
     this.limit = limit;
     this.firstColumn = plan.columns().getFirst();
-    this.readersByLeaf = new SortColumn.Reader[leaves.size()][];
+    this.valuesByLeaf = new SortColumn.Values[leaves.size()][];
     this.heap = new KeyHeap(limit);
     this.hasOneKey = plan.columns().size() == 1 && firstColumn.hasExactKeys();
     int capacity = 2 * limit + 64;
@@ -95,13 +95,14 @@ public final class TopHits {
       threshold = Long.MAX_VALUE;
     }
     leafIndex = context.getLeafIndex();
-    SortColumn.Reader[] readers = new SortColumn.Reader[plan.columns().size()];
-    for (int i = 0; i < readers.length; i++) {
-      readers[i] = plan.columns().get(i).openReader(context);
+    SortColumn.Values[] readers = new SortColumn.Values[plan.columns().size()];
+    readers[0] = firstColumn.openReader(context);
+    for (int i = 1; i < readers.length; i++) {
+      readers[i] = plan.columns().get(i).openValues(context);
     }
-    readersByLeaf[leafIndex] = readers;
+    valuesByLeaf[leafIndex] = readers;
     if (!plan.searchAfter().isEmpty()) {
-      afterKey = readers[0].encodeValue(plan.searchAfter().getFirst());
+      afterKey = getKeyReader().encodeValue(plan.searchAfter().getFirst());
     }
     updateLastHitKey();
   }
@@ -132,7 +133,7 @@ public final class TopHits {
 
   /** Sets {@code keys[i]} to the key of {@code documents[i]} in the first column. */
   public void computeKeys(int[] documents, int count, float[] scores, long[] keys) {
-    readersByLeaf[leafIndex][0].computeKeys(documents, count, scores, keys);
+    getKeyReader().computeKeys(documents, count, scores, keys);
   }
 
   /** Offers a hit of the current leaf that was not offered before. */
@@ -251,7 +252,7 @@ public final class TopHits {
     List<SortValue> values = List.of();
     if (plan.showsValues()) {
       values = new ArrayList<>(plan.columns().size());
-      for (SortColumn.Reader reader : readersByLeaf[getLeafIndex(address)]) {
+      for (SortColumn.Values reader : valuesByLeaf[getLeafIndex(address)]) {
         values.add(reader.getValue(getDocument(address), score));
       }
     }
@@ -259,12 +260,16 @@ public final class TopHits {
         0, address, plan.needsScores() ? score : Float.NaN, tieKey, indexId, values);
   }
 
+  private SortColumn.Reader getKeyReader() {
+    return (SortColumn.Reader) valuesByLeaf[leafIndex][0];
+  }
+
   private void updateLastHitKey() {
     if (hits.size() == limit) {
       RankedHit last = hits.getLast();
       SortValue value =
           plan.showsValues() ? last.sortValues().getFirst() : new SortValue.OfFloat(last.score());
-      lastHitKey = readersByLeaf[leafIndex][0].encodeValue(value);
+      lastHitKey = getKeyReader().encodeValue(value);
       threshold = Math.min(threshold, lastHitKey);
     }
   }
@@ -280,7 +285,7 @@ public final class TopHits {
   private int compareValues(int document, float score, List<SortValue> values, int firstIndex) {
     int order = 0;
     for (int i = firstIndex; order == 0 && i < values.size(); i++) {
-      SortValue value = readersByLeaf[leafIndex][i].getValue(document, score);
+      SortValue value = valuesByLeaf[leafIndex][i].getValue(document, score);
       order = ResultMerger.compareSortValues(plan.keys().get(i), value, values.get(i));
     }
     return order;

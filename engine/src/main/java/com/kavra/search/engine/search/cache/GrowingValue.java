@@ -1,0 +1,42 @@
+package com.kavra.search.engine.search.cache;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest value of a key in the buffer chunk that is still growing. It serves searches until the
+ * next document arrives, which on a quiet index may be never. Thread-safe.
+ */
+final class GrowingValue<V extends LeafValue> implements LeafValue {
+  private final long memoryBytes;
+  private volatile Version<V> latest;
+
+  record Key<V extends LeafValue>(LeafKey<V> key) implements CacheKey<GrowingValue<V>> {
+    @Override
+    public long getMemoryBytes() {
+      return key.getMemoryBytes();
+    }
+  }
+
+  private record Version<V>(int documentCount, V value) {}
+
+  GrowingValue(int documentCount, V value) {
+    // The cache needs a constant size; the chunk's own limit bounds the error.
+    this.memoryBytes = 2 * value.getMemoryBytes();
+    this.latest = new Version<>(documentCount, value);
+  }
+
+  /** Returns the value if it was computed for a chunk of {@code documentCount} documents. */
+  @Nullable V findValue(int documentCount) {
+    Version<V> version = latest;
+    return version.documentCount() == documentCount ? version.value() : null;
+  }
+
+  void setValue(int documentCount, V value) {
+    latest = new Version<>(documentCount, value);
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return memoryBytes;
+  }
+}

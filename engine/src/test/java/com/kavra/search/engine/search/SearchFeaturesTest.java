@@ -1,0 +1,166 @@
+package com.kavra.search.engine.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.model.KavraException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Examples of what {@link SearchPropertyTest} does not model: synonyms, highlights and limits. */
+class SearchFeaturesTest {
+  @TempDir private Path directory;
+
+  private SearchFixture fixture;
+
+  @BeforeEach
+  void createFixture() throws IOException {
+    fixture =
+        new SearchFixture(
+            directory,
+            """
+            {"title": {"type": "text", "analyzer": "standard", "search_analyzer": "shop"},
+             "body": {"type": "text"}, "brand": {"type": "keyword"}, "price": {"type": "double"},
+             "hidden": {"type": "text", "index": false}, "box": {"properties": {"label": {"type": "text"}}}}""",
+            """
+            {"analyzer": {"shop": {"tokenizer": "standard", "filter": ["lowercase", "alias"]}},
+             "filter": {"alias": {"type": "synonym_graph", "synonyms": ["sofa, couch", "tv, flat screen"]}}}""");
+  }
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"match": {"title": {"query": "red sofa", "operator": "and"}}} | 0 1
+          {"match_phrase": {"title": "red sofa"}}                        | 0
+          {"match": {"title": "tv"}}                                     | 2 4
+          {"match_phrase": {"title": "big tv"}}                          | 2
+          {"match_phrase_prefix": {"title": "sofa bl"}}                  | 5
+          """)
+  void synonymsMatchAsTermsAndPhrases(String query, String expectedIds) {
+    for (String title :
+        List.of(
+            "red couch", "sofa in red", "big flat screen", "screen is flat", "tv", "couch blue")) {
+      fixture.addDocuments("{\"title\": \"" + title + "\"}");
+    }
+    assertThat(fixture.search("{\"query\":" + query + "}").listIds())
+        .containsExactlyInAnyOrder(expectedIds.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"match": {"body": "red"}}             | "body": {}                     | A <em>Red</em> <b> chair. Nothing here. The <em>red</em> lamp is bright.
+          {"match_phrase": {"body": "red lamp"}} | "body": {"fragment_size": 25}  | The <em>red</em> <em>lamp</em> is bright.
+          {"prefix": {"body": "cha"}}            | "body": {"fragment_size": 20}  | A Red <b> <em>chair</em>.
+          {"match": {"box.label": "oak"}}        | "box.*": {}                    | Solid <em>oak</em>
+          {"term": {"brand": "Acme Inc"}}        | "brand": {}                    | <em>Acme Inc</em>
+          {"term": {"brand": "Acme Inc"}}        | "body": {"no_match_size": 3}   | A Red
+          """)
+  void highlightMarksMatches(String query, String fields, String expectedFragment) {
+    fixture.addDocuments(
+        """
+        {"body": "A Red <b> chair. Nothing here. The red lamp is bright.", "brand": "Acme Inc",
+         "box": [{"label": "Pine"}, {"label": "Solid oak"}]}""");
+    assertThat(highlight(query, "\"fields\": {" + fields + "}").values())
+        .containsExactly(List.of(expectedFragment));
+  }
+
+  @Test
+  void htmlEncoderEscapesTextButNotTags() {
+    fixture.addDocuments("{\"body\": \"<script>red</script>\"}");
+    assertThat(
+            highlight(
+                "{\"match\": {\"body\": \"red\"}}",
+                "\"encoder\": \"html\", \"fields\": {\"body\": {}}"))
+        .containsEntry("body", List.of("&lt;script&gt;<em>red</em>&lt;&#x2F;script&gt;"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"query": {"range": {"price": {"gte": "cheap"}}}}                   | [cheap] is not valid for field [price]
+          {"query": {"prefix": {"price": "1"}}}                               | not on [price]
+          {"query": {"match": {"hidden": "x"}}}                               | [hidden] since it is not indexed
+          {"query": {"match": {"body": {"query": "x", "max_expansions": 5}}}} | [max_expansions]
+          {"sort": "body"}                                                    | body
+          {"sort": "absent"}                                                  | No mapping found for [absent]
+          {"sort": "price", "search_after": ["x"]}                            | sort key [price]
+          {"aggs": {"a": {"sum": {"field": "brand"}}}}                        | Field [brand] of type [keyword]
+          {"aggs": {"a": {"histogram": {"field": "price", "interval": 1e-6}}}} | too many buckets
+          {"query": {"function_score": {"field_value_factor": {"field": "price"}}}} | negative score
+          """)
+  void invalidSearchNamesItsCause(String json, String expectedMessage) {
+    fixture.addDocuments("{\"price\": -5}", "{\"price\": 5}");
+    assertThatThrownBy(() -> fixture.search(json))
+        .hasMessageContaining(expectedMessage)
+        .isInstanceOfSatisfying(
+            KavraException.class,
+            error -> assertThat(error.getType().getHttpStatus()).isEqualTo(400));
+  }
+
+  @Test
+  void clauseLimitCountsEveryField() {
+    String text = IntStream.range(0, 600).mapToObj(i -> "w" + i).collect(Collectors.joining(" "));
+    assertThatThrownBy(
+            () ->
+                fixture.search(
+                    "{\"query\": {\"multi_match\": {\"fields\": [\"title\", \"body\"], \"query\": \""
+                        + text
+                        + "\"}}}"))
+        .hasMessageContaining("too many clauses");
+  }
+
+  @Test
+  void wildcardThatMatchesNoTermStillYields() {
+    addNumberedDocuments(20_000);
+    SearchFixture.Response response =
+        fixture.search("{\"query\": {\"wildcard\": {\"body\": \"*a*a*a*a*a*a*a*a*z\"}}}");
+    assertThat(response.listIds()).isEmpty();
+    assertThat(response.sliceCount()).isGreaterThanOrEqualTo(5);
+  }
+
+  @Test
+  void cacheReleasesEntriesOfMergedSegments() {
+    addNumberedDocuments(16_385);
+    fixture.search("{\"size\": 0, \"aggs\": {\"a\": {\"terms\": {\"field\": \"brand\"}}}}");
+    assertThat(fixture.getCache().getStatistics().usedBytes()).isPositive();
+    addNumberedDocuments(16_385);
+    assertThat(fixture.getCache().getStatistics().usedBytes()).isZero();
+  }
+
+  private void addNumberedDocuments(int count) {
+    fixture.addDocuments(
+        IntStream.range(0, count)
+            .mapToObj(i -> "{\"body\": \"aaaaaaaaaaaa" + i + "\", \"brand\": \"b\"}")
+            .toArray(String[]::new));
+  }
+
+  private Map<String, List<String>> highlight(String query, String options) {
+    return fixture
+        .search("{\"query\":" + query + ", \"highlight\": {" + options + "}}")
+        .documents()
+        .getFirst()
+        .highlights();
+  }
+}

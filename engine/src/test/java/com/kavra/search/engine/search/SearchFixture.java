@@ -1,0 +1,104 @@
+package com.kavra.search.engine.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.result.AggregationResult;
+import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.QueryResult;
+import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.engine.storage.EngineHarness;
+import com.kavra.search.engine.storage.EngineSettings;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.SearchRequestParser;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** An engine with a few documents, and searches of it given as JSON. */
+final class SearchFixture implements AutoCloseable {
+  private static final PartitionId PARTITION = new PartitionId(0, 0);
+
+  private final EngineHarness harness;
+  private final IndexSchema schema;
+  private final SearchCache cache = new SearchCache(1 << 26, /* admitsRankings= */ true);
+  private final SnapshotSearcher searcher = new LeafSearcher(cache);
+  private int documentCount;
+
+  /** The response to a search, and the number of time slices that it took. */
+  record Response(
+      List<FetchedDocument> documents, List<AggregationResult> aggregations, int sliceCount) {
+    List<String> listIds() {
+      return documents.stream().map(FetchedDocument::id).toList();
+    }
+  }
+
+  SearchFixture(Path directory, String propertiesJson, String analysisJson) throws IOException {
+    schema =
+        new IndexSchema(
+            1,
+            MappingParser.parse(Json.MAPPER.readTree("{\"properties\":" + propertiesJson + "}")),
+            IndexSettings.parse(Json.MAPPER.readTree("{\"analysis\":" + analysisJson + "}"))
+                .getAnalysis());
+    harness =
+        new EngineHarness(
+            directory, new EngineSettings(16_384, 1 << 26, 1 << 30, 64, 2, 1_000_000));
+    harness.setSchema(schema);
+  }
+
+  SearchCache getCache() {
+    return cache;
+  }
+
+  /** Adds documents, whose ids count from 0. */
+  void addDocuments(String... sources) {
+    for (String source : sources) {
+      harness.apply(
+          PARTITION, EngineHarness.createIndex(Integer.toString(documentCount++), source), 1);
+    }
+    harness.runAllTasks();
+  }
+
+  /** Runs a search that yields at every opportunity. */
+  Response search(String json) {
+    SearchRequest request = SearchRequestParser.parse(json.getBytes(UTF_8));
+    CompiledSearch search = CompiledSearch.compile(request, new IndexId(1), schema, 0);
+    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    try {
+      long[] statistics =
+          searcher
+              .startStatistics(search.getStatisticsKeys(), snapshot, SearchScope.ALL_PARTITIONS)
+              .runToCompletion();
+      ResumableTask<QueryResult> task =
+          searcher.startSearch(
+              search,
+              statistics,
+              snapshot,
+              new SearchScope(SearchScope.ALL_PARTITIONS, request.trackTotalHitsUpTo(), true));
+      int sliceCount = 1;
+      while (!task.run(() -> true)) {
+        sliceCount++;
+      }
+      QueryResult result = task.getResult();
+      ResultMerger merger = new ResultMerger(request);
+      return new Response(
+          searcher.startFetch(search, snapshot, merger.getPage(result)).runToCompletion(),
+          merger.reduceAggregations(result),
+          sliceCount);
+    } finally {
+      snapshot.release();
+    }
+  }
+
+  @Override
+  public void close() {
+    harness.close();
+  }
+}
