@@ -56,6 +56,9 @@ public interface ClusterAdmin {
    */
   CompletableFuture<Void> drainNodes(List<String> nodeNames);
 
+  /** Makes draining nodes eligible for replicas again. Other nodes are left as they are. */
+  CompletableFuture<Void> cancelDrain(List<String> nodeNames);
+
   /** Returns health, sizes and move progress from the controller, and brings the map up to date. */
   CompletableFuture<ClusterStatus> fetchStatus();
 }

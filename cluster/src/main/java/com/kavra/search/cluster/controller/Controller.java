@@ -130,6 +130,8 @@ final class Controller {
                   rollOver.indexId(), rollOver.generation(), computeDeadline()));
       case ControllerRequest.DrainNodes drain ->
           replyAfterPush(nodeRegistry.drainNodes(drain.nodeNames()));
+      case ControllerRequest.CancelDrain cancel ->
+          replyAfterPush(nodeRegistry.cancelDrain(cancel.nodeNames()));
       case ControllerRequest.AbortMove abort -> replyAfterPush(moves.abortMove(abort.moveId()));
       case ControllerRequest.StartMove move ->
           moves

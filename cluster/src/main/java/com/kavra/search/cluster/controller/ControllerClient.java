@@ -153,6 +153,11 @@ public final class ControllerClient implements ClusterAdmin {
   }
 
   @Override
+  public CompletableFuture<Void> cancelDrain(List<String> nodeNames) {
+    return sendChange(() -> new ControllerRequest.CancelDrain(nodeNames));
+  }
+
+  @Override
   public CompletableFuture<ClusterStatus> fetchStatus() {
     return sendRequest(new ControllerRequest.GetStatus())
         .thenApply(reply -> ((ControllerReply.Status) reply).status());

@@ -29,8 +29,6 @@ sealed interface ControllerRequest {
 
   record RollOver(IndexId indexId, int generation) implements Idempotent {}
 
-  record DrainNodes(List<String> nodeNames) implements Idempotent {}
-
   record GetStatus() implements Idempotent {}
 
   record DeleteIndices(String expression) implements ControllerRequest {}
@@ -43,6 +41,10 @@ sealed interface ControllerRequest {
 
   record StartMove(IndexId indexId, PartitionId partition, ShardId target)
       implements ControllerRequest {}
+
+  record DrainNodes(List<String> nodeNames) implements ControllerRequest {}
+
+  record CancelDrain(List<String> nodeNames) implements ControllerRequest {}
 
   record AbortMove(long moveId) implements ControllerRequest {}
 }

@@ -73,16 +73,7 @@ final class NodeRegistry {
         .committer()
         .commitChanges(
             map -> {
-              List<NodeInfo> nodes =
-                  nodeNames.stream()
-                      .map(
-                          name ->
-                              map.findNodeByName(name)
-                                  .orElseThrow(
-                                      () ->
-                                          ErrorType.NOT_FOUND.createException(
-                                              "no such node [%s]", name)))
-                      .toList();
+              List<NodeInfo> nodes = resolveNodes(map, nodeNames);
               if (map.getNodes().stream()
                   .noneMatch(node -> node.state() == NodeState.ACTIVE && !nodes.contains(node))) {
                 throw ErrorType.ILLEGAL_ARGUMENT.createException(
@@ -96,6 +87,20 @@ final class NodeRegistry {
                               node.withState(NodeState.DRAINING, node.reachable())))
                   .toList();
             });
+  }
+
+  CompletableFuture<ClusterMap> cancelDrain(List<String> nodeNames) {
+    return context
+        .committer()
+        .commitChanges(
+            map ->
+                resolveNodes(map, nodeNames).stream()
+                    .filter(node -> node.state() == NodeState.DRAINING)
+                    .map(
+                        node ->
+                            new MapChange.PutNode(
+                                node.withState(NodeState.ACTIVE, node.reachable())))
+                    .toList());
   }
 
   /** Returns the changes that bring node states and leader hints in line with the latest polls. */
@@ -135,6 +140,16 @@ final class NodeRegistry {
       case DRAINING -> node.withState(NodeState.DRAINING, isResponsive);
       case SUPERSEDED -> node;
     };
+  }
+
+  private static List<NodeInfo> resolveNodes(ClusterMap map, List<String> nodeNames) {
+    return nodeNames.stream()
+        .map(
+            name ->
+                map.findNodeByName(name)
+                    .orElseThrow(
+                        () -> ErrorType.NOT_FOUND.createException("no such node [%s]", name)))
+        .toList();
   }
 
   private static List<MapChange> planRegistration(ClusterMap map, NodeInfo node) {

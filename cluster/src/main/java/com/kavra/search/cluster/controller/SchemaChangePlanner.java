@@ -85,12 +85,12 @@ final class SchemaChangePlanner {
   }
 
   /**
-   * Deletes indices. A pending change of just one of them is dropped, since it may never finish.
+   * Deletes indices. A pending update of just one of them is dropped, since it may never finish.
    */
   void deleteIndices(String expression) {
     for (IndexMetadata index : resolveConcreteIndices(expression)) {
       map.findSchemaChange(index.id())
-          .filter(change -> change.getIndexIds().size() == 1)
+          .filter(change -> change.getIndexIds().size() == 1 && change.deletedIndices().isEmpty())
           .ifPresent(change -> preparations.add(new MapChange.RemoveSchemaChange(change.id())));
       updatedIndices.remove(index.id());
       deletedIndices.add(index.id());

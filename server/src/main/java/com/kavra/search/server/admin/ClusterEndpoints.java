@@ -14,6 +14,7 @@ import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -50,7 +51,11 @@ public final class ClusterEndpoints {
     router.register(
         Route.of(Role.ADMIN, "POST", "/_kavra/{index}/rollover"), endpoints::rollOverIndex);
     router.register(
-        Route.of(Role.ADMIN, "POST", "/_kavra/nodes/{names}/drain"), endpoints::drainNodes);
+        Route.of(Role.ADMIN, "POST", "/_kavra/nodes/{names}/drain"),
+        request -> changeNodes(request, admin::drainNodes));
+    router.register(
+        Route.of(Role.ADMIN, "DELETE", "/_kavra/nodes/{names}/drain"),
+        request -> changeNodes(request, admin::cancelDrain));
   }
 
   private CompletableFuture<RestResponse> renderStatus(
@@ -85,9 +90,10 @@ public final class ClusterEndpoints {
         .thenApply(generation -> RestResponse.ofValue(Map.of("generation", generation)));
   }
 
-  private CompletableFuture<RestResponse> drainNodes(RestRequest request) {
-    return admin
-        .drainNodes(Splitter.on(',').splitToList(request.getPathVariable("names")))
+  private static CompletableFuture<RestResponse> changeNodes(
+      RestRequest request, Function<List<String>, CompletableFuture<Void>> change) {
+    return change
+        .apply(Splitter.on(',').splitToList(request.getPathVariable("names")))
         .thenApply(_ -> RestResponse.ofValue(ACKNOWLEDGED));
   }
 

@@ -165,6 +165,18 @@ final class MembershipScenarioTest {
     assertThat(cluster.findController().orElseThrow()).isNotSameAs(node);
   }
 
+  @Test
+  void nodeWhoseDrainIsCancelledReceivesDataAgain() {
+    SimulatedNode node = scenario.getFollower(scenario.target);
+    scenario.simulator.waitFor(scenario.getAdmin().drainNodes(List.of(node.getName())));
+    scenario.simulator.waitUntil(() -> node.getReplicas().isEmpty());
+
+    scenario.simulator.waitFor(scenario.getAdmin().cancelDrain(List.of(node.getName())));
+
+    scenario.assertInvariantsAndNoClientError();
+    assertThat(node.getReplicas()).isNotEmpty();
+  }
+
   private void restartWithDisk(SimulatedNode node, DiskImage disk) {
     node.crash();
     disk.restore();
