@@ -38,7 +38,11 @@ public interface ShardEngine extends AutoCloseable {
   /** Removes the tombstones of {@code partitions} that were written before {@code limitMillis}. */
   void expireTombstones(Predicate<PartitionId> partitions, long limitMillis);
 
-  /** Returns a snapshot of every write so far, with one reference that the caller releases. */
+  /**
+   * Returns a snapshot of every write so far, with one reference that the caller releases.
+   *
+   * @throws java.io.UncheckedIOException if a file was found to be damaged while in use
+   */
   EngineSnapshot createSnapshot();
 
   PartitionStatistics getPartitionStatistics(PartitionId partition);

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -150,15 +152,18 @@ public final class BufferField implements FieldLengths, TokenSink {
     output.writeVInt(termCount);
     BytesRef term = new BytesRef();
     IntsRefBuilder entries = new IntsRefBuilder();
+    byte[] entryBytes = {};
     for (int termId = 0; termId < termCount; termId++) {
       terms.get(termId, term);
       output.writeVInt(term.length);
       output.writeBytes(term.bytes, term.offset, term.length);
       readOccurrences(termId, documentCount, entries);
       output.writeVInt(entries.length());
+      entryBytes = ArrayUtil.growNoCopy(entryBytes, entries.length() * Integer.BYTES);
       for (int i = 0; i < entries.length(); i++) {
-        output.writeInt(entries.intAt(i));
+        BitUtil.VH_LE_INT.set(entryBytes, i * Integer.BYTES, entries.intAt(i));
       }
+      output.writeBytes(entryBytes, entries.length() * Integer.BYTES);
     }
   }
 

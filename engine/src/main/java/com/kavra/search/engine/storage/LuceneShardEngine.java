@@ -120,7 +120,7 @@ final class LuceneShardEngine implements ShardEngine {
       hasStartedTasks = true;
       mergeScheduler.startDueTasks();
     }
-    mergeScheduler.retryFailedTasks();
+    mergeScheduler.handleFailedTasks();
     context.analysisQueue().finishTasks();
     long version = context.undoLog().getPosition();
     List<LeafView> views = new ArrayList<>(leaves.getLeaves().size());

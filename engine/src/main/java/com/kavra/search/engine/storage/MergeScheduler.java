@@ -3,10 +3,12 @@ package com.kavra.search.engine.storage;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.apache.lucene.index.CorruptIndexException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ final class MergeScheduler {
   private int mergeCount;
   private boolean isRetryPending;
   private long failureNanos;
+  private @Nullable CorruptIndexException corruption;
 
   MergeScheduler(
       EngineContext context, LeafSet leaves, PartitionTotals totals, Runnable installListener) {
@@ -63,8 +66,15 @@ final class MergeScheduler {
     }
   }
 
-  /** Starts the task that failed again, if its delay has passed. */
-  void retryFailedTasks() {
+  /**
+   * Starts the task that failed again, if its delay has passed.
+   *
+   * @throws UncheckedIOException if a merge found a damaged segment, so that the replica stops
+   */
+  void handleFailedTasks() {
+    if (corruption != null) {
+      throw new UncheckedIOException("a segment is damaged", corruption);
+    }
     if (isRetryPending) {
       startDueTasks();
     }
@@ -137,6 +147,11 @@ final class MergeScheduler {
 
   private void finish(MergeTask task, @Nullable Exception failure) {
     if (context.closed().get()) {
+      task.release();
+      return;
+    }
+    if (failure instanceof CorruptIndexException damage) {
+      corruption = damage;
       task.release();
       return;
     }

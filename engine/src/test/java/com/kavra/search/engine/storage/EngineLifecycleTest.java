@@ -10,8 +10,11 @@ import com.kavra.search.engine.leaf.FileFormat;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
@@ -144,6 +147,25 @@ final class EngineLifecycleTest {
 
       harness.reopen(checkpoint);
       assertThat(harness.getSource("14")).contains("listing 14");
+    }
+  }
+
+  @Test
+  void mergeThatFindsDamageStopsTheEngine() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(10))) {
+      indexDocuments(harness, EngineHarness.PARTITION, 0, 10);
+      harness.runAllTasks();
+      Path sourceFile = harness.writeCheckpoint().resolve("0.source");
+      try (FileChannel channel = FileChannel.open(sourceFile, StandardOpenOption.WRITE)) {
+        channel.write(ByteBuffer.wrap(new byte[] {-1, -2, -3}), channel.size() / 2);
+      }
+
+      for (int firstNumber = 10; firstNumber < 30; firstNumber += 10) {
+        indexDocuments(harness, EngineHarness.PARTITION, firstNumber, 10);
+        harness.runAllTasks();
+      }
+
+      assertThatThrownBy(harness.getEngine()::createSnapshot).hasMessage("a segment is damaged");
     }
   }
 

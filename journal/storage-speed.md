@@ -1,0 +1,57 @@
+# Speed of the write path
+
+All figures come from a 32-core virtual machine that other work kept busy, often at a load average of 40 to 100. CPU time is mostly cache misses, so neighbors change it by 20% or more. Comparisons were therefore run at the same time, on the same cores. Most were run once, not three times, and a difference under 15% is not evidence.
+
+## Roofline
+
+A listing has about 120 tokens from a vocabulary of 250,000 words, so its term table and postings do not fit any private cache. A random access costs about 100 ns here when nothing overlaps it, and 15 to 25 ns in a batch.
+
+| Work | Random accesses | Floor, µs | Measured, µs |
+|---|---|---|---|
+| Price update: id table, row, live bit, value, version, their block heads | about 12 | 0.3 | 0.9 |
+| Document into the buffer: term slot, list header and list tail for each token, plus JSON | 360 | 10 | 18 |
+| Flush, and about two merges | | not derived | 40 |
+
+## Changes, in order
+
+`kavra bench storage --listings 500000` (at first a test with the same phases), µs of CPU a write, four processes at once:
+
+| Version | Load: apply | Load: flush and merge | Price and stock | Mixed: apply |
+|---|---|---|---|---|
+| First version | 41.4 | 76.6 | 1.48 | 6.99 |
+| 1. Batched lookups | 21.6 | 39.6 | 1.50 | 5.74 |
+| 2. 2 MiB writes, word-at-a-time lowercasing | 18.1 | 38.7 | 1.28 | 4.60 |
+| 3. Prefetching for batches of writes (with the profiler attached) | 18.6 | 38.0 | 1.32 | 4.62 |
+
+At 1M listings on reserved cores, the first version against all three steps: load 36.8 to 18.3 and 62.5 to 42.8, price and stock 1.78 to 1.13 (0.90 once compiled), mixed 8.3 to 3.8.
+
+1. Looking tokens up was 39% of the writer's time: one miss for the slot, and two more to compare a word longer than 8 bytes. Slots now hold 12 bytes, and 128 tokens are looked up together. The same commit added a parser for UTC instants (5.5% of the time before), a term sort on packed prefixes and a rank bit set for renumbering in merges, and fixed the quadratic training in journal/source-store.md. These were not timed one by one.
+2. Lucene writes 8 KiB at a time, which was 12% of flush time in the kernel; with 2 MiB blocks it is 3 to 6%, and the kernel caches the files in huge pages. The tokenizer's own loops were 20% of the apply time, and under 5% once it lowercased 8 bytes at a time.
+3. Prefetching showed no gain at this size under this load, against our expectation. It stays because it is also how a batch finds each id's leaf (step 7), and because the profile without it put 52% of a price update on serial misses in id lookup. It deserves a run on a quiet machine.
+
+On 3 nodes with 12 cores and 2M listings (`kavra bench small --variant updates-alone`):
+
+| Change | Before | After |
+|---|---|---|
+| 4. Analysis on a second thread in large batches | At most 139,000 updates/s, on 7.5 cores. Load 25,600/s. | At most 173,000, on 11.2 cores. Load 30,100/s. |
+| 5. A heap that never shrinks, touched at start, with tenuring after one collection | Longest pause 198 ms | 24 ms |
+| 6. Six full log entries in flight instead of two | Load 30,100/s, with a quarter of the cores idle | 38,000/s. The log library changed between these runs too. |
+| 7. Larger chunks and no merges while a flush is behind; one probe sequence for a batch, largest leaf first | Load 38,000/s; merges 2.2 of each node's 3.6 busy cores | Not yet measured. |
+
+Step 4 moves only the work that no outcome depends on. The writer still merges the patch and parses the result, 29% of its time, because a failure must be known before anything changes. Doing that ahead on another thread, and checking the version afterwards, is the next step for updates alone. It would not help the main job, where the writer should be only a third busy.
+
+## Syncing a segment stalls the log
+
+Write latency had spikes of several hundred milliseconds that no collection explained. A script appended and synced 8 KB every 3 ms while three threads wrote 500 MB each:
+
+| The large files are synced | Longest small sync, ms | Time to write them, s |
+|---|---|---|
+| Once, at the end | 609, 439, 266 | 1.5, 1.4, 0.8 |
+| Every 8 MiB (chosen) | 17, 28, 31 | 1.3, 0.9, 1.1 |
+| Every 2 MiB | 28, 26 | 1.7, 1.5 |
+
+Deleting three 700 MB files at once held the small syncs for 57 and 70 ms, against 18 and 14 ms when they were truncated in steps first. That was not built: a segment file has hard links and may be mapped, and truncating the wrong one destroys data.
+
+## Checkpoints
+
+Encoding each value as a variable-length integer took 600 ns a document, and a checkpoint is due every few seconds under heavy writes. Columns are now written in packed groups of 64. A checkpoint of 1M listings with a full buffer chunk takes 550 ms of CPU, against 640 ms: less gain than we expected, and the rest was not profiled.
