@@ -1,0 +1,74 @@
+package com.kavra.search.acceptance.faults;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+
+import com.kavra.search.acceptance.faults.check.Checkers;
+import com.kavra.search.acceptance.faults.check.Violation;
+import com.kavra.search.acceptance.faults.history.History;
+import com.kavra.search.acceptance.faults.workload.RecordedWorkload;
+import com.kavra.search.cli.client.RestClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+
+/** Runs the workload on a new index during some faults, and checks its history and the recovery. */
+final class CheckedRound {
+  /** Causes or waits for faults, and returns once they are healed. */
+  interface FaultPhase {
+    void run() throws IOException;
+  }
+
+  private static final int MAX_PRINTED_VIOLATIONS = 10;
+
+  private CheckedRound() {}
+
+  /** On a violation, keeps the index, saves the history in {@code outputDirectory} and throws. */
+  static void run(List<RestClient> clients, long seed, Path outputDirectory, FaultPhase faultPhase)
+      throws IOException {
+    String indexName = "faults-" + seed;
+    var probe = new ClusterProbe(clients);
+    var workload = new RecordedWorkload(clients, indexName, seed);
+    logEvent("time 0 of the history of " + indexName);
+    try {
+      workload.start();
+      faultPhase.run();
+      probe.waitUntilRecovered();
+      workload.stop();
+      probe.waitUntilMovesEnd();
+      workload.recordFinalState();
+    } catch (RuntimeException | AssertionError e) {
+      logEvent("no progress: " + e.getMessage());
+      throw e;
+    } finally {
+      // A wrong answer matters more than the lack of progress that may follow from it.
+      workload.stop();
+      logEvent(indexName + ": " + workload.summarize());
+      assertNoViolation(workload.getHistory(), outputDirectory);
+    }
+    workload.deleteIndex();
+  }
+
+  /** Prints {@code event} with the wall time, for comparison with the nodes' logs. */
+  static void logEvent(String event) {
+    System.out.println(Instant.now() + " " + event);
+  }
+
+  private static void assertNoViolation(History history, Path outputDirectory) throws IOException {
+    List<Violation> violations = Checkers.findViolations(history);
+    if (violations.isEmpty()) {
+      return;
+    }
+    history.save(outputDirectory.resolve("history.txt"));
+    Files.write(outputDirectory.resolve("violations.txt"), violations.stream().map(Violation::toString).toList());
+    throw new AssertionError(
+        "violations %s; the history is in %s%n%s"
+            .formatted(
+                violations.stream().collect(groupingBy(Violation::checkerName, counting())),
+                outputDirectory,
+                violations.stream().limit(MAX_PRINTED_VIOLATIONS).map(Violation::toString).collect(joining("\n"))));
+  }
+}

@@ -1,0 +1,60 @@
+package com.kavra.search.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.cli.client.RestResponse;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/** Checks progress: once faults stop, the cluster must recover with no operator step. */
+public record ClusterProbe(List<RestClient> clients) {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Waits until every node has joined and every shard has a leader. */
+  public void waitUntilAvailable() {
+    waitForStatus(status -> assertThat(status.path("health").asString()).as("%s", status).isNotEqualTo("red"));
+  }
+
+  /** Waits until every group has all its copies, and no replaced member is left. */
+  public void waitUntilRecovered() {
+    waitForStatus(
+        status -> {
+          assertThat(status.path("health").asString()).as("%s", status).isEqualTo("green");
+          assertThat(status.path("metadata_voters")).as("%s", status).hasSizeGreaterThanOrEqualTo(3);
+          assertThat(status.path("nodes"))
+              .as("%s", status)
+              .hasSize(clients.size())
+              .allMatch(node -> node.path("reachable").asBoolean())
+              .allMatch(node -> node.path("state").asString().matches("active|draining"));
+        });
+  }
+
+  /** Waits until every move has completed or aborted. */
+  public void waitUntilMovesEnd() {
+    waitForStatus(status -> assertThat(status.required("moves")).isEmpty());
+  }
+
+  private void waitForStatus(Consumer<JsonNode> assertion) {
+    await()
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(200))
+        .atMost(RECOVERY_TIMEOUT)
+        .untilAsserted(() -> clients.forEach(client -> assertion.accept(fetchStatus(client))));
+  }
+
+  private static JsonNode fetchStatus(RestClient client) {
+    try {
+      RestResponse response = client.withTimeout(REQUEST_TIMEOUT).get("/_kavra/cluster");
+      assertThat(response.isSuccess()).as("%s answered %s", client, response).isTrue();
+      return response.parseJson();
+    } catch (UncheckedIOException e) {
+      throw new AssertionError(e.getMessage(), e);
+    }
+  }
+}

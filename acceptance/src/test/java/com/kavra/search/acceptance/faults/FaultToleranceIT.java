@@ -1,0 +1,60 @@
+package com.kavra.search.acceptance.faults;
+
+import com.kavra.search.acceptance.faults.inject.FaultInjector;
+import com.kavra.search.acceptance.faults.inject.FaultKind;
+import com.kavra.search.acceptance.faults.inject.ProxiedCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Checks the recorded history of real node processes under faults, moves and rollovers. The seed
+ * fixes the faults and each client's choices, but not the timing. A failure keeps the nodes' logs.
+ */
+@EnabledOnOs(value = OS.LINUX, disabledReason = "the proxies listen on several loopback addresses")
+final class FaultToleranceIT {
+  private static final int FAULTS_PER_ROUND = 2 * FaultKind.values().length;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void keepsEveryPromiseUnderEachKindOfFault() throws IOException {
+    runFaults(1, 4, FaultKind.values().length, List.of());
+  }
+
+  /** The short default repair delay makes replicas be replaced while their node is only cut off. */
+  @Test
+  @Tag("long")
+  void keepsEveryPromiseUnderManyFaults() throws IOException {
+    runFaults(
+        Long.getLong("faults.seed", System.currentTimeMillis()),
+        Integer.getInteger("faults.nodes", 5),
+        Integer.getInteger("faults.count", 500),
+        List.of("cluster.repair_delay=" + System.getProperty("faults.repair.delay", "5s")));
+  }
+
+  private void runFaults(long seed, int nodeCount, int minFaultCount, List<String> nodeProperties)
+      throws IOException {
+    CheckedRound.logEvent("seed %d, %d nodes in %s".formatted(seed, nodeCount, directory));
+    var random = new SplittableRandom(seed);
+    try (var cluster = new ProxiedCluster(directory, nodeCount, nodeProperties)) {
+      cluster.start();
+      var injector = new FaultInjector(cluster, random.split(), CheckedRound::logEvent);
+      while (injector.getFaultCount() < minFaultCount) {
+        int targetCount = Math.min(minFaultCount, injector.getFaultCount() + FAULTS_PER_ROUND);
+        CheckedRound.run(
+            cluster.getClients(), random.nextInt(Integer.MAX_VALUE), directory, () -> injector.injectUntil(targetCount));
+        cluster.assertNoNodeExited();
+        CheckedRound.logEvent("no violation after " + injector.getFaultCount() + " faults");
+      }
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package com.kavra.search.acceptance.faults.inject;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.acceptance.faults.ClusterProbe;
+import com.kavra.search.cli.KavraCommand;
+import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.cli.local.LocalNode;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * Node processes that reach each other through a {@link ProxyNetwork}. It starts them itself,
+ * because each needs a JVM option of its own. Confined to the test's thread.
+ */
+public final class ProxiedCluster implements AutoCloseable {
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final List<LocalNode> nodes;
+  private final ProxyNetwork network;
+
+  /** The nodes that should be running. Also read by the shutdown hook. */
+  private final Map<LocalNode, Process> processes = new ConcurrentHashMap<>();
+
+  /** Configures the nodes, each with the lines {@code sharedProperties}. */
+  public ProxiedCluster(Path directory, int nodeCount, List<String> sharedProperties) throws IOException {
+    int basePort = TestCluster.findBasePort(nodeCount);
+    nodes =
+        IntStream.range(0, nodeCount)
+            .mapToObj(i -> new LocalNode(i, directory.resolve("node-" + i), basePort + i))
+            .toList();
+    network = new ProxyNetwork(nodes);
+    for (LocalNode node : nodes) {
+      writeConfig(node, sharedProperties);
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> kill(nodes)));
+  }
+
+  /** Founds the cluster, and waits until every node has joined. */
+  public void start() throws IOException {
+    launch(nodes.getFirst(), List.of("--bootstrap"));
+    startStoppedNodes();
+    new ClusterProbe(getClients()).waitUntilRecovered();
+  }
+
+  public List<RestClient> getClients() {
+    return nodes.stream().map(LocalNode::getClient).toList();
+  }
+
+  /** Fails if a node has exited by itself. */
+  public void assertNoNodeExited() {
+    processes.forEach(
+        (node, process) ->
+            assertThat(process.isAlive()).as("%s is running; see %s", node.getName(), node.getLogFile()).isTrue());
+  }
+
+  @Override
+  public void close() throws IOException {
+    kill(nodes);
+    network.close();
+  }
+
+  List<LocalNode> getNodes() {
+    return nodes;
+  }
+
+  ProxyNetwork getNetwork() {
+    return network;
+  }
+
+  void startStoppedNodes() throws IOException {
+    for (LocalNode node : nodes) {
+      if (!processes.containsKey(node)) {
+        launch(node, List.of());
+      }
+    }
+  }
+
+  /** Sends SIGKILL to all of {@code victims} at once, and waits for them to exit. */
+  void kill(List<LocalNode> victims) {
+    List<Process> running = victims.stream().filter(processes::containsKey).map(processes::remove).toList();
+    running.forEach(Process::destroyForcibly);
+    running.forEach(process -> process.onExit().join());
+  }
+
+  /** Sends SIGTERM, and waits for the node to exit. */
+  void terminate(LocalNode node) {
+    Process process = processes.get(node);
+    process.destroy();
+    await("exit of " + node.getName()).atMost(EXIT_TIMEOUT).until(() -> !process.isAlive());
+    processes.remove(node);
+  }
+
+  /** Sends {@code signalName}, such as STOP or CONT, to a running node. */
+  void sendSignal(LocalNode node, String signalName) throws IOException {
+    String command = "kill -%s %d".formatted(signalName, processes.get(node).pid());
+    Process kill = new ProcessBuilder("sh", "-c", command).start();
+    assertThat(kill.onExit().join().exitValue()).as("exit code of %s", command).isZero();
+  }
+
+  private void writeConfig(LocalNode node, List<String> sharedProperties) throws IOException {
+    String seeds =
+        nodes.stream().map(seed -> seed.getName() + ":" + ProxyNetwork.getTransportPort(seed)).collect(joining(","));
+    List<String> lines = new ArrayList<>(sharedProperties);
+    lines.add("node.name=" + node.getName());
+    lines.add("network.advertised_host=" + node.getName());
+    lines.add("http.port=" + node.httpPort());
+    lines.add("data.directory=" + node.getDataDirectory());
+    lines.add("cluster.seeds=" + seeds);
+    Files.createDirectories(node.directory());
+    Files.write(node.getConfigFile(), lines);
+    Files.write(getHostsFile(node), network.getHostsEntries(node));
+  }
+
+  private void launch(LocalNode node, List<String> extraArguments) throws IOException {
+    Path configDirectory = Path.of(System.getProperty("kavra.home"), "config");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@" + configDirectory.resolve("jvm.options"));
+    command.add("@" + configDirectory.resolve("shared-node.options"));
+    command.addAll(List.of("-Xmx512m", "-Djdk.net.hosts.file=" + getHostsFile(node)));
+    command.addAll(List.of(KavraCommand.class.getName(), "node", "--config", node.getConfigFile().toString()));
+    command.addAll(extraArguments);
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(node.getLogFile().toFile()));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    processes.put(node, builder.start());
+  }
+
+  private static Path getHostsFile(LocalNode node) {
+    return node.directory().resolve("hosts");
+  }
+}

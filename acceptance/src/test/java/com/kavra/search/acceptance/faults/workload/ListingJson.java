@@ -1,0 +1,71 @@
+package com.kavra.search.acceptance.faults.workload;
+
+import com.kavra.search.acceptance.faults.history.Command;
+import com.kavra.search.acceptance.faults.history.Filter;
+import com.kavra.search.acceptance.faults.history.Listing;
+import com.kavra.search.model.codec.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Converts between the history's model of a document and the JSON of the REST API. */
+final class ListingJson {
+  static final String MAPPINGS =
+      """
+      {"properties": {"key": {"type": "integer"}, "write_id": {"type": "long"},
+        "title": {"type": "text"}, "brand": {"type": "keyword"},
+        "price": {"type": "long"}, "stock": {"type": "integer"}}}""";
+
+  private ListingJson() {}
+
+  /** Returns the request body of a command that is not a delete. */
+  static String formatBody(Command command) {
+    ObjectNode fields = formatFields(command.applyTo(Listing.UNKNOWN));
+    return switch (command.kind()) {
+      case INDEX, CREATE -> fields.put("key", command.key()).toString();
+      case UPSERT -> "{\"doc\":%s,\"doc_as_upsert\":true}".formatted(fields.put("key", command.key()));
+      case UPDATE_NUMBERS, UPDATE_TEXT, CONDITIONAL_UPDATE -> "{\"doc\":%s}".formatted(fields);
+      case DELETE -> throw new IllegalArgumentException("a delete has no body: " + command);
+    };
+  }
+
+  /** Parses {@code _source}, and throws if its fields do not belong to one version of {@code key}. */
+  static Listing parseSource(int key, JsonNode source) {
+    String title = source.required("title").asString();
+    long textId = Long.parseLong(title.substring(title.lastIndexOf(' ') + 1));
+    var listing = new Listing(source.required("write_id").asLong(), textId, source.required("price").asLong());
+    // Parsing gives both trees the same node types for numbers.
+    JsonNode expected = Json.MAPPER.readTree(formatFields(listing).put("key", key).toString());
+    if (!expected.equals(source)) {
+      throw new IllegalArgumentException("expected _source %s, got %s".formatted(expected, source));
+    }
+    return listing;
+  }
+
+  static String formatQuery(int fromKey, int toKey, Filter filter) {
+    int variant = filter.variant();
+    String clause =
+        switch (filter.kind()) {
+          case NONE -> "{\"match\":{\"title\":\"listing\"}}";
+          case TITLE_MATCH -> "{\"match\":{\"title\":\"color%d\"}}".formatted(variant);
+          case TITLE_WILDCARD -> "{\"wildcard\":{\"title\":\"*olor%d\"}}".formatted(variant);
+          case BRAND_TERM -> "{\"term\":{\"brand\":\"%d\"}}".formatted(variant);
+          case STOCK_TERM -> "{\"term\":{\"stock\":%d}}".formatted(variant);
+        };
+    return "{\"bool\":{\"must\":%s,\"filter\":{\"range\":{\"key\":{\"gte\":%d,\"lt\":%d}}}}}"
+        .formatted(clause, fromKey, toKey);
+  }
+
+  /** Returns the fields of the known parts of {@code listing}. */
+  private static ObjectNode formatFields(Listing listing) {
+    ObjectNode fields = Json.MAPPER.createObjectNode().put("write_id", listing.writeId());
+    if (listing.textId() != Listing.UNKNOWN_ID) {
+      int variant = Listing.toVariant(listing.textId());
+      fields.put("title", "listing color%d %d".formatted(variant, listing.textId()));
+      fields.put("brand", Integer.toString(variant));
+    }
+    if (listing.numberId() != Listing.UNKNOWN_ID) {
+      fields.put("price", listing.numberId()).put("stock", Listing.toVariant(listing.numberId()));
+    }
+    return fields;
+  }
+}

@@ -1,0 +1,107 @@
+package com.kavra.search.acceptance.faults.workload;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.kavra.search.acceptance.faults.history.Exchange;
+import com.kavra.search.acceptance.faults.history.Filter;
+import com.kavra.search.acceptance.faults.history.Listing;
+import com.kavra.search.acceptance.faults.history.Read;
+import com.kavra.search.acceptance.faults.history.Read.Hit;
+import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.cli.client.RestResponse;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** Sends reads to one node, and records those that it answers. Thread-safe. */
+record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRecorder recorder) {
+  private static final String FACET = "\"aggs\":{\"brands\":{\"terms\":{\"field\":\"brand\"}}}";
+
+  /**
+   * Reads the keys from {@code fromKey} to {@code toKey}, exclusive. A GET takes one key and no
+   * filter.
+   *
+   * @return the response body, or empty if the read failed
+   */
+  Optional<JsonNode> read(Read.Kind kind, int fromKey, int toKey, Filter filter) {
+    long startNanos = recorder.getElapsedNanos();
+    RestResponse response;
+    try {
+      response = send(kind, fromKey, toKey, filter);
+    } catch (UncheckedIOException _) {
+      return Optional.empty();
+    }
+    var exchange = new Exchange(nodeIndex, startNanos, recorder.getElapsedNanos());
+    if (RestResponse.isRetryable(response.status())) {
+      return Optional.empty();
+    }
+    try {
+      JsonNode body = response.parseJson();
+      List<Hit> hits = parseHits(kind, body);
+      long total =
+          switch (kind) {
+            case GET -> hits.size();
+            case COUNT -> body.required("count").asLong();
+            default -> body.requiredAt("/hits/total/value").asLong();
+          };
+      boolean hasFacet = kind == Read.Kind.FACET || kind == Read.Kind.SORTED_SEARCH;
+      List<Long> brandCounts = hasFacet ? parseBrandCounts(body) : List.of();
+      recorder.recordRead(new Read(kind, exchange, fromKey, toKey, filter, total, hits, brandCounts));
+      return Optional.of(body);
+    } catch (RuntimeException e) {
+      recorder.recordInvalidResponse(kind, exchange, e.getMessage() + " in " + response);
+      return Optional.empty();
+    }
+  }
+
+  private RestResponse send(Read.Kind kind, int fromKey, int toKey, Filter filter) {
+    String query = "\"query\":" + ListingJson.formatQuery(fromKey, toKey, filter);
+    // The page has room for duplicates, so that they cannot hide behind the size limit.
+    String page = "\"version\":true,\"size\":" + 2 * (toKey - fromKey);
+    String searchPath = "/" + indexName + "/_search";
+    return switch (kind) {
+      case GET -> client.get("/%s/_doc/%d".formatted(indexName, fromKey));
+      case COUNT -> client.post("/" + indexName + "/_count", "{%s}".formatted(query));
+      case SEARCH -> client.post(searchPath, "{%s,%s}".formatted(query, page));
+      case SORTED_SEARCH ->
+          client.post(searchPath, "{%s,%s,%s,\"sort\":[\"price\"]}".formatted(query, page, FACET));
+      case FACET ->
+          client.post(searchPath, "{%s,%s,\"size\":0,\"track_total_hits\":true}".formatted(query, FACET));
+    };
+  }
+
+  private static List<Hit> parseHits(Read.Kind kind, JsonNode body) {
+    if (kind == Read.Kind.GET) {
+      return body.required("found").asBoolean() ? List.of(parseHit(body)) : List.of();
+    }
+    List<Hit> hits = new ArrayList<>();
+    long previousPrice = 0;
+    for (JsonNode hitJson : body.at("/hits/hits")) {
+      Hit hit = parseHit(hitJson);
+      if (kind == Read.Kind.SORTED_SEARCH) {
+        long price = hitJson.requiredAt("/sort/0").asLong();
+        checkArgument(price == hit.listing().numberId(), "sort value differs from _source: %s", hitJson);
+        checkArgument(price >= previousPrice, "hit is out of order: %s", hitJson);
+        previousPrice = price;
+      }
+      hits.add(hit);
+    }
+    return hits;
+  }
+
+  private static Hit parseHit(JsonNode hit) {
+    int key = Integer.parseInt(hit.required("_id").asString());
+    return new Hit(key, hit.required("_version").asLong(), ListingJson.parseSource(key, hit.required("_source")));
+  }
+
+  private static List<Long> parseBrandCounts(JsonNode body) {
+    List<Long> counts = new ArrayList<>(Collections.nCopies(Listing.VARIANT_COUNT, 0L));
+    for (JsonNode bucket : body.requiredAt("/aggregations/brands/buckets")) {
+      counts.set(Integer.parseInt(bucket.required("key").asString()), bucket.required("doc_count").asLong());
+    }
+    return counts;
+  }
+}

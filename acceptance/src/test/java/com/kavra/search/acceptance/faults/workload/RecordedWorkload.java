@@ -1,0 +1,210 @@
+package com.kavra.search.acceptance.faults.workload;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static org.awaitility.Awaitility.await;
+
+import com.kavra.search.acceptance.faults.history.Command;
+import com.kavra.search.acceptance.faults.history.Filter;
+import com.kavra.search.acceptance.faults.history.History;
+import com.kavra.search.acceptance.faults.history.Listing;
+import com.kavra.search.acceptance.faults.history.Read;
+import com.kavra.search.acceptance.faults.history.Write;
+import com.kavra.search.cli.client.RestClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Concurrent writers, readers and an operator on a new index, with every answer recorded.
+ *
+ * <p>Each client stays with one node. A node that is cut off therefore keeps receiving reads and
+ * writes, and a paused one blocks only its own clients. One thread calls the public methods.
+ */
+public final class RecordedWorkload {
+  private static final int CLIENT_PAIRS_PER_NODE = 2;
+  private static final int MAX_BULK_SIZE = 24;
+  private static final int SEARCH_KEY_COUNT = 24;
+  private static final int SCAN_KEY_COUNT = 500;
+  private static final Duration CLIENT_INTERVAL = Duration.ofMillis(15);
+  private static final Duration OPERATOR_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The short ones expire during faults, which produces refusals and unknown outcomes. */
+  private static final List<Duration> SERVER_TIMEOUTS =
+      List.of(Duration.ofMillis(100), Duration.ofMillis(500), Duration.ofSeconds(5));
+
+  private final HistoryRecorder recorder = new HistoryRecorder();
+  private final KeySpace keySpace = new KeySpace();
+  private final AtomicLong lastWriteId = new AtomicLong();
+  private final List<WriteClient> writeClients = new ArrayList<>();
+  private final List<ReadClient> readClients = new ArrayList<>();
+  private final List<CompletableFuture<Void>> loops = new ArrayList<>();
+  private final String indexName;
+  private final SplittableRandom seedRandom;
+  private final RandomOperator operator;
+  private volatile int lastWrittenKey;
+  private volatile boolean isStopped;
+
+  public RecordedWorkload(List<RestClient> nodeClients, String indexName, long seed) {
+    this.indexName = indexName;
+    seedRandom = new SplittableRandom(seed);
+    List<RestClient> clients = nodeClients.stream().map(client -> client.withTimeout(CLIENT_TIMEOUT)).toList();
+    operator = new RandomOperator(clients, indexName, seedRandom.split());
+    for (int i = 0; i < clients.size(); i++) {
+      writeClients.add(new WriteClient(i, clients.get(i), indexName, recorder));
+      readClients.add(new ReadClient(i, clients.get(i), indexName, recorder));
+    }
+  }
+
+  /** Creates and fills the index, and starts the clients. */
+  public void start() {
+    String definition =
+        "{\"settings\":{\"number_of_shards\":3,\"partitions_per_generation\":%d},\"mappings\":%s}"
+            .formatted(RandomOperator.SLOT_COUNT, ListingJson.MAPPINGS);
+    getAdminClient().put("/" + indexName, definition).requireSuccess();
+    writeAllKeys();
+    for (int i = 0; i < CLIENT_PAIRS_PER_NODE * writeClients.size(); i++) {
+      int nodeIndex = i % writeClients.size();
+      RandomGenerator writeRandom = seedRandom.split();
+      RandomGenerator readRandom = seedRandom.split();
+      startLoop(CLIENT_INTERVAL, () -> sendRandomWrite(nodeIndex, writeRandom));
+      startLoop(CLIENT_INTERVAL, () -> sendRandomRead(nodeIndex, readRandom));
+    }
+    startLoop(OPERATOR_INTERVAL, operator::runStep);
+  }
+
+  /** Stops the clients, and waits for their last requests. */
+  public void stop() {
+    isStopped = true;
+    loops.forEach(CompletableFuture::join);
+  }
+
+  /**
+   * Reads every key through every node, writes every key, and reads again. The write reveals each
+   * document's final version, tombstones included. Throws if the cluster makes no progress.
+   */
+  public void recordFinalState() {
+    readAllKeys();
+    writeAllKeys();
+    readAllKeys();
+  }
+
+  public void deleteIndex() {
+    getAdminClient().delete("/" + indexName).requireSuccess();
+  }
+
+  public History getHistory() {
+    return recorder.toHistory();
+  }
+
+  /** Returns the numbers of operations. Call it after {@link #stop}. */
+  public String summarize() {
+    return getHistory().summarize() + ", " + operator.summarize();
+  }
+
+  private RestClient getAdminClient() {
+    return writeClients.getFirst().client().withTimeout(PROGRESS_TIMEOUT);
+  }
+
+  private void startLoop(Duration interval, Runnable step) {
+    Runnable loop =
+        () -> {
+          while (!isStopped) {
+            step.run();
+            sleepUninterruptibly(interval);
+          }
+        };
+    loops.add(CompletableFuture.runAsync(loop, Thread::startVirtualThread));
+  }
+
+  private void sendRandomWrite(int nodeIndex, RandomGenerator random) {
+    int commandCount = random.nextInt(3) == 0 ? random.nextInt(2, MAX_BULK_SIZE) : 1;
+    List<Command> commands = new ArrayList<>();
+    if (random.nextInt(8) == 0) {
+      int key = keySpace.chooseKey(random);
+      readClients
+          .get(nodeIndex)
+          .read(Read.Kind.GET, key, key + 1, Filter.NONE)
+          .filter(body -> body.get("found").asBoolean())
+          .map(body -> new Command(lastWriteId.incrementAndGet(), key, Command.Kind.CONDITIONAL_UPDATE,
+              body.get("_version").asLong(), body.get("_seq_no").asLong()))
+          .ifPresent(commands::add);
+    }
+    while (commands.size() < commandCount) {
+      commands.add(createRandomCommand(random));
+    }
+    Duration timeout = SERVER_TIMEOUTS.get(random.nextInt(SERVER_TIMEOUTS.size()));
+    Write write = writeClients.get(nodeIndex).send(commands, timeout).getFirst();
+    if (write.hasVersion()) {
+      lastWrittenKey = write.command().key();
+    }
+  }
+
+  private Command createRandomCommand(RandomGenerator random) {
+    int key = keySpace.chooseKey(random);
+    Command.Kind kind =
+        switch (random.nextInt(12)) {
+          case 0 -> Command.Kind.INDEX;
+          case 1 -> Command.Kind.UPSERT;
+          case 2, 3 -> Command.Kind.CREATE;
+          case 4, 5 -> Command.Kind.UPDATE_TEXT;
+          case 6, 7, 8 -> KeySpace.isDeletable(key) ? Command.Kind.DELETE : Command.Kind.UPDATE_NUMBERS;
+          default -> Command.Kind.UPDATE_NUMBERS;
+        };
+    return new Command(lastWriteId.incrementAndGet(), key, kind);
+  }
+
+  private void sendRandomRead(int nodeIndex, RandomGenerator random) {
+    ReadClient client = readClients.get(nodeIndex);
+    int key = random.nextBoolean() ? lastWrittenKey : keySpace.chooseKey(random);
+    Read.Kind kind = Read.Kind.values()[random.nextInt(Read.Kind.values().length)];
+    Filter.Kind filterKind = Filter.Kind.values()[random.nextInt(Filter.Kind.values().length)];
+    var filter = new Filter(filterKind, random.nextInt(Listing.VARIANT_COUNT));
+    if (kind == Read.Kind.GET) {
+      client.read(kind, key, key + 1, Filter.NONE);
+    } else if (!kind.returnsHits() && random.nextInt(4) == 0) {
+      client.read(kind, 0, keySpace.getKeyCount(), filter);
+    } else {
+      int fromKey = key - key % SEARCH_KEY_COUNT;
+      client.read(kind, fromKey, fromKey + SEARCH_KEY_COUNT, filter);
+    }
+  }
+
+  private void readAllKeys() {
+    for (ReadClient client : readClients) {
+      for (int key = 0; key < keySpace.getKeyCount(); key += SCAN_KEY_COUNT) {
+        int fromKey = key;
+        waitForProgress(
+            "a search through node " + client.nodeIndex(),
+            () -> client.read(Read.Kind.SORTED_SEARCH, fromKey, fromKey + SCAN_KEY_COUNT, Filter.NONE).isPresent());
+      }
+    }
+  }
+
+  /** Replaces every document, each node coordinating a share. */
+  private void writeAllKeys() {
+    for (WriteClient client : writeClients) {
+      waitForProgress(
+          "a bulk request through node " + client.nodeIndex(),
+          () -> {
+            List<Command> commands =
+                IntStream.range(0, keySpace.getKeyCount())
+                    .filter(key -> key % writeClients.size() == client.nodeIndex())
+                    .mapToObj(key -> new Command(lastWriteId.incrementAndGet(), key, Command.Kind.INDEX))
+                    .toList();
+            return client.send(commands, SERVER_TIMEOUTS.getLast()).stream().allMatch(Write::hasVersion);
+          });
+    }
+  }
+
+  private static void waitForProgress(String description, Callable<Boolean> attempt) {
+    await(description).pollInSameThread().pollDelay(Duration.ZERO).atMost(PROGRESS_TIMEOUT).until(attempt);
+  }
+}
