@@ -63,12 +63,17 @@ final class CheckedRound {
       return;
     }
     history.save(outputDirectory.resolve("history.txt"));
-    Files.write(outputDirectory.resolve("violations.txt"), violations.stream().map(Violation::toString).toList());
+    Files.write(
+        outputDirectory.resolve("violations.txt"),
+        violations.stream().map(Violation::toString).toList());
     throw new AssertionError(
         "violations %s; the history is in %s%n%s"
             .formatted(
                 violations.stream().collect(groupingBy(Violation::checkerName, counting())),
                 outputDirectory,
-                violations.stream().limit(MAX_PRINTED_VIOLATIONS).map(Violation::toString).collect(joining("\n"))));
+                violations.stream()
+                    .limit(MAX_PRINTED_VIOLATIONS)
+                    .map(Violation::toString)
+                    .collect(joining("\n"))));
   }
 }

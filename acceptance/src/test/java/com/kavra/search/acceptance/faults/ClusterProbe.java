@@ -18,7 +18,9 @@ public record ClusterProbe(List<RestClient> clients) {
 
   /** Waits until every node has joined and every shard has a leader. */
   public void waitUntilAvailable() {
-    waitForStatus(status -> assertThat(status.path("health").asString()).as("%s", status).isNotEqualTo("red"));
+    waitForStatus(
+        status ->
+            assertThat(status.path("health").asString()).as("%s", status).isNotEqualTo("red"));
   }
 
   /** Waits until every group has all its copies, and no replaced member is left. */
@@ -26,7 +28,9 @@ public record ClusterProbe(List<RestClient> clients) {
     waitForStatus(
         status -> {
           assertThat(status.path("health").asString()).as("%s", status).isEqualTo("green");
-          assertThat(status.path("metadata_voters")).as("%s", status).hasSizeGreaterThanOrEqualTo(3);
+          assertThat(status.path("metadata_voters"))
+              .as("%s", status)
+              .hasSizeGreaterThanOrEqualTo(3);
           assertThat(status.path("nodes"))
               .as("%s", status)
               .hasSize(clients.size())

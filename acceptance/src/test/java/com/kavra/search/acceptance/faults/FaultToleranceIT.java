@@ -51,7 +51,10 @@ final class FaultToleranceIT {
       while (injector.getFaultCount() < minFaultCount) {
         int targetCount = Math.min(minFaultCount, injector.getFaultCount() + FAULTS_PER_ROUND);
         CheckedRound.run(
-            cluster.getClients(), random.nextInt(Integer.MAX_VALUE), directory, () -> injector.injectUntil(targetCount));
+            cluster.getClients(),
+            random.nextInt(Integer.MAX_VALUE),
+            directory,
+            () -> injector.injectUntil(targetCount));
         cluster.assertNoNodeExited();
         CheckedRound.logEvent("no violation after " + injector.getFaultCount() + " faults");
       }

@@ -7,7 +7,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** I3: no write has two versions, and no document has more versions than writes that can have produced them. The second rule also finds a refused write that applied unseen. */
+/**
+ * I3: no write has two versions, and no document has more versions than writes that can have
+ * produced them. The second rule also finds a refused write that applied unseen.
+ */
 final class AtMostOnceChecker implements Checker {
   @Override
   public void check(IndexedHistory history, Consumer<String> violations) {

@@ -22,7 +22,9 @@ public final class Checkers {
 
   public static List<Violation> findViolations(History history) {
     List<Violation> violations = new ArrayList<>();
-    history.invalidResponses().forEach(text -> violations.add(new Violation("InvalidResponse", text)));
+    history
+        .invalidResponses()
+        .forEach(text -> violations.add(new Violation("InvalidResponse", text)));
     IndexedHistory indexedHistory = new IndexedHistory(history);
     for (Checker checker : CHECKERS) {
       String name = checker.getClass().getSimpleName();

@@ -188,7 +188,16 @@ final class CheckersTest {
   @Test
   void rejectsHitOutsideFilter() {
     var filter = new Filter(Filter.Kind.STOCK_TERM, 3);
-    reads.add(new Read(Read.Kind.SEARCH, createExchange(), KEY, KEY + 1, filter, 1, List.of(FIRST_VERSION), List.of()));
+    reads.add(
+        new Read(
+            Read.Kind.SEARCH,
+            createExchange(),
+            KEY,
+            KEY + 1,
+            filter,
+            1,
+            List.of(FIRST_VERSION),
+            List.of()));
     assertViolatedCheckers("DocumentContentChecker");
   }
 
@@ -213,7 +222,8 @@ final class CheckersTest {
   }
 
   private void addWrite(Command.Kind kind, Outcome outcome, long version) {
-    writes.add(new Write(new Command(writes.size() + 1, KEY, kind), createExchange(), outcome, version));
+    writes.add(
+        new Write(new Command(writes.size() + 1, KEY, kind), createExchange(), outcome, version));
   }
 
   private void addConditionalUpdate(long expectedVersion, Outcome outcome, long version) {
@@ -234,7 +244,8 @@ final class CheckersTest {
   }
 
   private void addRead(Read.Kind kind, long total, List<Hit> hits, List<Long> brandCounts) {
-    reads.add(new Read(kind, createExchange(), KEY, KEY + 1, Filter.NONE, total, hits, brandCounts));
+    reads.add(
+        new Read(kind, createExchange(), KEY, KEY + 1, Filter.NONE, total, hits, brandCounts));
   }
 
   /** Returns an exchange that starts after all earlier ones have ended. */

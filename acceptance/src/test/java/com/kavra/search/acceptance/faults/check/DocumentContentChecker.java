@@ -6,7 +6,10 @@ import com.kavra.search.acceptance.faults.history.Read.Hit;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** I5 and I8: a hit equals the replay of the writes up to its version, and matches the query. A lost partial update or a mix of two versions fails this. */
+/**
+ * I5 and I8: a hit equals the replay of the writes up to its version, and matches the query. A lost
+ * partial update or a mix of two versions fails this.
+ */
 final class DocumentContentChecker implements Checker {
   @Override
   public void check(IndexedHistory history, Consumer<String> violations) {

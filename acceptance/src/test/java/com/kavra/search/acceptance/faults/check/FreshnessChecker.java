@@ -22,15 +22,18 @@ final class FreshnessChecker implements Checker {
 
   private static void checkHits(IndexedHistory history, Read read, Consumer<String> violations) {
     for (Hit hit : read.hits()) {
-      long acknowledgedVersion = history.getTimeline(hit.key()).getAcknowledgedVersion(read.exchange());
+      long acknowledgedVersion =
+          history.getTimeline(hit.key()).getAcknowledgedVersion(read.exchange());
       if (hit.version() < acknowledgedVersion) {
         violations.accept(
-            "%s returned %s after version %d was acknowledged".formatted(read, hit, acknowledgedVersion));
+            "%s returned %s after version %d was acknowledged"
+                .formatted(read, hit, acknowledgedVersion));
       }
     }
   }
 
-  private static void checkOmittedKeys(IndexedHistory history, Read read, Consumer<String> violations) {
+  private static void checkOmittedKeys(
+      IndexedHistory history, Read read, Consumer<String> violations) {
     Set<Integer> returnedKeys = new HashSet<>();
     read.hits().forEach(hit -> returnedKeys.add(hit.key()));
     for (int key = read.fromKey(); key < read.toKey(); key++) {

@@ -3,11 +3,13 @@ package com.kavra.search.acceptance.faults.check;
 import com.kavra.search.acceptance.faults.history.Command;
 import com.kavra.search.acceptance.faults.history.Listing;
 import com.kavra.search.acceptance.faults.history.Write;
-import com.kavra.search.acceptance.faults.history.Write.Outcome;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** I9 and I10: created, updated, not found and conflict agree with one copy of the document. An id that lived in two partitions, or a partition with two owners, would contradict them. */
+/**
+ * I9 and I10: created, updated, not found and conflict agree with one copy of the document. An id
+ * that lived in two partitions, or a partition with two owners, would contradict them.
+ */
 final class WriteConditionChecker implements Checker {
   @Override
   public void check(IndexedHistory history, Consumer<String> violations) {
@@ -18,12 +20,14 @@ final class WriteConditionChecker implements Checker {
               ? timeline.getPossibleListings(write.version() - 1, write.exchange())
               : timeline.getPossibleListings(write.exchange());
       if (!isExplained(write, previousListings, timeline)) {
-        violations.accept("%s contradicts the previous state %s".formatted(write, previousListings));
+        violations.accept(
+            "%s contradicts the previous state %s".formatted(write, previousListings));
       }
     }
   }
 
-  private static boolean isExplained(Write write, List<Listing> previousListings, KeyTimeline timeline) {
+  private static boolean isExplained(
+      Write write, List<Listing> previousListings, KeyTimeline timeline) {
     Command command = write.command();
     boolean canBeAbsent = previousListings.contains(Listing.ABSENT);
     boolean canBePresent = previousListings.stream().anyMatch(Listing::isPresent);

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 public record History(List<Write> writes, List<Read> reads, List<String> invalidResponses) {
   /** Returns the number of reads, and of writes by outcome. */
   public String summarize() {
-    var outcomeCounts = writes.stream().collect(groupingBy(Write::outcome, TreeMap::new, counting()));
+    var outcomeCounts =
+        writes.stream().collect(groupingBy(Write::outcome, TreeMap::new, counting()));
     return "%d reads, %d writes %s".formatted(reads.size(), writes.size(), outcomeCounts);
   }
 
@@ -26,7 +27,9 @@ public record History(List<Write> writes, List<Read> reads, List<String> invalid
   public void save(Path file) throws IOException {
     Stream<String> readLines =
         reads.stream()
-            .map(read -> "%s: %d %s %s".formatted(read, read.total(), read.brandCounts(), read.hits()));
+            .map(
+                read ->
+                    "%s: %d %s %s".formatted(read, read.total(), read.brandCounts(), read.hits()));
     Stream<String> lines = Stream.concat(writes.stream().map(Write::toString), readLines);
     Files.write(file, lines.toList());
   }

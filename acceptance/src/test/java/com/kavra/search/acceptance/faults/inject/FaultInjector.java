@@ -108,7 +108,8 @@ public final class FaultInjector {
         cluster.sendSignal(victim, "STOP");
         pausedNodes.add(victim);
       }
-      case ISOLATE -> blockLinks(link -> link.sourceIndex() == index || link.targetIndex() == index);
+      case ISOLATE ->
+          blockLinks(link -> link.sourceIndex() == index || link.targetIndex() == index);
       case BLOCK_OUTBOUND -> blockLinks(link -> link.sourceIndex() == index);
       case BLOCK_INBOUND -> blockLinks(link -> link.targetIndex() == index);
       case PARTITION -> {
@@ -128,7 +129,8 @@ public final class FaultInjector {
       case ROLL_BACK_DISK -> rollBackDisk(victim);
       case CORRUPT_FILE -> {
         cluster.kill(List.of(victim));
-        eventLog.accept("inverted " + DataDirectories.corruptRandomFile(victim.getDataDirectory(), random));
+        eventLog.accept(
+            "inverted " + DataDirectories.corruptRandomFile(victim.getDataDirectory(), random));
       }
     }
   }

@@ -23,8 +23,12 @@ final class LinkProxy implements AutoCloseable {
   private final BooleanSupplier isRequestBlocked;
   private final BooleanSupplier isResponseBlocked;
 
-  LinkProxy(InetSocketAddress listenAddress, InetSocketAddress targetAddress,
-      BooleanSupplier isRequestBlocked, BooleanSupplier isResponseBlocked) throws IOException {
+  LinkProxy(
+      InetSocketAddress listenAddress,
+      InetSocketAddress targetAddress,
+      BooleanSupplier isRequestBlocked,
+      BooleanSupplier isResponseBlocked)
+      throws IOException {
     this.targetAddress = targetAddress;
     this.isRequestBlocked = isRequestBlocked;
     this.isResponseBlocked = isResponseBlocked;

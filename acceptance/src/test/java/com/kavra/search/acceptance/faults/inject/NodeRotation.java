@@ -29,7 +29,8 @@ record NodeRotation(ProxiedCluster cluster, RandomGenerator random, Consumer<Str
       isDrainDue &= status.path("state").asString().equals("active");
       if (status.path("drained").asBoolean()) {
         String name = status.path("name").asString();
-        replaceNode(nodes.stream().filter(node -> node.getName().equals(name)).findAny().orElseThrow());
+        replaceNode(
+            nodes.stream().filter(node -> node.getName().equals(name)).findAny().orElseThrow());
       }
     }
     if (isDrainDue) {

@@ -34,7 +34,8 @@ public final class ProxiedCluster implements AutoCloseable {
   private final Map<LocalNode, Process> processes = new ConcurrentHashMap<>();
 
   /** Configures the nodes, each with the lines {@code sharedProperties}. */
-  public ProxiedCluster(Path directory, int nodeCount, List<String> sharedProperties) throws IOException {
+  public ProxiedCluster(Path directory, int nodeCount, List<String> sharedProperties)
+      throws IOException {
     int basePort = TestCluster.findBasePort(nodeCount);
     nodes =
         IntStream.range(0, nodeCount)
@@ -62,7 +63,9 @@ public final class ProxiedCluster implements AutoCloseable {
   public void assertNoNodeExited() {
     processes.forEach(
         (node, process) ->
-            assertThat(process.isAlive()).as("%s is running; see %s", node.getName(), node.getLogFile()).isTrue());
+            assertThat(process.isAlive())
+                .as("%s is running; see %s", node.getName(), node.getLogFile())
+                .isTrue());
   }
 
   @Override
@@ -89,7 +92,8 @@ public final class ProxiedCluster implements AutoCloseable {
 
   /** Sends SIGKILL to all of {@code victims} at once, and waits for them to exit. */
   void kill(List<LocalNode> victims) {
-    List<Process> running = victims.stream().filter(processes::containsKey).map(processes::remove).toList();
+    List<Process> running =
+        victims.stream().filter(processes::containsKey).map(processes::remove).toList();
     running.forEach(Process::destroyForcibly);
     running.forEach(process -> process.onExit().join());
   }
@@ -111,7 +115,9 @@ public final class ProxiedCluster implements AutoCloseable {
 
   private void writeConfig(LocalNode node, List<String> sharedProperties) throws IOException {
     String seeds =
-        nodes.stream().map(seed -> seed.getName() + ":" + ProxyNetwork.getTransportPort(seed)).collect(joining(","));
+        nodes.stream()
+            .map(seed -> seed.getName() + ":" + ProxyNetwork.getTransportPort(seed))
+            .collect(joining(","));
     List<String> lines = new ArrayList<>(sharedProperties);
     lines.add("node.name=" + node.getName());
     lines.add("network.advertised_host=" + node.getName());
@@ -130,10 +136,13 @@ public final class ProxiedCluster implements AutoCloseable {
     command.add("@" + configDirectory.resolve("jvm.options"));
     command.add("@" + configDirectory.resolve("shared-node.options"));
     command.addAll(List.of("-Xmx512m", "-Djdk.net.hosts.file=" + getHostsFile(node)));
-    command.addAll(List.of(KavraCommand.class.getName(), "node", "--config", node.getConfigFile().toString()));
+    command.addAll(
+        List.of(KavraCommand.class.getName(), "node", "--config", node.getConfigFile().toString()));
     command.addAll(extraArguments);
     ProcessBuilder builder =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(node.getLogFile().toFile()));
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     processes.put(node, builder.start());
   }

@@ -26,7 +26,8 @@ final class KeySpace {
   }
 
   int chooseKey(RandomGenerator random) {
-    int count = random.nextInt(CHOICES_PER_NEW_KEY) == 0 ? keyCount.incrementAndGet() : keyCount.get();
+    int count =
+        random.nextInt(CHOICES_PER_NEW_KEY) == 0 ? keyCount.incrementAndGet() : keyCount.get();
     return switch (random.nextInt(3)) {
       case 0 -> random.nextInt(HOT_KEY_COUNT);
       case 1 -> count - 1 - random.nextInt(NEW_KEY_WINDOW);

@@ -22,17 +22,22 @@ final class ListingJson {
     ObjectNode fields = formatFields(command.applyTo(Listing.UNKNOWN));
     return switch (command.kind()) {
       case INDEX, CREATE -> fields.put("key", command.key()).toString();
-      case UPSERT -> "{\"doc\":%s,\"doc_as_upsert\":true}".formatted(fields.put("key", command.key()));
+      case UPSERT ->
+          "{\"doc\":%s,\"doc_as_upsert\":true}".formatted(fields.put("key", command.key()));
       case UPDATE_NUMBERS, UPDATE_TEXT, CONDITIONAL_UPDATE -> "{\"doc\":%s}".formatted(fields);
       case DELETE -> throw new IllegalArgumentException("a delete has no body: " + command);
     };
   }
 
-  /** Parses {@code _source}, and throws if its fields do not belong to one version of {@code key}. */
+  /**
+   * Parses {@code _source}, and throws if its fields do not belong to one version of {@code key}.
+   */
   static Listing parseSource(int key, JsonNode source) {
     String title = source.required("title").asString();
     long textId = Long.parseLong(title.substring(title.lastIndexOf(' ') + 1));
-    var listing = new Listing(source.required("write_id").asLong(), textId, source.required("price").asLong());
+    var listing =
+        new Listing(
+            source.required("write_id").asLong(), textId, source.required("price").asLong());
     // Parsing gives both trees the same node types for numbers.
     JsonNode expected = Json.MAPPER.readTree(formatFields(listing).put("key", key).toString());
     if (!expected.equals(source)) {

@@ -32,7 +32,8 @@ final class RandomOperator {
     RestClient client = chooseElement(clients);
     try {
       switch (random.nextInt(24)) {
-        case 0, 1 -> rolloverCount += countSuccess(client.post("/_kavra/" + indexName + "/rollover", ""));
+        case 0, 1 ->
+            rolloverCount += countSuccess(client.post("/_kavra/" + indexName + "/rollover", ""));
         case 2 -> addField(client);
         default -> startMove(client);
       }
@@ -48,7 +49,8 @@ final class RandomOperator {
   }
 
   private void addField(RestClient client) {
-    String mapping = "{\"properties\":{\"added_%d\":{\"type\":\"long\"}}}".formatted(addedFieldCount);
+    String mapping =
+        "{\"properties\":{\"added_%d\":{\"type\":\"long\"}}}".formatted(addedFieldCount);
     addedFieldCount += countSuccess(client.put("/" + indexName + "/_mapping", mapping));
   }
 
@@ -66,7 +68,8 @@ final class RandomOperator {
       RestResponse response = client.post("/_kavra/" + indexName + "/move", body);
       moveCount += countSuccess(response);
       if (response.isSuccess() && random.nextInt(5) == 0) {
-        abortCount += countSuccess(client.delete("/_kavra/moves/" + response.parseJson().get("id")));
+        abortCount +=
+            countSuccess(client.delete("/_kavra/moves/" + response.parseJson().get("id")));
       }
     }
   }

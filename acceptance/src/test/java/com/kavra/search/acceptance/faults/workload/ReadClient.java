@@ -49,7 +49,8 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
           };
       boolean hasFacet = kind == Read.Kind.FACET || kind == Read.Kind.SORTED_SEARCH;
       List<Long> brandCounts = hasFacet ? parseBrandCounts(body) : List.of();
-      recorder.recordRead(new Read(kind, exchange, fromKey, toKey, filter, total, hits, brandCounts));
+      recorder.recordRead(
+          new Read(kind, exchange, fromKey, toKey, filter, total, hits, brandCounts));
       return Optional.of(body);
     } catch (RuntimeException e) {
       recorder.recordInvalidResponse(kind, exchange, e.getMessage() + " in " + response);
@@ -69,7 +70,8 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
       case SORTED_SEARCH ->
           client.post(searchPath, "{%s,%s,%s,\"sort\":[\"price\"]}".formatted(query, page, FACET));
       case FACET ->
-          client.post(searchPath, "{%s,%s,\"size\":0,\"track_total_hits\":true}".formatted(query, FACET));
+          client.post(
+              searchPath, "{%s,%s,\"size\":0,\"track_total_hits\":true}".formatted(query, FACET));
     };
   }
 
@@ -83,7 +85,8 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
       Hit hit = parseHit(hitJson);
       if (kind == Read.Kind.SORTED_SEARCH) {
         long price = hitJson.requiredAt("/sort/0").asLong();
-        checkArgument(price == hit.listing().numberId(), "sort value differs from _source: %s", hitJson);
+        checkArgument(
+            price == hit.listing().numberId(), "sort value differs from _source: %s", hitJson);
         checkArgument(price >= previousPrice, "hit is out of order: %s", hitJson);
         previousPrice = price;
       }
@@ -94,13 +97,18 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
 
   private static Hit parseHit(JsonNode hit) {
     int key = Integer.parseInt(hit.required("_id").asString());
-    return new Hit(key, hit.required("_version").asLong(), ListingJson.parseSource(key, hit.required("_source")));
+    return new Hit(
+        key,
+        hit.required("_version").asLong(),
+        ListingJson.parseSource(key, hit.required("_source")));
   }
 
   private static List<Long> parseBrandCounts(JsonNode body) {
     List<Long> counts = new ArrayList<>(Collections.nCopies(Listing.VARIANT_COUNT, 0L));
     for (JsonNode bucket : body.requiredAt("/aggregations/brands/buckets")) {
-      counts.set(Integer.parseInt(bucket.required("key").asString()), bucket.required("doc_count").asLong());
+      counts.set(
+          Integer.parseInt(bucket.required("key").asString()),
+          bucket.required("doc_count").asLong());
     }
     return counts;
   }

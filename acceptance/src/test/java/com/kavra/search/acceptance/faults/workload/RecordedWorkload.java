@@ -55,7 +55,8 @@ public final class RecordedWorkload {
   public RecordedWorkload(List<RestClient> nodeClients, String indexName, long seed) {
     this.indexName = indexName;
     seedRandom = new SplittableRandom(seed);
-    List<RestClient> clients = nodeClients.stream().map(client -> client.withTimeout(CLIENT_TIMEOUT)).toList();
+    List<RestClient> clients =
+        nodeClients.stream().map(client -> client.withTimeout(CLIENT_TIMEOUT)).toList();
     operator = new RandomOperator(clients, indexName, seedRandom.split());
     for (int i = 0; i < clients.size(); i++) {
       writeClients.add(new WriteClient(i, clients.get(i), indexName, recorder));
@@ -133,8 +134,14 @@ public final class RecordedWorkload {
           .get(nodeIndex)
           .read(Read.Kind.GET, key, key + 1, Filter.NONE)
           .filter(body -> body.get("found").asBoolean())
-          .map(body -> new Command(lastWriteId.incrementAndGet(), key, Command.Kind.CONDITIONAL_UPDATE,
-              body.get("_version").asLong(), body.get("_seq_no").asLong()))
+          .map(
+              body ->
+                  new Command(
+                      lastWriteId.incrementAndGet(),
+                      key,
+                      Command.Kind.CONDITIONAL_UPDATE,
+                      body.get("_version").asLong(),
+                      body.get("_seq_no").asLong()))
           .ifPresent(commands::add);
     }
     while (commands.size() < commandCount) {
@@ -155,7 +162,8 @@ public final class RecordedWorkload {
           case 1 -> Command.Kind.UPSERT;
           case 2, 3 -> Command.Kind.CREATE;
           case 4, 5 -> Command.Kind.UPDATE_TEXT;
-          case 6, 7, 8 -> KeySpace.isDeletable(key) ? Command.Kind.DELETE : Command.Kind.UPDATE_NUMBERS;
+          case 6, 7, 8 ->
+              KeySpace.isDeletable(key) ? Command.Kind.DELETE : Command.Kind.UPDATE_NUMBERS;
           default -> Command.Kind.UPDATE_NUMBERS;
         };
     return new Command(lastWriteId.incrementAndGet(), key, kind);
@@ -183,7 +191,10 @@ public final class RecordedWorkload {
         int fromKey = key;
         waitForProgress(
             "a search through node " + client.nodeIndex(),
-            () -> client.read(Read.Kind.SORTED_SEARCH, fromKey, fromKey + SCAN_KEY_COUNT, Filter.NONE).isPresent());
+            () ->
+                client
+                    .read(Read.Kind.SORTED_SEARCH, fromKey, fromKey + SCAN_KEY_COUNT, Filter.NONE)
+                    .isPresent());
       }
     }
   }
@@ -197,14 +208,20 @@ public final class RecordedWorkload {
             List<Command> commands =
                 IntStream.range(0, keySpace.getKeyCount())
                     .filter(key -> key % writeClients.size() == client.nodeIndex())
-                    .mapToObj(key -> new Command(lastWriteId.incrementAndGet(), key, Command.Kind.INDEX))
+                    .mapToObj(
+                        key -> new Command(lastWriteId.incrementAndGet(), key, Command.Kind.INDEX))
                     .toList();
-            return client.send(commands, SERVER_TIMEOUTS.getLast()).stream().allMatch(Write::hasVersion);
+            return client.send(commands, SERVER_TIMEOUTS.getLast()).stream()
+                .allMatch(Write::hasVersion);
           });
     }
   }
 
   private static void waitForProgress(String description, Callable<Boolean> attempt) {
-    await(description).pollInSameThread().pollDelay(Duration.ZERO).atMost(PROGRESS_TIMEOUT).until(attempt);
+    await(description)
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .atMost(PROGRESS_TIMEOUT)
+        .until(attempt);
   }
 }

@@ -38,7 +38,8 @@ record WriteClient(int nodeIndex, RestClient client, String indexName, HistoryRe
       }
     } catch (UncheckedIOException e) {
       var exchange = new Exchange(nodeIndex, startNanos, recorder.getElapsedNanos());
-      Outcome outcome = e.getCause() instanceof ConnectException ? Outcome.REFUSED : Outcome.UNKNOWN;
+      Outcome outcome =
+          e.getCause() instanceof ConnectException ? Outcome.REFUSED : Outcome.UNKNOWN;
       commands.forEach(command -> writes.add(new Write(command, exchange, outcome, 0)));
     }
     writes.forEach(recorder::recordWrite);
@@ -70,7 +71,8 @@ record WriteClient(int nodeIndex, RestClient client, String indexName, HistoryRe
           command.kind() == Command.Kind.CONDITIONAL_UPDATE
               ? ",\"if_primary_term\":1,\"if_seq_no\":" + command.expectedSeqNo()
               : "";
-      body.append("{\"%s\":{\"_id\":\"%d\"%s}}\n".formatted(getAction(command), command.key(), condition));
+      body.append(
+          "{\"%s\":{\"_id\":\"%d\"%s}}\n".formatted(getAction(command), command.key(), condition));
       if (command.kind() != Command.Kind.DELETE) {
         body.append(ListingJson.formatBody(command)).append('\n');
       }
@@ -92,7 +94,8 @@ record WriteClient(int nodeIndex, RestClient client, String indexName, HistoryRe
     if (outcome.isEmpty()) {
       recorder.recordInvalidResponse(command, exchange, status + " " + answer);
     }
-    return new Write(command, exchange, outcome.orElse(Outcome.UNKNOWN), answer.path("_version").asLong(0));
+    return new Write(
+        command, exchange, outcome.orElse(Outcome.UNKNOWN), answer.path("_version").asLong(0));
   }
 
   private static Optional<Outcome> parseOutcome(int status, JsonNode answer) {
