@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.faults.inject;
 
 import com.kavra.search.cli.local.LocalNode;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +40,7 @@ final class ProxyNetwork implements AutoCloseable {
             link,
             new LinkProxy(
                 new InetSocketAddress(getProxyHost(source), port),
-                new InetSocketAddress("127.0.0.1", port),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
                 () -> blockedLinks.contains(link),
                 () -> blockedLinks.contains(link.reverse())));
       }

@@ -33,6 +33,7 @@ public final class RecordedWorkload {
   private static final int SCAN_KEY_COUNT = 500;
   private static final Duration CLIENT_INTERVAL = Duration.ofMillis(15);
   private static final Duration OPERATOR_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FILLER_INTERVAL = Duration.ofMillis(100);
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
@@ -49,6 +50,7 @@ public final class RecordedWorkload {
   private final String indexName;
   private final SplittableRandom seedRandom;
   private final RandomOperator operator;
+  private final FillerLoader fillerLoader;
   private volatile int lastWrittenKey;
   private volatile boolean isStopped;
 
@@ -58,6 +60,7 @@ public final class RecordedWorkload {
     List<RestClient> clients =
         nodeClients.stream().map(client -> client.withTimeout(CLIENT_TIMEOUT)).toList();
     operator = new RandomOperator(clients, indexName, seedRandom.split());
+    fillerLoader = new FillerLoader(clients, indexName, seedRandom.split());
     for (int i = 0; i < clients.size(); i++) {
       writeClients.add(new WriteClient(i, clients.get(i), indexName, recorder));
       readClients.add(new ReadClient(i, clients.get(i), indexName, recorder));
@@ -79,6 +82,7 @@ public final class RecordedWorkload {
       startLoop(CLIENT_INTERVAL, () -> sendRandomRead(nodeIndex, readRandom));
     }
     startLoop(OPERATOR_INTERVAL, operator::runStep);
+    startLoop(FILLER_INTERVAL, fillerLoader::sendBulk);
   }
 
   /** Stops the clients, and waits for their last requests. */
