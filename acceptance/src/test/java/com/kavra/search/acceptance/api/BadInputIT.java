@@ -120,7 +120,8 @@ class BadInputIT {
 
   static Stream<Arguments> listGeneratedInputs() {
     String nested = "{\"a\":".repeat(10_000) + 1 + "}".repeat(10_000);
-    String write = "PUT /shop/_doc/1";
+    String longArray = "[" + "1,".repeat(20_000_000) + "1]";
+ String write = "PUT /shop/_doc/1";
     return Stream.of(
         Arguments.of(write, nested.getBytes(UTF_8), 400, "depth"),
         Arguments.of(
@@ -132,6 +133,8 @@ class BadInputIT {
         Arguments.of(
             write, "{\"title\":\"café\"}".getBytes(StandardCharsets.ISO_8859_1), 400, "UTF-8"),
         Arguments.of(write, "{\"unread\":null,\"title\":\"a\"}".getBytes(UTF_16LE), 400, ""),
+        Arguments.of(write, ("{\"stock\":" + longArray + "}").getBytes(UTF_8), 400, "300000"),
+        Arguments.of("POST /shop/_mget", ("{\"ids\":" + longArray + "}").getBytes(UTF_8), 400, "300000"),
         Arguments.of(write, new byte[101 << 20], 413, "limit"),
         Arguments.of("PUT /shop/_doc/" + "x".repeat(513), "{}".getBytes(UTF_8), 400, "512"),
         Arguments.of("POST /shop/_search", new byte[5 << 20], 413, "search body"),

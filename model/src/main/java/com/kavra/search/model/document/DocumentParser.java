@@ -60,7 +60,7 @@ public final class DocumentParser {
 
   private static ParsedDocument parse(Mapping mapping, byte[] json, boolean isLenient) {
     try (JsonParser parser =
-        Json.MAPPER.tokenStreamFactory().createParser(ObjectReadContext.empty(), json)) {
+        Json.REQUEST_FACTORY.createParser(ObjectReadContext.empty(), json)) {
       return new DocumentParser(mapping, parser, isLenient).parseRoot(json);
     } catch (JacksonException e) {
       throw new KavraException(

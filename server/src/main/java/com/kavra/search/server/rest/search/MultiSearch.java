@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.search;
 
+import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.cluster.search.query.SearchResponse;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -127,6 +128,7 @@ final class MultiSearch {
 
   private static List<Item> readItems(RestRequest request, ResponseFormat format) {
     byte[] body = request.getRequiredBody();
+ SearchRequestParser.checkBodySize(body.length);
     IndexSelector defaults = IndexSelector.of(request);
     LineReader lines = new LineReader(body, "msearch");
     List<Item> items = new ArrayList<>();
