@@ -9,6 +9,7 @@ written from memory of OpenSearch only confirm that memory, so each check has an
 | YAML REST tests | OpenSearch's own assertions | Missing aggregation `meta`, `op_type` in a bulk action, `index` in a not-found error, `_term` order; an `include` list that failed on an index without the field; `exists` on `_source` that matched nothing instead of failing. |
 | Differential run on real products | A running OpenSearch | One-word `match_phrase_prefix` had a constant score, so type-ahead was unranked. Smaller score differences, listed in docs/compatibility.md. |
 | Timing of every feature | A running OpenSearch | The slow cases that the main benchmark does not have: sorts on a keyword with a value for each document, aggregations on a multi-valued keyword, queries on numbers alone, and metadata reads. |
+| About 350 requests with odd values (empty strings, nested arrays, fractional bounds), sent to both | A running OpenSearch | A `scaled_float` query value was not rounded like the stored one, so a query for 19.991 missed the document written with 19.991. |
 | Probing by hand | | `/_doc/caf%E9` and `/_doc/caf%E8` were the same document, because malformed UTF-8 was replaced instead of refused. |
 
 ## The YAML runner

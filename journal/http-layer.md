@@ -68,6 +68,25 @@ alternate, with Netty's leak detection off as on a node; each cell is the median
 A large buffer gained about 2.5 µs for a search and lost about 2 µs for an update. So each response
 now carries an estimate of its length, which also decides whether it is rendered off the event loop.
 
+## On a running cluster
+
+In the main job at 5,000 searches a second (three nodes on six cores, 200,000 listings), the HTTP thread
+of one node had 20% of that node's samples. Of the thread's time, 26% was the search coordinator, which
+runs on it, about 30% `writev` and `epoll_wait`, 14% rendering and 8% parsing. At this low rate each
+request wakes the thread and finds its caches cold, so the costs are several times those above. Rendering
+hits by concatenation could gain at most 2% of the node's CPU, and was not tried.
+
+## Limits on bytes do not bound the heap
+
+The first limits were on body size (1/16 of the heap) and on bytes in flight. Sending the most wasteful
+valid bodies to a node with a 512 MB heap showed that they were not enough.
+
+| Request | Result | Change |
+|---|---|---|
+| A 14 MB document with one array of `1,1,1,...` | The node exited, out of memory: each 2-byte value became several objects | At most 300,000 tokens in a document or request |
+| An `_msearch` of 500 searches that each return a 14 MB document | The node exited | No search starts after 32 MB of results |
+| An `_mget` of that document 10,000 times | 500, from a failed 2 GB allocation | A response past the in-flight limit gets 413 |
+
 ## Not done
 
 - **Compressing responses.** The Java client offers gzip, but deflating 22 KB costs several hundred µs,

@@ -1,5 +1,6 @@
 package com.kavra.search.acceptance.api;
 
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -150,6 +151,17 @@ class BadInputIT {
   void inputPastALimitOrInAnotherEncodingIsRejected(
       String request, byte[] body, int status, String cause) {
     assertRejected(request, body, status, cause);
+  }
+
+  @Test
+  void responseSizeIsBounded() {
+    client.put("/shop/_doc/large", "{\"title\":\"" + " ".repeat(4 << 20) + "\"}").requireSuccess();
+    String ids = "{\"ids\":" + Collections.nCopies(1000, "\"large\"") + "}";
+
+    assertThat(client.post("/shop/_mget", ids).status()).isEqualTo(413);
+    assertThat(client.post("/shop/_msearch", "{}\n{}\n".repeat(500)).requireSuccess().findValuesAsString("status"))
+        .hasSize(500).startsWith("200").endsWith("413");
+    client.delete("/shop/_doc/large").requireSuccess();
   }
 
   @Test

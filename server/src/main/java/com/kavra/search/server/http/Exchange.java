@@ -106,6 +106,11 @@ final class Exchange {
 
   private FullHttpResponse render(RestResponse response) {
     try {
+      long maxBytes = server.config().limits().maxInFlightBytes();
+      if (response.expectedBytes() > maxBytes) {
+        throw ErrorType.TOO_LARGE.createException(
+            "the response would have more than %d bytes; ask for fewer documents", maxBytes);
+      }
       return ResponseRenderer.render(response, head.target().parameters(), channel.alloc());
     } catch (RuntimeException | OutOfMemoryError e) {
       return ResponseRenderer.render(describe(e), Map.of(), channel.alloc());

@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.search;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.cluster.search.query.SearchResponse;
 import com.kavra.search.model.ErrorType;
@@ -27,10 +28,10 @@ import tools.jackson.core.JsonGenerator;
 final class MultiSearch {
   private static final int MAX_SEARCH_COUNT = 512;
 
-  /** All hits are held until the last search ends. */
-  private static final int MAX_TOTAL_SIZE = 50_000;
+  /** All results are held until the last search ends. Past this size, no further search starts. */
+  private static final long MAX_RESULT_BYTES = 32 << 20;
 
-  private static final int DEFAULT_CONCURRENCY = 16;
+  private static final int DEFAULT_CONCURRENCY = 8;
 
   private record Item(IndexSelector selector, ParsedSearch search) {}
 
@@ -43,7 +44,8 @@ final class MultiSearch {
 
   private final long startNanos = System.nanoTime();
   private final BiFunction<IndexSelector, ParsedSearch, CompletableFuture<SearchResponse>> searcher;
-  private final ResponseFormat format;
+  private final AtomicLong resultBytes = new AtomicLong();
+ private final ResponseFormat format;
   private final List<Item> items;
   private final int concurrency;
 
@@ -76,6 +78,12 @@ final class MultiSearch {
   }
 
   private CompletableFuture<Outcome> runSearch(Item item) {
+    if (resultBytes.get() > MAX_RESULT_BYTES) {
+      return CompletableFuture.completedFuture(
+          new Outcome.Failure(
+              ErrorType.TOO_LARGE.createException(
+                  "the earlier results of this msearch already have %d bytes", MAX_RESULT_BYTES)));
+    }
     long searchStartNanos = System.nanoTime();
     return searcher
         .apply(item.selector(), item.search())
@@ -83,22 +91,21 @@ final class MultiSearch {
             (response, failure) ->
                 failure != null
                     ? new Outcome.Failure(KavraException.from(failure))
-                    : new Outcome.Success(
-                        new SearchResponseWriter(
+                    : recordResult(new SearchResponseWriter(
                             item.search(),
                             format,
                             response,
                             Responses.computeTookMillis(searchStartNanos))));
   }
 
+  private Outcome recordResult(SearchResponseWriter writer) {
+    resultBytes.addAndGet(writer.estimateBytes());
+    return new Outcome.Success(writer);
+  }
+
   private RestResponse render(List<Outcome> outcomes) {
     long tookMillis = Responses.computeTookMillis(startNanos);
-    long expectedBytes =
-        outcomes.stream()
-            .mapToLong(
-                outcome ->
-                    outcome instanceof Outcome.Success(var writer) ? writer.estimateBytes() : 0)
-            .sum();
+    
     return RestResponse.ofJson(
             200,
             json -> {
@@ -108,7 +115,7 @@ final class MultiSearch {
               outcomes.forEach(outcome -> writeOutcome(json, outcome));
               json.writeEndArray().writeEndObject();
             })
-        .withExpectedBytes(expectedBytes);
+        .withExpectedBytes(resultBytes.get());
   }
 
   private static void writeOutcome(JsonGenerator json, Outcome outcome) {
@@ -132,7 +139,7 @@ final class MultiSearch {
     IndexSelector defaults = IndexSelector.of(request);
     LineReader lines = new LineReader(body, "msearch");
     List<Item> items = new ArrayList<>();
-    int totalSize = 0;
+    
     while (lines.advance()) {
       boolean hasHeader = !lines.isBlank();
       IndexSelector selector =
@@ -154,11 +161,10 @@ final class MultiSearch {
           Arrays.copyOfRange(body, lines.getOffset(), lines.getOffset() + lines.getLength());
       ParsedSearch search = SearchBodies.parseSearch(line, request, format);
       items.add(new Item(selector, search));
-      totalSize += search.request().size();
-      if (items.size() > MAX_SEARCH_COUNT || totalSize > MAX_TOTAL_SIZE) {
+      
+      if (items.size() > MAX_SEARCH_COUNT ) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
-            "an msearch may have at most %d searches, with a total [size] of at most %d",
-            MAX_SEARCH_COUNT, MAX_TOTAL_SIZE);
+            "an msearch may have at most %d searches", MAX_SEARCH_COUNT);
       }
     }
     if (items.isEmpty()) {
