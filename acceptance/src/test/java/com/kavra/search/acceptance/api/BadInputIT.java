@@ -1,6 +1,5 @@
 package com.kavra.search.acceptance.api;
 
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -122,7 +122,7 @@ class BadInputIT {
   static Stream<Arguments> listGeneratedInputs() {
     String nested = "{\"a\":".repeat(10_000) + 1 + "}".repeat(10_000);
     String longArray = "[" + "1,".repeat(20_000_000) + "1]";
- String write = "PUT /shop/_doc/1";
+    String write = "PUT /shop/_doc/1";
     return Stream.of(
         Arguments.of(write, nested.getBytes(UTF_8), 400, "depth"),
         Arguments.of(
@@ -135,7 +135,8 @@ class BadInputIT {
             write, "{\"title\":\"café\"}".getBytes(StandardCharsets.ISO_8859_1), 400, "UTF-8"),
         Arguments.of(write, "{\"unread\":null,\"title\":\"a\"}".getBytes(UTF_16LE), 400, ""),
         Arguments.of(write, ("{\"stock\":" + longArray + "}").getBytes(UTF_8), 400, "300000"),
-        Arguments.of("POST /shop/_mget", ("{\"ids\":" + longArray + "}").getBytes(UTF_8), 400, "300000"),
+        Arguments.of(
+            "POST /shop/_mget", ("{\"ids\":" + longArray + "}").getBytes(UTF_8), 400, "300000"),
         Arguments.of(write, new byte[101 << 20], 413, "limit"),
         Arguments.of("PUT /shop/_doc/" + "x".repeat(513), "{}".getBytes(UTF_8), 400, "512"),
         Arguments.of("POST /shop/_search", new byte[5 << 20], 413, "search body"),
@@ -159,8 +160,14 @@ class BadInputIT {
     String ids = "{\"ids\":" + Collections.nCopies(1000, "\"large\"") + "}";
 
     assertThat(client.post("/shop/_mget", ids).status()).isEqualTo(413);
-    assertThat(client.post("/shop/_msearch", "{}\n{}\n".repeat(500)).requireSuccess().findValuesAsString("status"))
-        .hasSize(500).startsWith("200").endsWith("413");
+    assertThat(
+            client
+                .post("/shop/_msearch", "{}\n{}\n".repeat(500))
+                .requireSuccess()
+                .findValuesAsString("status"))
+        .hasSize(500)
+        .startsWith("200")
+        .endsWith("413");
     client.delete("/shop/_doc/large").requireSuccess();
   }
 

@@ -24,13 +24,23 @@ public final class Json {
                   .build())
           .build();
 
-  /** A token of 2 bytes can become 100 bytes of objects, so a limit on bytes does not bound them. */
+  /**
+   * A token of 2 bytes can become 100 bytes of objects, so a limit on bytes does not bound them.
+   */
   private static final int MAX_REQUEST_TOKEN_COUNT = 300_000;
 
   /** Like {@link #MAPPER}'s factory, with a limit on the tokens of one document or request. */
   public static final JsonFactory REQUEST_FACTORY =
-      MAPPER.tokenStreamFactory().rebuild()
-          .streamReadConstraints(MAPPER.tokenStreamFactory().streamReadConstraints().rebuild().maxTokenCount(MAX_REQUEST_TOKEN_COUNT).build())
+      MAPPER
+          .tokenStreamFactory()
+          .rebuild()
+          .streamReadConstraints(
+              MAPPER
+                  .tokenStreamFactory()
+                  .streamReadConstraints()
+                  .rebuild()
+                  .maxTokenCount(MAX_REQUEST_TOKEN_COUNT)
+                  .build())
           .build();
 
   private Json() {}

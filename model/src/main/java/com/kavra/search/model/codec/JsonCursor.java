@@ -25,14 +25,10 @@ import tools.jackson.core.json.JsonFactory;
  * and leaves the cursor on its last token. As in OpenSearch, numbers and booleans may be quoted.
  */
 public final class JsonCursor {
-  
 
   /** Without charset detection the input is always UTF-8, so token offsets are byte offsets. */
   private static final JsonFactory FACTORY =
-      Json.REQUEST_FACTORY.rebuild()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          
-          .build();
+      Json.REQUEST_FACTORY.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
   private static final int MAX_QUOTED_LENGTH = 200;
 

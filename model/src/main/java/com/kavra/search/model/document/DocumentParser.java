@@ -59,8 +59,7 @@ public final class DocumentParser {
   }
 
   private static ParsedDocument parse(Mapping mapping, byte[] json, boolean isLenient) {
-    try (JsonParser parser =
-        Json.REQUEST_FACTORY.createParser(ObjectReadContext.empty(), json)) {
+    try (JsonParser parser = Json.REQUEST_FACTORY.createParser(ObjectReadContext.empty(), json)) {
       return new DocumentParser(mapping, parser, isLenient).parseRoot(json);
     } catch (JacksonException e) {
       throw new KavraException(

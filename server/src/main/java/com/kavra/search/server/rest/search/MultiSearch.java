@@ -1,12 +1,11 @@
 package com.kavra.search.server.rest.search;
 
-import java.util.concurrent.atomic.AtomicLong;
-import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.cluster.search.query.SearchResponse;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.server.http.ErrorJson;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import tools.jackson.core.JsonGenerator;
 
@@ -45,7 +45,7 @@ final class MultiSearch {
   private final long startNanos = System.nanoTime();
   private final BiFunction<IndexSelector, ParsedSearch, CompletableFuture<SearchResponse>> searcher;
   private final AtomicLong resultBytes = new AtomicLong();
- private final ResponseFormat format;
+  private final ResponseFormat format;
   private final List<Item> items;
   private final int concurrency;
 
@@ -91,7 +91,8 @@ final class MultiSearch {
             (response, failure) ->
                 failure != null
                     ? new Outcome.Failure(KavraException.from(failure))
-                    : recordResult(new SearchResponseWriter(
+                    : recordResult(
+                        new SearchResponseWriter(
                             item.search(),
                             format,
                             response,
@@ -105,7 +106,7 @@ final class MultiSearch {
 
   private RestResponse render(List<Outcome> outcomes) {
     long tookMillis = Responses.computeTookMillis(startNanos);
-    
+
     return RestResponse.ofJson(
             200,
             json -> {
@@ -135,11 +136,11 @@ final class MultiSearch {
 
   private static List<Item> readItems(RestRequest request, ResponseFormat format) {
     byte[] body = request.getRequiredBody();
- SearchRequestParser.checkBodySize(body.length);
+    SearchRequestParser.checkBodySize(body.length);
     IndexSelector defaults = IndexSelector.of(request);
     LineReader lines = new LineReader(body, "msearch");
     List<Item> items = new ArrayList<>();
-    
+
     while (lines.advance()) {
       boolean hasHeader = !lines.isBlank();
       IndexSelector selector =
@@ -161,8 +162,8 @@ final class MultiSearch {
           Arrays.copyOfRange(body, lines.getOffset(), lines.getOffset() + lines.getLength());
       ParsedSearch search = SearchBodies.parseSearch(line, request, format);
       items.add(new Item(selector, search));
-      
-      if (items.size() > MAX_SEARCH_COUNT ) {
+
+      if (items.size() > MAX_SEARCH_COUNT) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "an msearch may have at most %d searches", MAX_SEARCH_COUNT);
       }
