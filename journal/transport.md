@@ -22,7 +22,9 @@ rarely promise: to know that a failed request was *not* delivered, because a ref
 
 Waking a thread, not copying bytes. On this virtual machine a barrier round trip with nothing else to
 do costs 60 to 120 µs of CPU, for a request and a response of about 20 bytes each, and passes through
-three sleeping threads. Every gain on this path came from sending fewer, fuller messages: see
+three sleeping threads. At 50,000 requests a second, the serving side spends 8.3 / 8.0 / 8.0 µs on each
+when they are sent one by one, 5.3 / 5.7 / 5.5 µs in bursts of 10, and 1.8 / 2.0 / 1.8 µs in bursts of 50.
+Every gain on this path came from sending fewer, fuller messages: see
 read-barrier.md.
 
 ## Details that were not obvious
