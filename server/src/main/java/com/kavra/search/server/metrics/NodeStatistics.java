@@ -62,7 +62,14 @@ record NodeStatistics(
   /** {@code buckets} is not cumulative; bucket {@code i} ends at 2<sup>14+i</sup> nanoseconds. */
   record Histogram(long count, long totalNanos, long[] buckets) {}
 
-  record Cache(long hits, long misses, long evictions, long usedBytes, long capacityBytes) {}
+  record Cache(
+      long hits,
+      long misses,
+      long rankingHits,
+      long rankingMisses,
+      long evictions,
+      long usedBytes,
+      long capacityBytes) {}
 
   record Writes(long pendingBytes, long rejected) {}
 

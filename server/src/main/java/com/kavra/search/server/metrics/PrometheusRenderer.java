@@ -99,6 +99,8 @@ final class PrometheusRenderer {
     new Family<>("kavra_search_cache_", Map.of(Labels.EMPTY, search.cache()))
         .addCounter("hits", "Lookups that found an entry", Cache::hits)
         .addCounter("misses", "Lookups that found none", Cache::misses)
+        .addCounter("ranking_hits", "Lookups that found a ranking", Cache::rankingHits)
+        .addCounter("ranking_misses", "Lookups that found no ranking", Cache::rankingMisses)
         .addCounter("evictions", "Entries removed for room", Cache::evictions)
         .addGauge("used_bytes", "Size of the entries", Cache::usedBytes);
   }

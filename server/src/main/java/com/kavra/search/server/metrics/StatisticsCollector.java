@@ -77,6 +77,8 @@ public record StatisticsCollector(
         new NodeStatistics.Cache(
             cacheUsage.hitCount(),
             cacheUsage.missCount(),
+            cacheUsage.rankingHitCount(),
+            cacheUsage.rankingMissCount(),
             cacheUsage.evictionCount(),
             cacheUsage.usedBytes(),
             cacheUsage.capacityBytes()));

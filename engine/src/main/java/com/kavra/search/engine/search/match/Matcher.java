@@ -220,7 +220,7 @@ public abstract class Matcher {
     return wordCount;
   }
 
-  /** Appends the documents of a non-zero word, and may write two more elements after them. */
+  /** Appends the documents of a non-zero word, and may write three more elements after them. */
   private static int extractBits(long word, int firstDocument, int[] documents, int count) {
     int end = count + Long.bitCount(word);
     long remainingBits = word;

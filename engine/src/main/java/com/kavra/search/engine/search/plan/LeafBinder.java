@@ -163,7 +163,6 @@ public final class LeafBinder {
         bindScorer(plan.query(), outerFilter),
         functions,
         plan.definition(),
-        plan.boost(),
         Conjunction.intersect(visibleDocuments, outerFilter));
   }
 

@@ -113,7 +113,7 @@ public final class QueryCompiler {
     }
     // As in OpenSearch, the boost applies to the inner query, before the functions.
     Boost innerBoost = boost.isScoring() ? boost : Boost.ONE;
-    return new QueryPlan.Rescored(compile(query.query(), innerBoost), functions, query, 1);
+    return new QueryPlan.Rescored(compile(query.query(), innerBoost), functions, query);
   }
 
   private @Nullable FieldMapping findFactorField(ScoreFunction function) {

@@ -53,12 +53,9 @@ public sealed interface QueryPlan {
   record Filtered(QueryPlan query, List<QueryPlan> filters, List<QueryPlan> exclusions)
       implements QueryPlan {}
 
-  /** Changes the scores of {@code query} as {@code definition} says, then multiplies by boost. */
+  /** Changes the scores of {@code query} as {@code definition} says. */
   record Rescored(
-      QueryPlan query,
-      List<FunctionPlan> functions,
-      SearchQuery.FunctionScore definition,
-      float boost)
+      QueryPlan query, List<FunctionPlan> functions, SearchQuery.FunctionScore definition)
       implements QueryPlan {}
 
   /**

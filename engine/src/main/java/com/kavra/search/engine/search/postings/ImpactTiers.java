@@ -2,7 +2,7 @@ package com.kavra.search.engine.search.postings;
 
 /**
  * The highest-scoring documents of some {@link Postings}, in tiers of descending score and growing
- * size. A search that has evaluated the first tiers has a lower bound on every other document.
+ * size. Evaluating a tier lowers the bound on the score of all other documents.
  *
  * @param documents the documents of all tiers, best tier first
  * @param tierStarts the index in {@code documents} of each tier, then the end of the last tier

@@ -17,7 +17,7 @@ public final class FunctionScorer extends Scorer {
   private final Scorer scorer;
   private final List<LeafFunction> functions;
   private final SearchQuery.FunctionScore definition;
-  private final float boost;
+
   private final Matcher hitFilter;
 
   /**
@@ -60,13 +60,12 @@ public final class FunctionScorer extends Scorer {
       Scorer scorer,
       List<LeafFunction> functions,
       SearchQuery.FunctionScore definition,
-      float boost,
       Matcher hitFilter) {
     super(scorer.getMatcher());
     this.scorer = scorer;
     this.functions = functions;
     this.definition = definition;
-    this.boost = boost;
+
     this.hitFilter = hitFilter;
   }
 
@@ -80,9 +79,8 @@ public final class FunctionScorer extends Scorer {
       Scorer scorer,
       List<LeafFunction> functions,
       SearchQuery.FunctionScore definition,
-      float boost,
       Matcher hitFilter) {
-    Scorer result = new FunctionScorer(scorer, functions, definition, boost, hitFilter);
+    Scorer result = new FunctionScorer(scorer, functions, definition, hitFilter);
     Float minScore = definition.minScore();
     return minScore == null ? result : new FilteredScorer(result, matchAtLeast(result, minScore));
   }
@@ -161,7 +159,7 @@ public final class FunctionScorer extends Scorer {
           "function_score must not produce a negative score, got [%s]", combined);
     }
     // The absolute value turns -0 into 0.
-    return (float) Math.min(Math.abs(combined) * boost, Float.MAX_VALUE);
+    return (float) Math.min(Math.abs(combined), Float.MAX_VALUE);
   }
 
   private static Matcher matchAtLeast(Scorer scorer, float minScore) {

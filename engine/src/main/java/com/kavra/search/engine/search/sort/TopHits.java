@@ -20,10 +20,8 @@ import java.util.List;
  */
 public final class TopHits {
   private final SortPlan plan;
-
   private final IndexId indexId;
   private final List<Leaf> leaves;
-
   private final int limit;
   private final SortColumn firstColumn;
   private final SortColumn.Values[][] valuesByLeaf;
@@ -56,10 +54,8 @@ public final class TopHits {
   /** Creates a selection of the first {@code limit} hits, which is positive. */
   public TopHits(SortPlan plan, int limit, IndexId indexId, List<Leaf> leaves) {
     this.plan = plan;
-
     this.indexId = indexId;
     this.leaves = leaves;
-
     this.limit = limit;
     this.firstColumn = plan.columns().getFirst();
     this.valuesByLeaf = new SortColumn.Values[leaves.size()][];
@@ -158,15 +154,19 @@ public final class TopHits {
     heap.offer(key);
     threshold = Math.min(threshold, heap.getHighest());
     if (candidateCount == candidateKeys.length) {
-      removeCandidates(Long.MAX_VALUE);
-      if (candidateCount > candidateKeys.length * 3 / 4) {
-        if (hasOneKey) {
-          breakTies();
-        }
-        if (candidateCount > candidateKeys.length * 3 / 4) {
-          resolveCandidates();
-        }
-      }
+      compactCandidates();
+    }
+  }
+
+  /** Frees a quarter of the arrays, by the cheapest means that suffices. */
+  private void compactCandidates() {
+    int maxCount = candidateKeys.length * 3 / 4;
+    removeCandidates(Long.MAX_VALUE);
+    if (candidateCount > maxCount && hasOneKey) {
+      breakTies();
+    }
+    if (candidateCount > maxCount) {
+      resolveCandidates();
     }
   }
 
