@@ -10,6 +10,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -47,11 +48,13 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
     NodeId leader = context.reports().findLeader(shard);
     List<NodeId> activeReplicas = context.reports().getActiveReplicas(shard);
     int copyCount = map.getIndex(shard.indexId()).getCopyCount();
+    boolean holdsPartitions =
+        map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id());
     Health health;
-    if (!map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id())) {
+    if (!holdsPartitions && shard.state() != ShardState.ACTIVE) {
       health = Health.GREEN;
     } else if (leader == null || activeReplicas.size() <= shard.getVoters().size() / 2) {
-      health = Health.RED;
+      health = holdsPartitions ? Health.RED : Health.YELLOW;
     } else {
       health = activeReplicas.size() < copyCount ? Health.YELLOW : Health.GREEN;
     }

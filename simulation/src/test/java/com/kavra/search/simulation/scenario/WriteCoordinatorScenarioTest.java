@@ -3,6 +3,7 @@ package com.kavra.search.simulation.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.shard.state.ShardMetadata;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
@@ -112,7 +113,10 @@ final class WriteCoordinatorScenarioTest {
     CompletableFuture<List<WriteOutcome>> outcomes = write(createRequests(1));
     simulator.waitUntil(() -> batches.getHeldCount() > 0);
     IndexId oldIndexId = cluster.getIndex().id();
-    simulator.waitFor(coordinator.getClusterNode().getAdmin().deleteIndices(INDEX));
+    ShardMetadata metadata = coordinator.getReplicas().getFirst().getStateMachine().getMetadata();
+    coordinator.getClusterNode().getAdmin().deleteIndices(INDEX);
+    // Once the replicas are gone nobody can refuse the batch, and its outcome is unknown.
+    simulator.waitUntil(metadata::isIndexDeleted);
 
     batches.release();
 
