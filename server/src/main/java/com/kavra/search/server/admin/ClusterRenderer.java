@@ -18,6 +18,7 @@ import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -55,7 +56,11 @@ final class ClusterRenderer {
             .put("rebalancing", status.rebalancing());
     putNodeNames(json, "metadata_voters", map.getMetadataGroup().voters());
     ArrayNode nodes = json.putArray("nodes");
-    map.getNodes().forEach(node -> renderNode(nodes.addObject(), node));
+    map.getNodes().stream()
+        .sorted(
+            Comparator.comparingInt((NodeInfo node) -> node.name().length())
+                .thenComparing(NodeInfo::name))
+        .forEach(node -> renderNode(nodes.addObject(), node));
     ArrayNode indices = json.putArray("indices");
     map.getIndices().stream()
         .filter(IndexMetadata::open)
