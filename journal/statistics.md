@@ -53,9 +53,14 @@ Terms are stored as 64-bit hashes in a sorted array, 16 bytes each. A missing te
 the terms that occur once is exact. Beyond 524,288 terms the rarest are dropped too, which bounds a table at
 8 MB and overstates the weight of those terms.
 
+The first version bounded the builder's memory by letting all shards together report 2M terms. That was exact up
+to a few shards and wrong at scale: with 107 shards each reported only its 19,600 most frequent terms, and the
+benchmark's model found a median score error of 11.5%. The builder now reads four shards at a time, each in full,
+and adds them to a running sum. Exact cover is by partition, so it holds across the batches.
+
 ## Left open
 
 - The builder sends the table to each node itself, four at a time. While that runs, nodes differ by one
   version. A second message that activates it everywhere at once would shorten the window.
-- With many shards each reports only its most frequent terms (2M in total), so a term near that cut-off is
-  undercounted.
+- After a restart of the whole cluster there is no table until one is built, which took over 16 s for 2M
+  listings on a busy machine. Searches were answered meanwhile, with the extra round.

@@ -38,6 +38,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private static final long MIN_DEMOTION_NANOS = Duration.ofMillis(3).toNanos();
   private static final long MAX_DEMOTION_NANOS = Duration.ofMillis(25).toNanos();
 
+  private static final Duration TARGET_QUEUE_DELAY = Duration.ofMillis(20);
   private static final int SIMPLE_CAPACITY = 8192;
   private static final int ADMITTED_CAPACITY = 512;
   private static final int DEMOTED_CAPACITY_PER_WORKER = 32;
@@ -52,7 +53,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   /** The elapsed time for which a step occupies a worker, including preemption and delivery. */
   private final MovingAverage stepNanos = new MovingAverage(SIMPLE_SLICE_NANOS);
 
-  private final LoadShedder loadShedder = new LoadShedder(System.nanoTime());
+  private final LoadShedder loadShedder = new LoadShedder(TARGET_QUEUE_DELAY, System.nanoTime());
   private final ExpensiveQueue expensiveQueue;
   private final WorkerPool searchWorkers;
   private final @Nullable LowPriorityWorkers lowPriorityWorkers;

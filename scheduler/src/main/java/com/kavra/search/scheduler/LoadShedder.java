@@ -3,31 +3,33 @@ package com.kavra.search.scheduler;
 import java.time.Duration;
 
 /**
- * Decides when a node has more simple searches than it can serve.
+ * Decides when a node has more requests of one kind than it can serve.
  *
  * <p>A burst, such as the one after a garbage collection, is queued, because the queue drains by
  * itself. A queue that stays above the target delay for a whole interval is overload. From then on
- * every search that would wait longer than the target is rejected, which keeps the workers busy and
- * the accepted searches fast, until an interval passes without a rejection.
+ * every request that would wait longer than the target is rejected, which keeps the workers busy
+ * and the accepted requests fast, until an interval passes without a rejection.
  *
  * <p>Thread-safe. Updates may race, which moves a transition by one request.
  */
-final class LoadShedder {
-  static final long TARGET_DELAY_NANOS = Duration.ofMillis(20).toNanos();
-  static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+public final class LoadShedder {
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final long targetDelayNanos;
 
   private volatile boolean aboveTarget;
   private volatile long aboveTargetSinceNanos;
   private volatile long lastAboveTargetNanos;
   private volatile long sheddingEndNanos;
 
-  LoadShedder(long nowNanos) {
+  public LoadShedder(Duration targetDelay, long nowNanos) {
+    targetDelayNanos = targetDelay.toNanos();
     sheddingEndNanos = nowNanos;
   }
 
-  /** Returns whether to reject a search that would wait for {@code expectedDelayNanos}. */
-  boolean shouldReject(long expectedDelayNanos, long nowNanos) {
-    if (expectedDelayNanos <= TARGET_DELAY_NANOS) {
+  /** Returns whether to reject a request that would wait for {@code expectedDelayNanos}. */
+  public boolean shouldReject(long expectedDelayNanos, long nowNanos) {
+    if (expectedDelayNanos <= targetDelayNanos) {
       if (aboveTarget) {
         aboveTarget = false;
       }

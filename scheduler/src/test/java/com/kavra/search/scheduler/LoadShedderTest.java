@@ -2,13 +2,14 @@ package com.kavra.search.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class LoadShedderTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long LONG_DELAY = 100 * MILLISECOND;
 
-  private final LoadShedder shedder = new LoadShedder(0);
+  private final LoadShedder shedder = new LoadShedder(Duration.ofMillis(20), 0);
 
   @Test
   void queuesBurstsThatDrain() {
@@ -30,7 +31,7 @@ class LoadShedderTest {
       assertThat(shedder.shouldReject(LONG_DELAY, millis * MILLISECOND)).isFalse();
     }
     assertThat(shedder.shouldReject(LONG_DELAY, 1_000 * MILLISECOND)).isTrue();
-    assertThat(shedder.shouldReject(LoadShedder.TARGET_DELAY_NANOS, 1_001 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(20 * MILLISECOND, 1_001 * MILLISECOND)).isFalse();
     assertThat(shedder.shouldReject(LONG_DELAY, 1_002 * MILLISECOND)).isTrue();
 
     assertThat(shedder.shouldReject(0, 2_500 * MILLISECOND)).isFalse();

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardClient;
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
@@ -15,7 +14,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 
@@ -36,7 +34,7 @@ public final class WriteCoordinator {
   private final WriteValidator validator;
   private final WriteRouter router;
   private final BulkInbox inbox;
-  private final AtomicLong pendingBytes = new AtomicLong();
+  private final WriteAdmission admission;
   private final LongAdder rejectedWriteCount = new LongAdder();
 
   /**
@@ -53,6 +51,7 @@ public final class WriteCoordinator {
     this.mapSource = mapSource;
     this.executor = executor;
     this.settings = settings;
+    admission = new WriteAdmission(settings.maxPendingBytes(), executor.getMonotonicNanos());
     inbox = new BulkInbox(executor, settings.batchDelay());
     validator = new WriteValidator(new DocumentIdGenerator(random));
     router =
@@ -74,22 +73,21 @@ public final class WriteCoordinator {
     for (WriteRequest request : requests) {
       sizeBytes += PendingWrite.estimateSizeBytes(request);
     }
-    if (!tryAdmit(sizeBytes)) {
+    long startNanos = executor.getMonotonicNanos();
+    KavraException error = admission.tryAdmit(sizeBytes, startNanos);
+    if (error != null) {
       rejectedWriteCount.add(requests.size());
-      KavraException error =
-          ErrorType.BUSY.createException(
-              "this node has reached its limit of %d bytes of pending writes",
-              settings.maxPendingBytes());
       return completedFuture(Collections.nCopies(requests.size(), new WriteOutcome.Failure(error)));
     }
     long admittedBytes = sizeBytes;
     PendingBulk bulk =
         new PendingBulk(
             requests,
-            executor.getMonotonicNanos() + timeout.toNanos(),
+            startNanos + timeout.toNanos(),
             settings.maxChunkBytes(),
             router::submitChunk,
-            () -> pendingBytes.addAndGet(-admittedBytes));
+            () ->
+                admission.releaseRequest(admittedBytes, executor.getMonotonicNanos() - startNanos));
     validator.validateUntilSchemaChange(bulk.getWrites(), mapSource.getMap());
     inbox.addBulk(bulk);
     return bulk.getResult();
@@ -97,19 +95,11 @@ public final class WriteCoordinator {
 
   /** Returns the estimated size of the writes that are admitted and unanswered. */
   public long getPendingBytes() {
-    return pendingBytes.get();
+    return admission.getPendingBytes();
   }
 
-  /** Returns how many writes got 429 because of {@link WriteSettings#maxPendingBytes}. */
+  /** Returns how many writes got 429 from {@link WriteAdmission}. */
   public long getRejectedWriteCount() {
     return rejectedWriteCount.sum();
-  }
-
-  /**
-   * Admits while the total is below the limit, so that small requests cannot starve a large one.
-   */
-  private boolean tryAdmit(long sizeBytes) {
-    long limit = settings.maxPendingBytes();
-    return pendingBytes.getAndUpdate(total -> total < limit ? total + sizeBytes : total) < limit;
   }
 }

@@ -20,6 +20,9 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
   /** Below this size a summary is rebuilt in milliseconds, and exact statistics are as cheap. */
   static final long SMALL_INDEX_DOCUMENT_COUNT = 50_000;
 
+  /** A term that is rare so far may turn out frequent, so a partial sum keeps more terms. */
+  private static final int MAX_PARTIAL_TERM_COUNT = 2 * CountTable.MAX_TERM_COUNT;
+
   private static final double NOTICEABLE_FRACTION = 0.01;
   private static final double MISLEADING_GROWTH_FRACTION = 0.1;
 
@@ -45,11 +48,11 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
     return new CorpusSummary(
         documentCount + other.documentCount,
         sumChangeCounts,
-        counts.add(other.counts).dropRareTerms(1, CountTable.MAX_TERM_COUNT));
+        counts.add(other.counts).dropRareTerms(1, MAX_PARTIAL_TERM_COUNT));
   }
 
-  /** Drops the terms that occur once, since that is what a missing term counts as. */
-  CorpusSummary dropSingletons() {
+  /** Drops the terms beyond the limit, and those that occur once, as a missing term is taken to. */
+  CorpusSummary dropRareTerms() {
     return new CorpusSummary(
         documentCount, textChangeCounts, counts.dropRareTerms(2, CountTable.MAX_TERM_COUNT));
   }

@@ -1,6 +1,8 @@
 package com.kavra.search.cluster.search.statistics;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.fanout.NodeReply;
+import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
@@ -13,6 +15,8 @@ import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.engine.search.StatisticsKey;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -39,26 +43,28 @@ final class StatisticsReads {
                   reader -> reader.readList(StatisticsKey.CODEC::read)),
               ReadMessages.COUNTS_CODEC);
 
-  /** The request is the number of terms that the reply may hold. */
-  private static final MessageType<ReadRequest<Integer>, ReadResponse<CorpusSummary>> SUMMARIZE =
+  private static final MessageType<ReadRequest<Summarize>, ReadResponse<CorpusSummary>> SUMMARIZE =
       ReadMessages.createReadType(
-          "statistics.summarize",
-          Lane.BULK,
-          Codec.of((writer, count) -> writer.writeVarInt(count), reader -> reader.readVarInt()),
-          CorpusSummary.CODEC);
+          "statistics.summarize", Lane.BULK, Codec.ofRecord(Summarize.class), CorpusSummary.CODEC);
 
-  /** Bounds the memory of the node that receives the replies of all shards. */
-  private static final int MAX_RECEIVED_TERM_COUNT = 4 * CountTable.MAX_TERM_COUNT;
+  /** Bounds the memory of the node that receives the summaries of all shards. */
+  private static final int SHARDS_PER_READ = 4;
 
+  /** Asks for at most {@code maxTermCount} terms of each shard. */
+  record Summarize(int maxTermCount) {}
+
+  private final ReadDispatcher dispatcher;
   private final SnapshotSearcher searcher;
   private final Executor backgroundExecutor;
   private final SerialExecutor executor;
 
   StatisticsReads(
+      ReadDispatcher dispatcher,
       ReadServer server,
       SnapshotSearcher searcher,
       Executor backgroundExecutor,
       SerialExecutor executor) {
+    this.dispatcher = dispatcher;
     this.searcher = searcher;
     this.backgroundExecutor = backgroundExecutor;
     this.executor = executor;
@@ -73,21 +79,39 @@ final class StatisticsReads {
         .thenApply(replies -> sumValues(keys, replies.stream().map(NodeReply::body).toList()));
   }
 
-  /** Returns the summary of the partitions of {@code plan}. */
-  CompletableFuture<CorpusSummary> summarize(ReadScope scope, ReadPlan plan) {
-    scope.markExpensive();
-    int maxTermCount =
-        Math.min(CountTable.MAX_TERM_COUNT, MAX_RECEIVED_TERM_COUNT / plan.routes().size());
-    return scope
-        .readPartitions(plan, new ReadOperation<>(SUMMARIZE, _ -> maxTermCount))
-        .thenApplyAsync(
-            replies ->
-                replies.stream()
-                    .map(NodeReply::body)
-                    .reduce(CorpusSummary.EMPTY, CorpusSummary::add)
-                    .dropSingletons(),
-            backgroundExecutor)
-        .whenCompleteAsync((_, _) -> {}, executor);
+  /** Returns the summary of the partitions of {@code plan}, reading a few shards at a time. */
+  CompletableFuture<CorpusSummary> summarize(ReadPlan plan) {
+    CompletableFuture<CorpusSummary> total = CompletableFuture.completedFuture(CorpusSummary.EMPTY);
+    for (List<ReadPlan.Route> routes : Lists.partition(plan.routes(), SHARDS_PER_READ)) {
+      total =
+          total.thenComposeAsync(
+              subtotal ->
+                  summarizeRoutes(plan, routes)
+                      .thenApplyAsync(
+                          replies ->
+                              replies.stream()
+                                  .map(NodeReply::body)
+                                  .reduce(subtotal, CorpusSummary::add),
+                          backgroundExecutor),
+              executor);
+    }
+    return total.thenApplyAsync(CorpusSummary::dropRareTerms, backgroundExecutor);
+  }
+
+  private CompletableFuture<List<NodeReply<CorpusSummary>>> summarizeRoutes(
+      ReadPlan plan, List<ReadPlan.Route> routes) {
+    return dispatcher.runRead(
+        ReadMessages.MAX_TIMEOUT,
+        (scope, map) -> {
+          IndexMetadata index = map.findIndex(plan.index().id());
+          if (index == null) {
+            throw IndexNameResolver.createNotFoundException(plan.index().name());
+          }
+          scope.markExpensive();
+          return scope.readPartitions(
+              new ReadPlan(index, plan.newestGeneration(), plan.partitionCount(), routes),
+              new ReadOperation<>(SUMMARIZE, _ -> new Summarize(CountTable.MAX_TERM_COUNT)));
+        });
   }
 
   private CompletableFuture<long[]> serveCountKeys(ActiveRead read, List<StatisticsKey> keys) {
@@ -111,14 +135,14 @@ final class StatisticsReads {
     return sums;
   }
 
-  private final class SummarizeHandler implements ReadHandler<Integer, CorpusSummary> {
+  private final class SummarizeHandler implements ReadHandler<Summarize, CorpusSummary> {
     @Override
-    public CompletableFuture<CorpusSummary> executeRead(ActiveRead read, Integer maxTermCount) {
+    public CompletableFuture<CorpusSummary> executeRead(ActiveRead read, Summarize request) {
       // The reply leaves from the serial executor, since a background thread may not send.
       return CompletableFuture.supplyAsync(
               () ->
                   read.getViews().stream()
-                      .map(view -> summarizeView(view, maxTermCount))
+                      .map(view -> summarizeView(view, request.maxTermCount()))
                       .reduce(CorpusSummary.EMPTY, CorpusSummary::add),
               backgroundExecutor)
           .whenCompleteAsync((_, _) -> {}, executor);
@@ -126,7 +150,7 @@ final class StatisticsReads {
 
     /** A new version ends the extra round of searches, so it is worth building under overload. */
     @Override
-    public boolean isSheddable(Integer maxTermCount) {
+    public boolean isSheddable(Summarize request) {
       return false;
     }
 

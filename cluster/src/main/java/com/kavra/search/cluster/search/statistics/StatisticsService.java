@@ -31,6 +31,7 @@ public final class StatisticsService {
       SearchEnvironment environment, ReadDispatcher dispatcher, ReadServer server) {
     reads =
         new StatisticsReads(
+            dispatcher,
             server,
             environment.searcher(),
             environment.scheduler().getBackgroundExecutor(),

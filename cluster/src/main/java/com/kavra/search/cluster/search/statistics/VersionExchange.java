@@ -2,12 +2,10 @@ package com.kavra.search.cluster.search.statistics;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
-import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Lane;
@@ -169,23 +167,17 @@ final class VersionExchange {
   }
 
   private void buildVersion(IndexId indexId, long supersededNumber) {
-    if (!busyIndices.add(indexId)) {
+    ClusterMap map = getMap();
+    IndexMetadata index = map.findIndex(indexId);
+    if (index == null || !index.open() || !busyIndices.add(indexId)) {
       return;
     }
     long startNanos = executor.getMonotonicNanos();
     // The clock only helps a cluster that has lost all versions; the lower bound gives the order.
     long number = Math.max(supersededNumber + 1, executor.getEpochMillis() << 16);
     long tieBreaker = random.nextInt(1 << 16);
-    dispatcher
-        .runRead(
-            ReadMessages.MAX_TIMEOUT,
-            (scope, map) -> {
-              IndexMetadata index = map.findIndex(indexId);
-              if (index == null || !index.open()) {
-                throw IndexNameResolver.createNotFoundException(indexId.toString());
-              }
-              return reads.summarize(scope, dispatcher.getPlan(map, index));
-            })
+    reads
+        .summarize(dispatcher.getPlan(map, index))
         .whenCompleteAsync(
             (summary, failure) -> {
               if (failure == null) {

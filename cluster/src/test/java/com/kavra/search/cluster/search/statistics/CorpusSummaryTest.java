@@ -37,7 +37,7 @@ class CorpusSummaryTest {
     }
 
     CorpusSummary received =
-        CorpusSummary.CODEC.decode(CorpusSummary.CODEC.encode(sum.dropSingletons()));
+        CorpusSummary.CODEC.decode(CorpusSummary.CODEC.encode(sum.dropRareTerms()));
 
     assertThat(received.documentCount()).isEqualTo(40);
     assertThat(received.textChangeCounts()).hasSize(4);
