@@ -4,6 +4,7 @@ import com.kavra.search.acceptance.faults.ClusterProbe;
 import com.kavra.search.cli.client.RestClient;
 import com.kavra.search.cli.local.LocalNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -21,6 +22,15 @@ record NodeRotation(ProxiedCluster cluster, RandomGenerator random, Consumer<Str
 
   /** Replaces a node that has drained, or sometimes starts a drain. Every node must be running. */
   void advance() throws IOException {
+    try {
+      drainOrReplaceNode();
+    } catch (UncheckedIOException e) {
+      // A node that gives up a damaged disk closes its HTTP port briefly. The next call retries.
+      eventLog.accept("skipped a drain step: " + e.getMessage());
+    }
+  }
+
+  private void drainOrReplaceNode() throws IOException {
     List<LocalNode> nodes = cluster.getNodes();
     LocalNode candidate = nodes.get(random.nextInt(nodes.size()));
     boolean isDrainDue = random.nextInt(CALLS_PER_DRAIN) == 0 && nodes.size() >= MIN_NODE_COUNT;
