@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *       them. It ranks them too, for as long as that is cheaper than a pass of its own.
  *   <li>{@code COMPETITIVE_MATCHES} ranks the rest of the leaf, skipping what cannot compete.
  *   <li>{@code ALL_DOCUMENTS} finds the keys of empty buckets, if an aggregation shows them.
+ *   <li>{@code BUCKETS} moves counts by the leaf's term ids into the search's buckets.
  * </ol>
  */
 final class LeafExecution {
@@ -35,7 +36,7 @@ final class LeafExecution {
     ALL_MATCHES,
     COMPETITIVE_MATCHES,
     ALL_DOCUMENTS,
-    FINISHED
+    BUCKETS
   }
 
   private final Leaf leaf;
@@ -92,9 +93,9 @@ final class LeafExecution {
       phase = Phase.ALL_DOCUMENTS;
     }
     if (phase == Phase.ALL_DOCUMENTS && !collectEmptyTerms(scratch)) {
-      phase = Phase.FINISHED;
+      phase = Phase.BUCKETS;
     }
-    return phase == Phase.FINISHED;
+    return phase == Phase.BUCKETS && aggregations.finishLeaf();
   }
 
   /** Returns the highest score that the ranker tracked. */

@@ -77,6 +77,18 @@ public final class AggregationSet {
     }
   }
 
+  /**
+   * Does one step of completing the current leaf at the top level; returns whether it is complete.
+   */
+  public boolean finishLeaf() {
+    for (Aggregator aggregator : aggregators) {
+      if (!aggregator.finishLeaf()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the top-level results. */
   public List<PartialAggregation> build(boolean isOnlyResult) {
     return build(0, isOnlyResult);

@@ -24,6 +24,11 @@ abstract class Aggregator {
   /** Notes the terms of live documents, whether or not they match the query. */
   void collectEmptyTerms(int[] documents, int count, Scratch scratch) {}
 
+  /** Does one step of completing the current leaf, and returns whether it is complete. */
+  boolean finishLeaf() {
+    return true;
+  }
+
   /**
    * Returns the state of one parent bucket. No document is collected afterwards.
    *

@@ -14,11 +14,15 @@ import java.util.BitSet;
 
 /** Keys a value by itself. */
 final class TermsAggregator extends KeyedAggregator {
+  private static final int IDS_PER_STEP = 1024;
+
   private final Aggregation.Terms definition;
   private final TermKeys keys;
 
   /** By term id of the current leaf, the documents of parent 0 that are not yet in a bucket. */
   private int[] leafCounts = new int[0];
+
+  private int keyedIdCount;
 
   /** The key ids of the terms of all live documents, if empty buckets are shown. */
   private final BitSet liveKeyIds = new BitSet(0);
@@ -31,7 +35,6 @@ final class TermsAggregator extends KeyedAggregator {
 
   @Override
   void startLeaf(LeafBinder binder) {
-    addLeafCounts();
     super.startLeaf(binder);
     keys.startLeaf(reader);
   }
@@ -61,14 +64,22 @@ final class TermsAggregator extends KeyedAggregator {
         });
   }
 
-  private void addLeafCounts() {
-    for (int id = 0; id < leafCounts.length; id++) {
+  @Override
+  boolean finishLeaf() {
+    int end = Math.min(leafCounts.length, keyedIdCount + IDS_PER_STEP);
+    for (int id = keyedIdCount; id < end; id++) {
       int keyId = leafCounts[id] == 0 ? EXCLUDED : keys.lookUpKeyId(id);
       if (keyId != EXCLUDED) {
         addDocCount(getOrCreateBucket(0, keyId), leafCounts[id]);
       }
     }
+    keyedIdCount = end;
+    if (end < leafCounts.length) {
+      return false;
+    }
     leafCounts = new int[0];
+    keyedIdCount = 0;
+    return true;
   }
 
   @Override
@@ -104,7 +115,6 @@ final class TermsAggregator extends KeyedAggregator {
 
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
-    addLeafCounts();
     liveKeyIds.stream().forEach(keyId -> getOrCreateBucket(parent, keyId));
     IntArrayList buckets = listBuckets(parent);
     boolean isOrderKnown =
