@@ -33,9 +33,11 @@ Rates are from the first run that showed each.
 | A generation began to retire on counts that included a moving partition twice. | rare | Fixed in the controller. |
 | After a full disk, the clean-up of a failed export deleted the files of the next attempt. | 1 in 2,000 | A directory for each attempt. |
 | A read index named an uncommitted entry that a later leader overwrote (`GroupFaultTest`). | 1 in a few thousand | Confirm reads only once the term has a committed entry. |
+| A duplicated query pinned newer snapshots under the same request id, and the fetch used the first execution's document addresses on them. | 1 in 15,000 | The fetch names the execution. |
 
-None of them produced a wrong answer in the simulation: all showed as a cluster that did not recover. The check
-for progress found more than the eleven invariants together.
+The last could have returned the wrong document, though only if the transport delivered a request twice, which
+ours does not. All the others showed as a cluster that did not recover: the check for progress found more than
+the eleven invariants together.
 
 ## Wrong guesses
 

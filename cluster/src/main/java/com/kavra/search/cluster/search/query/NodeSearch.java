@@ -13,6 +13,8 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.scheduler.SearchClass;
@@ -36,10 +38,12 @@ final class NodeSearch {
   private final SnapshotSearcher searcher;
   private final ActiveRead read;
   private final QueryRequest request;
+  private final long executionId;
   private final boolean finalResult;
   private volatile @Nullable CompiledSearch compiled;
 
-  NodeSearch(SnapshotSearcher searcher, ActiveRead read, QueryRequest request) {
+  NodeSearch(SnapshotSearcher searcher, ActiveRead read, QueryRequest request, long executionId) {
+    this.executionId = executionId;
     this.searcher = searcher;
     this.read = read;
     this.request = request;
@@ -57,8 +61,16 @@ final class NodeSearch {
         .thenCompose(this::mergeResults);
   }
 
+  /** Serves a fetch, unless its hits are addresses in the snapshots of another execution. */
+  CompletableFuture<List<FetchedDocument>> serveFetch(QueryMessages.FetchRequest fetch) {
+    return fetch.executionId() == executionId
+        ? fetchDocuments(fetch.hits())
+        : CompletableFuture.failedFuture(
+            new KavraException(ErrorType.UNAVAILABLE, "the query's snapshots have been replaced"));
+  }
+
   /** Returns the documents of {@code hits}, whose source ordinals are indexes of views. */
-  CompletableFuture<List<FetchedDocument>> fetchDocuments(List<RankedHit> hits) {
+  private CompletableFuture<List<FetchedDocument>> fetchDocuments(List<RankedHit> hits) {
     return new HitGroups(hits, RankedHit::sourceOrdinal)
         .fetchAll(
             (viewIndex, viewHits) -> {
@@ -116,7 +128,7 @@ final class NodeSearch {
     for (ShardView view : read.getViews()) {
       shards.add(ShardProgress.of(view));
     }
-    return new QueryReply(result, shards, documents);
+    return new QueryReply(executionId, result, shards, documents);
   }
 
   /** Compiles on a worker, not on the I/O thread. Racing tasks get equivalent results. */

@@ -21,14 +21,17 @@ final class QueryMessages {
       new MessageType<>("search.fetch", FetchRequest.CODEC, QueryReply.DOCUMENTS_CODEC);
 
   /** Asks for the documents of {@code hits} from the snapshots that a query has pinned (I5). */
-  record FetchRequest(long queryRequestId, List<RankedHit> hits) {
+  record FetchRequest(long queryRequestId, long executionId, List<RankedHit> hits) {
     static final Codec<FetchRequest> CODEC =
         Codec.of(
             (writer, request) ->
                 writer
                     .writeLong(request.queryRequestId)
+                    .writeLong(request.executionId)
                     .writeList(request.hits, RankedHit.CODEC::write),
-            reader -> new FetchRequest(reader.readLong(), reader.readList(RankedHit.CODEC::read)));
+            reader ->
+                new FetchRequest(
+                    reader.readLong(), reader.readLong(), reader.readList(RankedHit.CODEC::read)));
   }
 
   private QueryMessages() {}

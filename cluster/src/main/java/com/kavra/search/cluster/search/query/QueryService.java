@@ -49,7 +49,7 @@ public final class QueryService {
                     sender,
                     fetch.queryRequestId(),
                     NodeSearch.class,
-                    search -> search.fetchDocuments(fetch.hits())));
+                    search -> search.serveFetch(fetch)));
   }
 
   /** Throws a 429 if this node has more simple searches than it can serve. */
@@ -130,7 +130,8 @@ public final class QueryService {
   private final class QueryHandler implements ReadHandler<QueryRequest, QueryReply> {
     @Override
     public CompletableFuture<QueryReply> executeRead(ActiveRead read, QueryRequest request) {
-      return new NodeSearch(environment.searcher(), read, request).runQuery();
+      long executionId = environment.executor().getMonotonicNanos();
+      return new NodeSearch(environment.searcher(), read, request, executionId).runQuery();
     }
 
     /** An expensive search has been admitted, and does not use the queue that is too long. */

@@ -227,7 +227,8 @@ final class SearchRun {
         .sendFollowUp(
             reply.request(),
             QueryMessages.FETCH,
-            new QueryMessages.FetchRequest(reply.request().getRequestId(), nodeHits),
+            new QueryMessages.FetchRequest(
+                reply.request().getRequestId(), reply.body().executionId(), nodeHits),
             this::hedgeFetch)
         .whenComplete((_, failure) -> handleFetchFailure(failure));
   }
