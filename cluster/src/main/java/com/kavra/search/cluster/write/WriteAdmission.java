@@ -31,21 +31,27 @@ final class WriteAdmission {
     loadShedder = new LoadShedder(TARGET_LATENCY, nowNanos);
   }
 
-  /** Admits a request and returns null, or returns the 429 for it. */
-  @Nullable KavraException tryAdmit(long sizeBytes, long nowNanos) {
+  /** Returns the 429 that a request would get now, or null. */
+  @Nullable KavraException findRefusal(long nowNanos) {
     long delayNanos = pendingRequestCount.get() < MIN_OVERLOAD_REQUEST_COUNT ? 0 : lastLatencyNanos;
     if (loadShedder.shouldReject(delayNanos, nowNanos)) {
-      return new KavraException(
-          ErrorType.BUSY, "writes arrive faster than the cluster applies them");
+      return new KavraException(ErrorType.BUSY, "writes arrive faster than the cluster applies them");
     }
-    // Admits while the total is below the limit, so that small requests cannot starve a large one.
-    if (pendingBytes.getAndUpdate(total -> total < maxPendingBytes ? total + sizeBytes : total)
-        >= maxPendingBytes) {
-      return ErrorType.BUSY.createException(
-          "this node has reached its limit of %d bytes of pending writes", maxPendingBytes);
+    // The request's own size does not count, so that small requests cannot starve a large one.
+    if (pendingBytes.get() >= maxPendingBytes) {
+      return ErrorType.BUSY.createException("this node has reached its limit of %d bytes of pending writes", maxPendingBytes);
     }
-    pendingRequestCount.incrementAndGet();
     return null;
+  }
+
+  /** Admits a request and returns null, or returns its 429. Each thread can exceed the limit by one request. */
+  @Nullable KavraException tryAdmit(long sizeBytes, long nowNanos) {
+    KavraException refusal = findRefusal(nowNanos);
+    if (refusal == null) {
+      pendingBytes.addAndGet(sizeBytes);
+      pendingRequestCount.incrementAndGet();
+    }
+    return refusal;
   }
 
   /** Records that an admitted request has finished after {@code latencyNanos}. */

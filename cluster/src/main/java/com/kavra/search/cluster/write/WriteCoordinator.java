@@ -93,12 +93,24 @@ public final class WriteCoordinator {
     return bulk.getResult();
   }
 
+  /**
+   * Throws a 429 if {@link #write} would refuse a request now. That spares an overloaded node
+   * parsing a bulk request and rendering a failure for each item.
+   */
+  public void checkAdmission() {
+    KavraException error = admission.findRefusal(executor.getMonotonicNanos());
+    if (error != null) {
+      rejectedWriteCount.increment();
+      throw error;
+    }
+  }
+
   /** Returns the estimated size of the writes that are admitted and unanswered. */
   public long getPendingBytes() {
     return admission.getPendingBytes();
   }
 
-  /** Returns how many writes got 429 from {@link WriteAdmission}. */
+  /** Returns how many writes got 429 at admission. An unparsed bulk request counts once. */
   public long getRejectedWriteCount() {
     return rejectedWriteCount.sum();
   }

@@ -33,7 +33,7 @@ public final class RestApi {
     new IndexEndpoints(mapSource, admin).register(router);
     new AliasEndpoints(mapSource, admin).register(router);
     new AnalyzeEndpoint(mapSource).register(router);
-    new WriteEndpoints(writeCoordinator::write).register(router);
+    new WriteEndpoints(writeCoordinator::write, writeCoordinator::checkAdmission).register(router);
     new GetEndpoints(searchCoordinator).register(router);
     new SearchEndpoints(mapSource, searchCoordinator).register(router);
   }

@@ -57,7 +57,7 @@ class RestLayerCpuTest {
   void printsCpuForEachRequestKind() throws IOException {
     Router router = new Router();
     new SearchEndpoints(null, new FixedSearchCoordinator()).register(router);
-    new WriteEndpoints((writes, _) -> acknowledge(writes)).register(router);
+    new WriteEndpoints((writes, _) -> acknowledge(writes), () -> {}).register(router);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     String bulk =
         IntStream.range(1_000_000, 1_000_000 + BULK_SIZE)

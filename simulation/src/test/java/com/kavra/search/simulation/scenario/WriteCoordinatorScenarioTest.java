@@ -93,6 +93,8 @@ final class WriteCoordinatorScenarioTest {
     CompletableFuture<List<WriteOutcome>> admitted = write(createRequests(40));
 
     assertThat(getStatuses(write(createRequests(2)))).containsExactly(429, 429);
+    assertThatThrownBy(coordinator.getClusterNode().getWriteCoordinator()::checkAdmission)
+        .hasMessageContaining("limit of 10000 bytes");
     batches.release();
     assertThat(getStatuses(admitted)).containsOnly(200);
     assertThat(getStatuses(write(createRequests(2)))).containsExactly(200, 200);

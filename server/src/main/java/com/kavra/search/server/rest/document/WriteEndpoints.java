@@ -50,8 +50,11 @@ public final class WriteEndpoints {
   }
 
   private final Coordinator coordinator;
+  private final Runnable admissionCheck;
 
-  public WriteEndpoints(Coordinator coordinator) {
+  /** {@code admissionCheck} has the contract of {@link WriteCoordinator#checkAdmission}. */
+  public WriteEndpoints(Coordinator coordinator, Runnable admissionCheck) {
+    this.admissionCheck = admissionCheck;
     this.coordinator = coordinator;
   }
 
@@ -110,6 +113,7 @@ public final class WriteEndpoints {
   private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
     long startNanos = System.nanoTime();
     Options options = Options.read(request);
+    admissionCheck.run();
     List<BulkItem> items =
         BulkParser.parse(request.getRequiredBody(), request.findPathVariable("index"));
     List<WriteRequest> writes = new ArrayList<>(items.size());
