@@ -35,16 +35,21 @@ final class WriteAdmission {
   @Nullable KavraException findRefusal(long nowNanos) {
     long delayNanos = pendingRequestCount.get() < MIN_OVERLOAD_REQUEST_COUNT ? 0 : lastLatencyNanos;
     if (loadShedder.shouldReject(delayNanos, nowNanos)) {
-      return new KavraException(ErrorType.BUSY, "writes arrive faster than the cluster applies them");
+      return new KavraException(
+          ErrorType.BUSY, "writes arrive faster than the cluster applies them");
     }
     // The request's own size does not count, so that small requests cannot starve a large one.
     if (pendingBytes.get() >= maxPendingBytes) {
-      return ErrorType.BUSY.createException("this node has reached its limit of %d bytes of pending writes", maxPendingBytes);
+      return ErrorType.BUSY.createException(
+          "this node has reached its limit of %d bytes of pending writes", maxPendingBytes);
     }
     return null;
   }
 
-  /** Admits a request and returns null, or returns its 429. Each thread can exceed the limit by one request. */
+  /**
+   * Admits a request and returns null, or returns its 429. Each thread can exceed the limit by one
+   * request.
+   */
   @Nullable KavraException tryAdmit(long sizeBytes, long nowNanos) {
     KavraException refusal = findRefusal(nowNanos);
     if (refusal == null) {

@@ -2,6 +2,7 @@ package com.kavra.search.simulation.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.shard.state.ShardMetadata;
 import com.kavra.search.cluster.write.WriteSettings;
