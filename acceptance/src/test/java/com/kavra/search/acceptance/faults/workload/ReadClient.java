@@ -10,6 +10,7 @@ import com.kavra.search.acceptance.faults.history.Read.Hit;
 import com.kavra.search.cli.client.RestClient;
 import com.kavra.search.cli.client.RestResponse;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +20,10 @@ import tools.jackson.databind.JsonNode;
 /** Sends reads to one node, and records those that it answers. Thread-safe. */
 record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRecorder recorder) {
   private static final String FACET = "\"aggs\":{\"brands\":{\"terms\":{\"field\":\"brand\"}}}";
+
+  ReadClient withTimeout(Duration timeout) {
+    return new ReadClient(nodeIndex, client.withTimeout(timeout), indexName, recorder);
+  }
 
   /**
    * Reads the keys from {@code fromKey} to {@code toKey}, exclusive. A GET takes one key and no

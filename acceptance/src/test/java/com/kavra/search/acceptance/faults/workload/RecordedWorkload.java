@@ -34,12 +34,13 @@ public final class RecordedWorkload {
   private static final Duration CLIENT_INTERVAL = Duration.ofMillis(15);
   private static final Duration OPERATOR_INTERVAL = Duration.ofMillis(250);
   private static final Duration FILLER_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
   /** The short ones expire during faults, which produces refusals and unknown outcomes. */
   private static final List<Duration> SERVER_TIMEOUTS =
-      List.of(Duration.ofMillis(100), Duration.ofMillis(500), Duration.ofSeconds(5));
+      List.of(SHORT_TIMEOUT, Duration.ofMillis(500), Duration.ofSeconds(5));
 
   private final HistoryRecorder recorder = new HistoryRecorder();
   private final KeySpace keySpace = new KeySpace();
@@ -80,6 +81,10 @@ public final class RecordedWorkload {
       RandomGenerator readRandom = seedRandom.split();
       startLoop(CLIENT_INTERVAL, () -> sendRandomWrite(nodeIndex, writeRandom));
       startLoop(CLIENT_INTERVAL, () -> sendRandomRead(nodeIndex, readRandom));
+    }
+    for (WriteClient client : writeClients) {
+      RandomGenerator random = seedRandom.split();
+      startLoop(CLIENT_INTERVAL, () -> sendWriteThenRead(client, random));
     }
     startLoop(OPERATOR_INTERVAL, operator::runStep);
     startLoop(FILLER_INTERVAL, fillerLoader::sendBulk);
@@ -155,6 +160,20 @@ public final class RecordedWorkload {
     Write write = writeClients.get(nodeIndex).send(commands, timeout).getFirst();
     if (write.hasVersion()) {
       lastWrittenKey = write.command().key();
+    }
+  }
+
+  /**
+   * Reads a write back at once through any node. The timeouts are short, because staleness shows
+   * during a fault, when the other clients are mostly blocked on unavailable shards.
+   */
+  private void sendWriteThenRead(WriteClient client, RandomGenerator random) {
+    Command command = createRandomCommand(random);
+    if (client.send(List.of(command), SHORT_TIMEOUT).getFirst().hasVersion()) {
+      readClients
+          .get(random.nextInt(readClients.size()))
+          .withTimeout(SHORT_TIMEOUT)
+          .read(random.nextBoolean() ? Read.Kind.GET : Read.Kind.SEARCH, command.key(), command.key() + 1, Filter.NONE);
     }
   }
 
