@@ -43,7 +43,9 @@ final class DataDirectories {
           paths
               .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
               .filter(path -> !path.startsWith(directory.resolve("quarantine")))
-              .collect(groupingBy(path -> getFileKind(directory.relativize(path)), TreeMap::new, toList()));
+              .collect(
+                  groupingBy(
+                      path -> getFileKind(directory.relativize(path)), TreeMap::new, toList()));
     }
     List<Path> files = Iterables.get(filesByKind.values(), random.nextInt(filesByKind.size()));
     Path path = files.get(random.nextInt(files.size()));

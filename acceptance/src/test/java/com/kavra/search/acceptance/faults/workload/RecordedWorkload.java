@@ -173,7 +173,11 @@ public final class RecordedWorkload {
       readClients
           .get(random.nextInt(readClients.size()))
           .withTimeout(SHORT_TIMEOUT)
-          .read(random.nextBoolean() ? Read.Kind.GET : Read.Kind.SEARCH, command.key(), command.key() + 1, Filter.NONE);
+          .read(
+              random.nextBoolean() ? Read.Kind.GET : Read.Kind.SEARCH,
+              command.key(),
+              command.key() + 1,
+              Filter.NONE);
     }
   }
 
