@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.match.LiveMatcher;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
 import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.search.score.ConstantScorer;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.score.TermScorer;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
@@ -69,12 +70,15 @@ public final class LeafRanker {
     this.maxDocument = leaf.getMaxDocument();
     this.prunesByScore = scorer != null && sort.isLedByRelevance();
     this.tracksMaxScore = !prunesByScore && sort.tracksScores();
+    // Equal scores all pass the threshold, so postponing a filter would save nothing.
+    boolean isCutEffective =
+        !tracksMaxScore && !(prunesByScore && scorer instanceof ConstantScorer);
     List<Matcher> clauses = Conjunction.listClauses(filter);
     Matcher[] earlyClauses = new Matcher[clauses.size()];
     Matcher[] lateClauses = new Matcher[clauses.size()];
     for (int i = 0; i < earlyClauses.length; i++) {
       Matcher clause = clauses.get(i);
-      boolean isLate = !tracksMaxScore && isLate(clause);
+      boolean isLate = isCutEffective && isLate(clause);
       earlyClauses[i] = isLate ? Matcher.ALL : clause;
       lateClauses[i] = isLate ? clause : Matcher.ALL;
     }

@@ -1,0 +1,80 @@
+# Query execution
+
+## Problem
+
+A search may cost about 150 µs of query time on 2M listings, and 200 µs or less on a 7.8M partition. Early experiments had plain Lucene at 175 µs on 2M short titles and 451 to 1,249 µs on 8M, with no updates, no hit count and no second field. The same experiments reached 20 to 65 µs on uncompressed arrays, but only by ignoring repeated terms, which changed up to 42% of the top-10 lists. Results must stay exact, be the same in the buffer and in segments, and the work must be able to yield.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Lucene's scorers, with our columns as filters | Not built. 10 to 14 µs a segment before any document is read, and term expansion and automaton building cannot yield. |
+| Lucene for most queries and special executors for the common ones | Not built. Every feature exists twice, and the two must round alike, or a hit's score depends on its leaf. |
+| One executor of our own over decoded postings, with Lucene as the file format | Chosen. |
+
+A term, a phrase and a wildcard all decode to the same structure: a bitmap with ranks from one document in 64, and below that a sorted array with a small bitmap as its directory. Both answer a probe in constant time, so a matcher has no position. That is what lets ranking visit documents best first, lets any step be the last of a time slice, and keeps the inner loops free of branches.
+
+Ranking takes each term's best documents in tiers and evaluates them completely, which lowers the bound on all other documents (Fagin's threshold algorithm). Repeated terms are simply the first tier. What is left is turned into a Boolean condition, such as "at least two of these three terms", and scanned as bitmaps.
+
+## Roofline
+
+The work is memory access, not arithmetic. We first assumed that a core streams 30 GB/s, or 2 ns a cache line. A loop that probes a 250 KB bitmap with 3,000 sorted documents took 1.4 ns a probe when the bitmap was cached, and 7 to 12 ns when it was not, in three different forms of the loop. So on this machine, under load, a line costs about 8 ns however it is fetched. The line counts are estimates for a two-word search on 2M listings:
+
+| Part | Cache lines | µs |
+|---|---|---|
+| Find 3 keys in the cache, for 7 leaves | 12 dependent, 80 overlapped | 2 |
+| Probe a 250 KB bitmap with 3,000 documents | 2,200 | 18 |
+| Score 1,500 matches in two terms | 2,000 | 16 |
+| Filters and tie keys of the competitive ones | 300 | 3 |
+| In the 30% of searches that count with a filter, one line a match and column | 1,500 to 25,000 | 12 to 200 |
+
+That is about 8,000 lines, or 70 µs, with every term cached. We measure 138.
+
+## What each change gained
+
+`kavra bench engine`, 2M listings, third round of 60,000 searches. The machine was shared and overloaded, and one build varied by 40% between runs. So the builds of a comparison ran at the same time, and fetch time, which none of them changes, is the control. Each row is one run, not three. Every build gave the same hash of all answers.
+
+| Change | Query µs | Fetch µs | Ratio |
+|---|---|---|---|
+| First version (it already had tiers) | 297 | 79 | 3.8 |
+| Columns and live bits read in tight loops; filters applied in small parts | 304 | 83 | 3.7 |
+| Tie keys read in batches | 275 | 75 | 3.7 |
+| Value index for sorts ([sorting.md](sorting.md)) | 181 | 63 | 2.9 |
+| Bulk reading of the write buffer, and no tiers for it | 159 | 57 | 2.8 |
+| Conjunction sizes estimated as correlated | 159 | 54 | 2.9 |
+| Counting in a pass of its own; set sizes as lower bounds | 204 | 79 | 2.6 |
+| Cached rankings ([search-caches.md](search-caches.md)) | 144 | 64 | 2.3 |
+| One cache lookup for all leaves; the growing chunk's postings extended | 168 | 77 | 2.2 |
+| Frequencies alone for long fields | 173 | 93 | 1.9 |
+
+The last ratio is not all gain: fetch slows more than the query under memory pressure. That change was for 7.8M listings, where it took the mean from 558 to 346 µs.
+
+## Wrong guesses
+
+- **Tie keys and column loops looked like 18% of the profile, and batching them gained 3%.** The misses moved; their number did not.
+- **The cost model's constants hardly matter.** A tier document at 20 ns instead of 8, tiers at 15% of a scan instead of 50%, and independent instead of correlated terms gave 169, 161 and 171 µs against 170.
+- **Probing a phrase's candidates against cached term sets** before advancing Lucene's postings made phrases no faster (164 to 187 µs against 156 to 181). **Stopping a union's probes at the first matching clause** changed nothing either. Both were removed before they were committed.
+- **Ordering each segment's documents by category** should put a search's postings, columns and tie keys on few cache lines. Loading the listings in that order gave 218 µs against 208: all-word searches gained up to 12%, and the rest lost as much. The likely cause is that the sparse set's directory assumes spread-out documents, and falls back to binary search in a cluster. It would need a set made of runs, and merges that reorder, before it is worth another try.
+- **Small leaves were supposed to be cheap.** The 1.6M-document segment took 84 µs, three segments of 131,000 took 32, three of 30,000 or fewer took 16, and the growing chunk 28. A leaf costs 5 to 10 µs however small it is, nearly all in dependent misses and in decoding terms that it has not seen yet.
+
+## What is left
+
+A profile of the main mix has counting with filters at 26%, of which half is one cache miss a match and column; decoding on cache misses at 26%; tiers at 16%; and the competitive scan at 14%. Range bitmaps that the writer maintains would remove some of the column misses, for at most 10%; they were not built.
+
+## Facets
+
+Result pages with four facets first took 3,721 µs. A fifth of that was hashing every distinct term of every leaf, and a seventh was inverting the write buffer's keyword fields for each search. Now a plain facet counts by the leaf's own term ids and keys each term once, in id order; the buffer keeps those ids; ordinals are packed into 1 to 32 bits; and ranges are counted without branches. Together: 1,383 µs. They were not measured one by one.
+
+## Yielding
+
+Measuring the CPU time between polls of the time slice, over the expensive searches, gave a p99 of 172 µs but a p99.9 of 2.3 ms. The long steps were all one facet keying 20,000 brands at the end of a leaf. In steps of 1,024 terms the p99.9 is 0.4 ms.
+
+## Can the tests fail?
+
+The property test passed on its first run, which proved little, so we planted three bugs. It caught a sort that ignores updated documents, and a cached ranking used although the filter left too few hits. It missed a tier bound that was 10% too low, because its leaves are too small for tiers to decide a ranking. `PruningTest` was added for that, and catches it.
+
+## Placement independence
+
+OpenSearch keeps the first 50 expansions of a fuzzy term or phrase prefix on each shard, so hits depend on placement and on deleted documents. Choosing 50 for the whole cluster needs an extra round for each search, since a cached choice would miss a word that was just written. We match all expansions, and refuse `max_expansions`.
+
+Wildcards are matched directly against each term. An automaton skips terms faster, but building it can take exponential time and cannot yield.

@@ -1,0 +1,47 @@
+# Search caches
+
+## Problem
+
+The executor reads decoded postings, and decoding costs 4 to 15 ns a posting, so it needs a cache. 70% of search texts repeat, but with other filters, sorts and page sizes, and after other updates. No cached answer may be stale, and memory is limited.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Whole responses | Invalid after every update. |
+| Decoded postings, by leaf | Chosen. Terms never change in a leaf, so there is nothing to invalidate. |
+| Every match of a text, by leaf | Not built. About 700 matches for each of 100,000 texts is more memory than the postings. |
+| The best 128 to 768 matches of a text, by leaf | Chosen, for texts that recur. |
+
+A ranking ignores filters and deletions, and its key includes the term weights. A search filters it from the top, and stops at k hits. If the filter leaves too few, it offers none of them and ranks the leaf itself, so the two paths never mix. Rankings also remove the cost of ties, for one-word searches and for searches with only filters.
+
+Building a ranking costs several searches. Admitting at the second request raised the hit rate from 36 to 42% and the mean from 170 to 180 µs, so it is the fourth.
+
+## Results
+
+`kavra bench engine`, 2M listings, on an overloaded machine. Rows of one group ran at the same time.
+
+| Cache | Query µs, by round | Postings hits | Ranking hits |
+|---|---|---|---|
+| Everything, 100,000 searches a round | 170, 143, 183, 138 | 80% | 37% |
+| No rankings | 232, 164, 194, 184 | 82% | |
+| 95 MiB (stopped after two rounds) | 445, 497 | 48% | 5% |
+| 341 MiB, 20,000 searches a round | 336, 180, 175 | 80% | 30% |
+| 256 MiB | 340, 213, 187 | 73% | 27% |
+| Off | 2,150, 2,149, 1,834 | | |
+
+Rankings gain about a fifth, and a search with a text never seen before takes 153 µs, so the speed does not rest on repeated texts. It does rest on decoded postings: without them every search decodes whole lists that Lucene's scorers would skip through, and is slower than they would be. That is the price of having one executor.
+
+## Size
+
+At 7.8M listings a 1 GB cache thrashed: searches on title and description took 1,130 to 1,350 µs, nearly all of it decoding descriptions, whose scores seldom matter beside a boosted title. Long fields now keep one byte a posting and no tiers, and look lengths up when they score. A miss no longer reads a length for each posting. Those searches fell to 380 to 520 µs, and the mean from 558 to 346. The price is that a first search for one frequent term in a long field scores every match.
+
+The cache still wants about 250 bytes a listing on the benchmark's mix, which is far over the goal of 100 bytes for everything. Postings in a mapped file of our own would move that memory to the page cache, and add as much to the disk.
+
+## Structure
+
+The first cache had a hash table for each leaf. A lookup is about ten dependent cache misses, and a search repeated it for 4 keys in 7 leaves. Now one lookup returns a key's entries in all leaves, and touches them together. Measured together with the next change, it gained 2% in one round and 16% in another, which is within the noise.
+
+The growing buffer chunk cannot be cached as a whole, and decoding it for every search was a fifth of query time. Frequent terms are now kept in append-only arrays that each search extends. Phrases, patterns and ordinals are kept until the next document arrives: a comparison with OpenSearch on an index without writes showed keyword sorts and multi-valued facets up to 10 times slower than theirs, because the last chunk never froze.
+
+Eviction is CLOCK, written here rather than taken from Caffeine, because entries are removed by leaf and looked up by key across leaves, and a hit should write no shared memory. The two were not compared. Keeping its lists in `LinkedHashSet`s cost 3% of query time, so they are intrusive.
