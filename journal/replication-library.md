@@ -66,7 +66,9 @@ Idle node processes with the launcher's defaults, for each node. One run each.
 
 The main job on 3 nodes and 6 cores at 3,000 searches a second, one run each: the log's own threads took
 0.26 cores with Ratis and 0.05 with the built-in log, whose remaining work is inside the transport's 0.31
-cores (0.36 with Ratis). Median write latency was 10.4 and 6.5 ms.
+cores (0.36 with Ratis). Median write latency was 10.4 and 6.5 ms. At 6,000 searches a second, with entries
+spaced out, it was 0.31 and 0.10 cores (the latter includes checkpoint files), and 13.6 and 8.8 ms. The nodes'
+total CPU time differed by less than the noise between runs, so the main job alone would not have justified the change.
 
 ## Decision
 
