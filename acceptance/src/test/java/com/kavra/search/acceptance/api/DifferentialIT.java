@@ -1,7 +1,5 @@
 package com.kavra.search.acceptance.api;
 
-import java.util.Map;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
@@ -10,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -31,7 +31,13 @@ class DifferentialIT {
 
   /** The features whose scores differ slightly, as docs/compatibility.md explains. */
   private static final Map<String, Double> SCORE_TOLERANCES =
-      Map.of("match, custom analyzer", 0.01, "multi_match, most_fields", 0.01, "multi_match, cross_fields", 0.05);
+      Map.of(
+          "match, custom analyzer",
+          0.01,
+          "multi_match, most_fields",
+          0.01,
+          "multi_match, cross_fields",
+          0.05);
 
   /** The features that are scored by another formula, as docs/compatibility.md explains. */
   private static final Set<String> DIFFERENTLY_SCORED =
@@ -67,11 +73,16 @@ class DifferentialIT {
 
   @TestFactory
   Stream<DynamicTest> scoresAgree() throws IOException {
-    return compareEachFeature(feature -> body -> comparison.findScoreDifference(body, SCORE_TOLERANCES.getOrDefault(feature, ROUNDING_TOLERANCE)))
+    return compareEachFeature(
+            feature ->
+                body ->
+                    comparison.findScoreDifference(
+                        body, SCORE_TOLERANCES.getOrDefault(feature, ROUNDING_TOLERANCE)))
         .filter(test -> !DIFFERENTLY_SCORED.contains(test.getDisplayName()));
   }
 
-  private static Stream<DynamicTest> compareEachFeature(Function<String, Function<ObjectNode, Optional<String>>> finderByFeature) throws IOException {
+  private static Stream<DynamicTest> compareEachFeature(
+      Function<String, Function<ObjectNode, Optional<String>>> finderByFeature) throws IOException {
     return IcecatSearches.createBodies(texts).entrySet().stream()
         .map(
             feature ->
@@ -79,7 +90,9 @@ class DifferentialIT {
                     feature.getKey(),
                     () ->
                         assertNoDifference(
-                            feature.getKey(), feature.getValue(), finderByFeature.apply(feature.getKey()))));
+                            feature.getKey(),
+                            feature.getValue(),
+                            finderByFeature.apply(feature.getKey()))));
   }
 
   private static void assertNoDifference(

@@ -13,8 +13,6 @@ import tools.jackson.databind.node.ObjectNode;
 record ResultComparison(RestClient kavra, RestClient openSearch, String index) {
   private static final int PAGE_SIZE = 10_000;
 
-  
-
   private static final double SUM_TOLERANCE = 1e-12;
 
   /** Compares the count, the whole hit set, the aggregations and, if sorted, the page's content. */
@@ -68,7 +66,8 @@ record ResultComparison(RestClient kavra, RestClient openSearch, String index) {
   private RestResponse send(RestClient client, ObjectNode body) {
     ObjectNode exact = body.deepCopy().put("track_total_hits", true);
     requestExactBuckets(exact.path("aggs"));
-    if (client == openSearch && exact.at("/query/match_phrase_prefix/title") instanceof ObjectNode options) {
+    if (client == openSearch
+        && exact.at("/query/match_phrase_prefix/title") instanceof ObjectNode options) {
       // By default it keeps the first 50 expansions in segment order, which changes between runs.
       options.put("max_expansions", 1024);
     }
