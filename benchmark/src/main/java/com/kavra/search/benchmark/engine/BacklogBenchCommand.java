@@ -32,14 +32,14 @@ import picocli.CommandLine.Spec;
         "Times searches in one shard engine while new listings pile up in its write buffer."
             + " It needs about 2.5 KB of heap for each of them.")
 public final class BacklogBenchCommand implements Callable<Integer> {
-  private static final int LISTINGS_PER_SNAPSHOT = 500;
+  private static final int LISTINGS_PER_SNAPSHOT = 2_000;
   private static final int WARM_UP_SEARCH_COUNT = 30_000;
 
   /** What happens to new listings. A scan is so slow that it gets fewer searches. */
   enum Design {
-    BUFFER("buffer with postings", 30),
+    BUFFER("buffer with postings", 60),
     SCAN("plain scan", 1),
-    INDEXED("indexing not paused", 30);
+    INDEXED("indexing not paused", 60);
 
     private final String label;
     private final int searchesPerSnapshot;

@@ -153,6 +153,7 @@ final class LeafSet {
     if (leaf == growingLeaf) {
       growingLeaf = null;
     }
+    leaf.markRemoved();
     leaf.release();
     updateFrozenBytes();
   }

@@ -263,9 +263,7 @@ final class LuceneShardEngine implements ShardEngine {
 
   private void removePartition(int partitionOrdinal) {
     for (OpenLeaf leaf : List.copyOf(leaves.getLeaves())) {
-      if (leaf.hasPartition(partitionOrdinal)
-          && leaf.getPartitions().size() == 1
-          && !leaf.isMerging()) {
+      if (leaf.hasPartition(partitionOrdinal) && leaf.getPartitions().size() == 1) {
         leaves.remove(leaf);
       } else {
         leaf.removePartition(partitionOrdinal);

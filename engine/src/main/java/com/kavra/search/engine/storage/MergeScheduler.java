@@ -160,7 +160,9 @@ final class MergeScheduler {
     } else {
       mergeCount--;
     }
-    if (failure == null) {
+    if (task.isObsolete()) {
+      task.abort();
+    } else if (failure == null) {
       task.install(leaves);
     } else {
       LOGGER.error("Could not write a segment; its documents stay where they are", failure);

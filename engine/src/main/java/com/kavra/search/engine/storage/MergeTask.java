@@ -11,6 +11,7 @@ import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +48,19 @@ final class MergeTask {
     return inputLeaves.getFirst().isBuffered();
   }
 
+  /** Returns whether an input is gone, because its partition was dropped or the engine closed. */
+  boolean isObsolete() {
+    for (OpenLeaf input : inputLeaves) {
+      if (input.isRemoved()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Writes the new segment, unless nothing in the inputs is current. */
   void buildSegment() throws IOException {
-    context.checkNotClosed();
+    checkNotObsolete();
     DocumentSelection selection =
         new DocumentSelection(
             inputLeaves.stream().map(MergeTask::createInput).toList(),
@@ -60,7 +71,7 @@ final class MergeTask {
     }
     Segment segment =
         SegmentWriter.write(
-            context.workingDirectory(), selection, dictionary, context::checkNotClosed);
+            context.workingDirectory(), selection, dictionary, this::checkNotObsolete);
     changedDocuments.forEach(changed -> changed.drain(_ -> {}));
     LeafColumns columns = selection.copyColumns(context.undoLog(), LATEST);
     OpenLeaf leaf =
@@ -107,6 +118,12 @@ final class MergeTask {
     inputLeaves.forEach(OpenLeaf::release);
     if (output != null) {
       output.leaf.release();
+    }
+  }
+
+  private void checkNotObsolete() {
+    if (isObsolete()) {
+      throw new CancellationException("an input of the merge was removed");
     }
   }
 

@@ -40,6 +40,7 @@ final class OpenLeaf implements CacheScope {
 
   private @Nullable Set<PartitionId> cachedPartitions;
 
+  private volatile boolean isRemoved;
   private long frozenNanos = System.nanoTime();
 
   /** Not null while a flush or merge copies this leaf. */
@@ -148,6 +149,15 @@ final class OpenLeaf implements CacheScope {
 
   void finishMerge() {
     changedDocuments = null;
+  }
+
+  /** Returns whether the engine no longer has this leaf. Thread-safe. */
+  boolean isRemoved() {
+    return isRemoved;
+  }
+
+  void markRemoved() {
+    isRemoved = true;
   }
 
   void retain() {
