@@ -34,7 +34,7 @@ final class NodeCommandLine {
       command.add(getOptionFileArgument("dedicated-node.options"));
       command.add("-XX:ActiveProcessorCount=" + coreCount);
       if (settings.heap() != null) {
-        command.add("-Xms" + settings.heap());
+        command.addAll(List.of("-Xms" + settings.heap(), "-XX:+AlwaysPreTouch"));
       }
     } else {
       command.add(getOptionFileArgument("shared-node.options"));
