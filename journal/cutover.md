@@ -32,4 +32,28 @@ This has a deadlock that the code must exclude: if no replica has the files, all
 ## Bugs that the simulation found
 
 - A move never ended when all voters of the target were replaced after `BeginMove` had logged their names (1 random seed in 900). Leader probes now ask the hosts in the cluster map too.
+- A retry after a full disk reused the directory of the failed export, whose deletion was still running in the background, and the move never ended. Each attempt now has its own directory.
 
+The scripted crashes at every step, and the scenarios from other systems' bugs, found nothing.
+
+## Measurements
+
+`kavra bench partition` with one partition, 300 searches and 2,000 writes a second, and one manual move. All nodes and the load generator shared 8 cores and one disk, on a machine that other work also used. Each row is one run; no run gave a wrong answer. Latencies are of the whole run.
+
+| Run | Size, copies | Move | Fenced | Search p99 | Worst search near the cutover | Errors |
+|---|---|---|---|---|---|---|
+| 1. First version, to nodes that had held no data | 1.8 GB, 3 | 18 s | 74 ms | 500 ms | 1,827 ms | 76 times 429 |
+| 2. The same, moving back | 1.8 GB, 3 | 18 s | 24 ms | 49 ms | 348 ms | none |
+| 3. With both changes below, to nodes that had held no data; load average 119 on 32 cores | 2.1 GB, 3 | 30 s | 159 ms | 127 ms | 446 ms | none |
+| 4. The same code; the machine was out of page cache | 10.6 GB, 1 | about 150 s | 24 ms | 21 s | | most requests |
+| 5. The same, moving back, with memory free | 10.6 GB, 1 | 68 s | 27 ms | 26 ms | 117 ms | none |
+
+**The protocol was not what made the cutover slow.** In run 1 the fence lasted 74 ms, but searches stalled for four seconds afterwards. Run 2 separates the causes: its target had compiled search code and empty caches, and still showed 348 ms. So each replica of the target now replays the last 2,048 simple searches that its node coordinated on the hidden partition, before the fence. Run 3 had no 429 and a worst search of 446 ms in place of 1,827, on a busier machine. A node that has coordinated no search has nothing to replay. Forwarding the source's searches would cover that, and was not built.
+
+**Catching up analysed text again.** The target stored each changed document whole, although 85% of changes touch only numbers, and 21,000 changes took about 6 s in run 1. The engine now compares the old and the new source, and updates the columns in place if nothing else differs. Run 3 applied 40,000 changes in about 5 s, and run 5 applied 105,000 in about 8 s. These runs differ in more than this change, so its gain alone is not known.
+
+**Run 4 is a real limit.** The export and the download each pass 10 GB through the page cache. With under 20 GB left for all processes of the machine, the searched segments were evicted, and the writer thread waited for the disk on id lookups. The copy does not use direct I/O.
+
+**Against the hardware.** In run 5 the copy took 51 s at the default throttle of 200 MiB/s. The disk wrote 996 MB/s with `dd`, which would allow 11 s. Loading the files took about 2 s, the warm-up about 6 s, and catching up 8 s. With three copies on that one disk (runs 1 to 3) the same throttle means 630 MB/s, and write p99 rose to between 170 and 280 ms, mostly during the copy; `replication.copy_mb_per_second` should be lowered where nodes share a disk.
+
+**Still missed.** In run 5 the fence took 27 ms, but the slowest write of the two seconds around the cutover took 164 ms, and 249 ms when the target loaded the files. Neither was profiled.
