@@ -31,7 +31,7 @@ The first plan exposed every leaf as a `LeafReader`. That fell within minutes: a
 
 ## An id table in each leaf
 
-One table for the shard would find an id in one probe. It would also take about 25 bytes of heap a document, need its own versioning for snapshots and its own checkpoint file, and have every entry rewritten on the writer thread after a merge. A table in each leaf is immutable, memory-mapped, and consistent with any snapshot for free. The price is one probe for each leaf, newest first. A slot is 4 bytes, and the bits that the document number does not need hold a fingerprint, so a miss rarely reads an id. Probing all leaves is about 15% of the writer's time in the mixed workload, after batching (journal/storage-speed.md).
+One table for the shard would find an id in one probe. It would also take about 25 bytes of heap a document, need its own versioning for snapshots and its own checkpoint file, and have every entry rewritten on the writer thread after a merge. A table in each leaf is immutable, memory-mapped, and consistent with any snapshot for free. The price is one probe for each leaf, newest first. A slot is 4 bytes, and the bits that the document number does not need hold a fingerprint, so a miss rarely reads an id. Probing all leaves was a quarter of the writer's time in the mixed workload, so a batch now tries the largest leaf first and remembers where it found each id (journal/storage-speed.md).
 
 Tombstones are documents without fields, placed last in a segment. Flushes, merges, exports and checkpoints then need no second path for them, and they take no heap beyond their version.
 
