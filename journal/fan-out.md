@@ -44,3 +44,25 @@ again with a long one.
 | A read failed although all nodes were up, with 1% message loss | A claim is never sent twice to one node, so three lost messages exhausted it. A request that the node does not know is now given up after a second. |
 | One 429 in a few thousand searches on an idle cluster | A reply set "overloaded until" to its own time to clear it, and a search that had read the clock just before saw that as the future. The simulation has one thread and could not find this; the first real run did. |
 
+## Cost of a sub-request
+
+`bin/test --long SubRequestCostIT` sends 50,000 sub-requests a second to one of three nodes, each for 10 hits from a
+tiny shard. The overhead is the CPU time of all three processes, collector and compiler included, less that of the
+search tasks (3 µs each, with parsing).
+
+| Version | µs of overhead, three runs | Cores |
+|---|---|---|
+| First | 38.5, 30.1, 25.7 | 5 a node, contended |
+| CPU time sampled | 22.7, 26.2, 26.2 | The same |
+| Fewer wake-ups | 22.4, 15.8, 14.5 | The same |
+| The same code, longer warm-up | 17.1, 18.2, 15.2 | 2 a node, exclusive |
+
+The node keeps up, but the budget of 10 µs is missed. In the profile of the third row the transport thread has 29% of
+the serving node's CPU (decoding, the barrier, and a send for every few replies), completing and encoding replies 14%,
+the barrier's timer 6%, collection 8% and compilation 16%. The next step would be to hold replies for some tens of
+microseconds so that they share a system call. It was not tried, since real sub-requests take 20 times longer than
+these and arrive from many coordinators, on separate connections.
+
+In the main job, where one local shard holds the index, the code of this layer is about 3% of a node's CPU, spread
+thinly; the largest single item is the statistics lookup, at 0.6%. A local read used to set a transport timer, which
+woke an event loop for each search, and now relies on the watchdog's deadline.

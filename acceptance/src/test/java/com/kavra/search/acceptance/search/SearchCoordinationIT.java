@@ -163,7 +163,7 @@ final class SearchCoordinationIT {
   private static void createIndex(String name) {
     String body =
         """
-        {"settings": {"number_of_shards": 4},
+        {"settings": {"number_of_shards": 6},
          "mappings": {"properties": {"title": {"type": "text"}, "price": {"type": "long"}}}}""";
     cluster.getClient(0).put("/" + name, body).requireSuccess();
   }
