@@ -198,7 +198,23 @@ final class CheckersTest {
             1,
             List.of(FIRST_VERSION),
             List.of()));
-    assertViolatedCheckers("DocumentContentChecker");
+    assertViolatedCheckers("DocumentContentChecker", "CountChecker");
+  }
+
+  @Test
+  void rejectsFullPageThatOmitsHigherPrice() {
+    List<Hit> page = new ArrayList<>();
+    for (int key = Read.TOP_SEARCH_SIZE; key > KEY; key--) {
+      var command = new Command(writes.size() + 1, key, INDEX);
+      writes.add(new Write(command, createExchange(), CREATED, 1));
+      page.addFirst(new Hit(key, 1, command.applyTo(Listing.ABSENT)));
+    }
+    addTopSearch(page);
+    assertViolatedCheckers();
+
+    addWrite(UPDATE_NUMBERS, UPDATED, 2);
+    addTopSearch(page);
+    assertViolatedCheckers("FreshnessChecker");
   }
 
   @Test
@@ -233,6 +249,20 @@ final class CheckersTest {
 
   private void addSearch(Hit... hits) {
     addRead(Read.Kind.SEARCH, hits.length, List.of(hits), List.of());
+  }
+
+  private void addTopSearch(List<Hit> page) {
+    int keyCount = page.size() + 1;
+    reads.add(
+        new Read(
+            Read.Kind.TOP_SEARCH,
+            createExchange(),
+            KEY,
+            keyCount,
+            Filter.NONE,
+            keyCount,
+            page,
+            List.of()));
   }
 
   private void addCount(long count) {

@@ -9,14 +9,14 @@ import java.util.stream.IntStream;
 
 /**
  * P3, I6 and I7: totals and facet counts are exact. They equal the hits of the same response.
- * Without hits, only documents whose match a concurrent write changes may count either way.
+ * Otherwise only documents whose match a concurrent write changes may count either way.
  */
 final class CountChecker implements Checker {
   @Override
   public void check(IndexedHistory history, Consumer<String> violations) {
     for (Read read : history.getReads()) {
       List<List<Listing>> candidatesByKey =
-          read.kind().returnsHits()
+          read.kind().returnsAllMatches()
               ? read.hits().stream().map(hit -> List.of(hit.listing())).toList()
               : IntStream.range(read.fromKey(), read.toKey())
                   .mapToObj(key -> history.getTimeline(key).getPossibleListings(read.exchange()))

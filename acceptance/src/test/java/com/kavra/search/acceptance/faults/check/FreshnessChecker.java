@@ -32,6 +32,13 @@ final class FreshnessChecker implements Checker {
     }
   }
 
+  private static boolean mustBeReturned(Read read, Listing listing) {
+    boolean isPageFull =
+        !read.kind().returnsAllMatches() && read.hits().size() == Read.TOP_SEARCH_SIZE;
+    return read.filter().mustMatch(listing)
+        && (!isPageFull || listing.numberId() > read.hits().getLast().listing().numberId());
+  }
+
   private static void checkOmittedKeys(
       IndexedHistory history, Read read, Consumer<String> violations) {
     Set<Integer> returnedKeys = new HashSet<>();
@@ -41,7 +48,7 @@ final class FreshnessChecker implements Checker {
         continue;
       }
       List<Listing> listings = history.getTimeline(key).getPossibleListings(read.exchange());
-      if (listings.stream().allMatch(read.filter()::mustMatch)) {
+      if (listings.stream().allMatch(listing -> mustBeReturned(read, listing))) {
         violations.accept("%s omitted key %d, which was one of %s".formatted(read, key, listings));
       }
     }

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * A successful read of the keys from {@code fromKey} to {@code toKey}, exclusive.
  *
- * @param hits every match, if {@code kind} returns hits
+ * @param hits every match, or the first page of a {@code TOP_SEARCH}, or none for a count or facet
  * @param brandCounts the facet count of each brand, or empty if the read had no facet
  */
 public record Read(
@@ -17,16 +17,24 @@ public record Read(
     long total,
     List<Hit> hits,
     List<Long> brandCounts) {
+  public static final int TOP_SEARCH_SIZE = 10;
+
   /** The API call. */
   public enum Kind {
     GET,
     SEARCH,
     SORTED_SEARCH,
+    /** The matches with the highest prices, which lets the engine skip the others. */
+    TOP_SEARCH,
     COUNT,
     FACET;
 
     public boolean returnsHits() {
       return this != COUNT && this != FACET;
+    }
+
+    public boolean returnsAllMatches() {
+      return returnsHits() && this != TOP_SEARCH;
     }
   }
 

@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Sends reads to one node, and records those that it answers. Thread-safe. */
 record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRecorder recorder) {
+  private static final String SORT = "\"sort\":[{\"price\":\"desc\"}]";
   private static final String FACET = "\"aggs\":{\"brands\":{\"terms\":{\"field\":\"brand\"}}}";
 
   ReadClient withTimeout(Duration timeout) {
@@ -73,7 +74,11 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
       case COUNT -> client.post("/" + indexName + "/_count", "{%s}".formatted(query));
       case SEARCH -> client.post(searchPath, "{%s,%s}".formatted(query, page));
       case SORTED_SEARCH ->
-          client.post(searchPath, "{%s,%s,%s,\"sort\":[\"price\"]}".formatted(query, page, FACET));
+          client.post(searchPath, "{%s,%s,%s,%s}".formatted(query, page, FACET, SORT));
+      case TOP_SEARCH ->
+          client.post(
+              searchPath,
+              "{%s,%s,\"version\":true,\"size\":%d}".formatted(query, SORT, Read.TOP_SEARCH_SIZE));
       case FACET ->
           client.post(
               searchPath, "{%s,%s,\"size\":0,\"track_total_hits\":true}".formatted(query, FACET));
@@ -85,14 +90,14 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
       return body.required("found").asBoolean() ? List.of(parseHit(body)) : List.of();
     }
     List<Hit> hits = new ArrayList<>();
-    long previousPrice = 0;
+    long previousPrice = Long.MAX_VALUE;
     for (JsonNode hitJson : body.at("/hits/hits")) {
       Hit hit = parseHit(hitJson);
-      if (kind == Read.Kind.SORTED_SEARCH) {
+      if (kind != Read.Kind.SEARCH) {
         long price = hitJson.requiredAt("/sort/0").asLong();
         checkArgument(
             price == hit.listing().numberId(), "sort value differs from _source: %s", hitJson);
-        checkArgument(price >= previousPrice, "hit is out of order: %s", hitJson);
+        checkArgument(price <= previousPrice, "hit is out of order: %s", hitJson);
         previousPrice = price;
       }
       hits.add(hit);

@@ -204,7 +204,7 @@ public final class RecordedWorkload {
     var filter = new Filter(filterKind, random.nextInt(Listing.VARIANT_COUNT));
     if (kind == Read.Kind.GET) {
       client.read(kind, key, key + 1, Filter.NONE);
-    } else if (!kind.returnsHits() && random.nextInt(4) == 0) {
+    } else if (!kind.returnsAllMatches() && random.nextInt(3) == 0) {
       client.read(kind, 0, keySpace.getKeyCount(), filter);
     } else {
       int fromKey = key - key % SEARCH_KEY_COUNT;

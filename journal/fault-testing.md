@@ -1,0 +1,69 @@
+# Fault testing on real processes
+
+## Problem
+
+The simulation replaces Lucene, HTTP, Netty, threads and the disk, and its checkers look inside the
+replicas. The promises needed a second check that shares no code and no assumption with the
+implementation. It was written from the requirements and the REST API by an author of none of the
+cluster's code.
+
+## Checking a history
+
+| Option | Verdict |
+|---|---|
+| A general linearizability search | Not built. Reads are deliberately not linearizable: an unacknowledged write may appear and disappear. The search is also exponential in the unknown outcomes, and a round has about a thousand. |
+| Counters that only grow | Not built here, since the acceptance tests have one. It cannot tell which write was lost, or see a refused write that applied. |
+| Replay by `_version` | Chosen. Each stored value names its write, and each answer has a version, so a document's order is known without a search. A round of 200,000 writes is checked in seconds. |
+
+Trusting the server's versions is safe because they are checked too: each has one write, each write has
+one, and they agree with real time.
+
+A write with an unknown outcome is what makes a checker lenient. One unknown delete could excuse the
+document's absence for ever. So the workload ends by writing every key. That reveals the final version,
+and an unknown write is an excuse only where the versions have a gap for it.
+
+## Cutting the network
+
+Namespaces with packet filters need privileges that CI may lack. A proxy in front of each node needs
+none, but every connection comes from 127.0.0.1, so it cannot tell the senders apart. Giving each JVM its
+own `jdk.net.hosts.file` solves that: each sender reaches its peers at a loopback address of its own. The
+proxy holds bytes and delivers them late, which also tests delayed messages. It cannot drop only TCP
+acknowledgements, so real one-way packet loss was tested on separate machines.
+
+## Can the test fail?
+
+The first version passed at once, which proved little. Six bugs were put into the shipping code, each
+run on four nodes with one seed.
+
+| Bug | Violations, first workload, 13 faults | With read-back clients, 26 faults |
+|---|---|---|
+| Lose writes made during a move's copy | 5,655 | not run |
+| Forget the seal in a move | 2,388 | not run |
+| Report an unknown outcome as refused | 679 | not run |
+| Skip the read barrier | **1**, in 9,398 reads | 87 |
+| Search a fenced partition | **0** | 1 |
+| Acknowledge before quorum-applied | **0** | **0** |
+
+The wrong guess was that steady readers on a cut-off node would see stale data constantly. The likely
+reason that they do not: a search needs every shard, so they spend the fault blocked on one that the
+node lacks. Each node now has a client that reads its own write back at once, with a 100 ms timeout.
+
+The last bug is still missed. It needs a follower that has stored an entry and not applied it, at the
+moment when a barrier avoids the leader. The simulation catches it, so both tests are needed.
+
+Three more blind spots came from reading the logs and the workload, not from failures:
+
+- The recorded documents were too small to fill a buffer chunk. Large unrecorded documents now cause
+  flushes and merges.
+- Five of eight inverted bytes in one run landed in the files of imports, and none in a log. The kind of
+  file is now drawn first.
+- Every page had room for all matches, so no search could end early. A top-10 search by price was added.
+
+Two runs ended through errors of the test, and were repeated with the same seed. One did not expect a
+node to close its HTTP port for two seconds while it changes its identity. In the other, a restarted
+node's port was taken, on a machine whose ephemeral range starts at 16384.
+
+## Results
+
+The current figures are in [docs/guarantees.md](../docs/guarantees.md). The first series, at fab28f4, had
+942 faults on nine clusters of 3 to 6 nodes and no violation.
