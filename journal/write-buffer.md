@@ -34,7 +34,7 @@ New tokens go to an unindexed tail, which searches scan. At 512 tokens a field's
 | 2M | 33 / 241 | 1.25 / 12.3 | 0.56 / 2.5 | 0.46 / 2.1 | stopped at 1.5M (0.65 / 5.1) |
 | 3M | 70 / 531 | 1.46 / 13.5 | 0.60 / 2.8 | 0.65 / 3.4 | |
 
-The scan's points have 250 searches each, so its p99 is rough. Its first row has the same empty buffer as the others, and shows how much the machine's load moved the figures. Up to 1M, where both were measured cleanly, a search over the backlog cost the same as one over the same documents in segments. The columns come from different commits, and the searcher got faster between them: compare each with its own first row.
+The scan's points have 250 searches each, so its p99 is rough. Its first row has the same empty buffer as the others but was timed later, on a busier machine, so its other rows may be up to three times too high as well. Up to 1M, where both were measured cleanly, a search over the backlog cost the same as one over the same documents in segments. The columns come from different commits, and the searcher got faster between them: compare each with its own first row.
 
 Doubling was the first design, on the guess that the number of chunks was what mattered. It was not. The searcher caches decoded postings for leaves that no longer change, and decoded the growing chunk again for every search, so a growing chunk of 512,000 documents cost more than 25 frozen ones. Sizing chunks by the square root of the backlog balanced the two costs. Later the searcher learned to extend its cached postings as a chunk grows, and bulk loads wanted larger chunks as well, so one rule replaced the formula: four times the normal size whenever another chunk waits for its flush.
 
