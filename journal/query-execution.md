@@ -32,7 +32,7 @@ That is about 8,000 lines, or 70 µs, with every term cached. We measure 138.
 
 ## What each change gained
 
-`kavra bench engine`, 2M listings, third round of 60,000 searches. The machine was shared and overloaded, and one build varied by 40% between runs. So the builds of a comparison ran at the same time, and fetch time, which none of them changes, is the control. Each row is one run, not three. Every build gave the same hash of all answers.
+`kavra bench engine`, 2M listings, third round of 60,000 searches. The machine was shared and overloaded, and one build varied by 40% between runs. So the builds of a comparison ran at the same time, and fetch time, which none of them changes, is the control. Each row is one run, not three, and the rows come from four such groups. Every build gave the same hash of all answers.
 
 | Change | Query µs | Fetch µs | Ratio |
 |---|---|---|---|
@@ -48,6 +48,8 @@ That is about 8,000 lines, or 70 µs, with every term cached. We measure 138.
 | Frequencies alone for long fields | 173 | 93 | 1.9 |
 
 The last ratio is not all gain: fetch slows more than the query under memory pressure. That change was for 7.8M listings, where it took the mean from 558 to 346 µs.
+
+The first and the final version, run side by side three times (second round of 30,000 searches): 346 against 175 µs, 358 against 161, and 294 against 129. At 7.8M listings the final version takes 286 µs with all the cache that it wants, and fetch another 97, so the goal of 200 is missed.
 
 ## Wrong guesses
 

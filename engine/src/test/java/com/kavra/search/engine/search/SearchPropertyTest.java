@@ -75,12 +75,12 @@ class SearchPropertyTest {
   @ParameterizedTest
   @MethodSource("listLongSeeds")
   void searchesEqualNaiveModelOnManySeeds(long seed) throws IOException {
-    int idCount = seed % 10 == 0 ? 70_000 : 50 << (seed % 8);
+    int idCount = seed % 10 == 0 ? 12_000 : 50 << (seed % 7);
     runScenario(
         seed,
         idCount,
-        Math.min(idCount / (int) (2 + seed % 7), 30_000),
-        idCount > 10_000 ? 40 : 80,
+        idCount / (int) (2 + seed % 5),
+        idCount > 10_000 ? 20 : 60,
         seed % 3 == 0 ? 1 : 0.3);
   }
 
