@@ -42,6 +42,7 @@ again with a long one.
 |---|---|
 | One replica of three was never chosen | Ties were broken by a counter that advanced in step with the number of shards. It is now hashed. |
 | A read failed although all nodes were up, with 1% message loss | A claim is never sent twice to one node, so three lost messages exhausted it. A request that the node does not know is now given up after a second. |
+| The simulation, with duplicated messages, fetched the wrong documents | A late copy of a query pinned newer snapshots under the same id. The fetch now names the execution whose hits it holds. |
 | One 429 in a few thousand searches on an idle cluster | A reply set "overloaded until" to its own time to clear it, and a search that had read the clock just before saw that as the future. The simulation has one thread and could not find this; the first real run did. |
 
 ## Cost of a sub-request
