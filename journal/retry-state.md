@@ -31,6 +31,7 @@ The price: a drained shard must outlive its last partition by the write timeout.
 - **The session id is the log index of `OpenSession`.** A random id chosen by the coordinator would let a delayed `OpenSession` reopen an expired session with an empty history, and a delayed batch would then apply again. With the index, a duplicate only opens a session that nobody uses.
 - **A batch is dissolved when all its attempts were refused.** In the first sketch a batch stayed a batch until its timeout. It holds writes of several requests with different deadlines, so the first one to expire had to be called unknown while the batch went on, although nothing had reached a log. Now a write is either queued and certainly not applied (503), or in a batch and possibly applied (unknown).
 - **The order of bulk items needs no sequence numbers.** Holding back the second write to an id until the first is answered would cost one log round for each repeat of a hot id. Instead all writes of a chunk to one id stay in one list, which is never split between batches, and one log entry redirects either all of them or none.
+- **A coordinator replaces a session that was idle for five minutes.** The simulation, with a session timeout of 4 s, produced an unknown outcome on a healthy cluster: the first attempt met a leadership transfer, and the second an expired session, which says nothing about the first.
 - **A refusal before the append is final only if the transport delivers a message at most once.** A duplicate that reached the same node after it had become the leader would apply a write that was reported as 503. The transport guarantees this, and the only duplicates are the coordinator's own attempts, which it counts.
 
 `WriteApplierTest` and `MoveApplierTest` cover the state machine's side.

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.write;
 
 import com.kavra.search.cluster.shard.LeaderDirectory;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
+import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
@@ -42,6 +43,13 @@ final class ShardChannel {
   /** A paused leader never answers, so after this long the replicas are asked for a new one. */
   private static final long STALL_THRESHOLD_NANOS = Duration.ofMillis(500).toNanos();
 
+  /**
+   * Half of the default time after which a shard ends an idle session. A batch that meets both an
+   * expired session and a leader change would have an unknown outcome.
+   */
+  private static final long MAX_SESSION_IDLE_NANOS =
+      ShardSettings.DEFAULT.sessionIdleTimeout().dividedBy(2).toNanos();
+
   private static final long NO_SESSION = -1;
 
   private final ShardId shardId;
@@ -54,6 +62,7 @@ final class ShardChannel {
   private final ShardLocation location;
   private long sessionId = NO_SESSION;
   private long nextSequenceNumber;
+  private long lastSessionUseNanos;
   private long lastProbeNanos;
   private boolean isOpeningSession;
   private boolean isFlushScheduled;
@@ -102,7 +111,8 @@ final class ShardChannel {
     Leader leader = leaderDirectory.findCachedLeader(shardId);
     if (leader == null) {
       probeLeader();
-    } else if (sessionId == NO_SESSION) {
+    } else if (sessionId == NO_SESSION
+        || executor.getMonotonicNanos() - lastSessionUseNanos > MAX_SESSION_IDLE_NANOS) {
       openSession();
     } else {
       while (!queue.isEmpty()) {
@@ -128,6 +138,7 @@ final class ShardChannel {
     OutstandingBatch batch =
         new OutstandingBatch(sessionId, sequenceNumber, lowWatermark, groups, batchBytes);
     outstanding.put(sequenceNumber, batch);
+    lastSessionUseNanos = executor.getMonotonicNanos();
     return batch;
   }
 
@@ -216,6 +227,7 @@ final class ShardChannel {
                   isOpeningSession = false;
                   if (failure == null) {
                     sessionId = opened.sessionId();
+                    lastSessionUseNanos = executor.getMonotonicNanos();
                     flushQueue();
                   }
                 },
