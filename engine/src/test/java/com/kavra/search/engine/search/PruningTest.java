@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * turns pruning off.
  */
 class PruningTest {
-  private static final String CONSTANT_KEY = "{\"none\": {\"unmapped_type\": \"long\"}}";
+  static final String CONSTANT_KEY = "{\"none\": {\"unmapped_type\": \"long\"}}";
 
   @TempDir private Path directory;
 
