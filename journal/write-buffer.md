@@ -42,15 +42,18 @@ Doubling was the first design, on the guess that the number of chunks was what m
 
 One node on 5 cores with 5M listings, 1,500 searches and 3,000 updates a second from `kavra bench`. The backlog was made by title changes, so the corpus kept its size. Every read-after-write probe and answer check passed in every phase.
 
-| Phase | Simple search p50 / p99, ms | Write p99, ms | CPU a search with its updates, µs |
-|---|---|---|---|
-| Empty buffer | 1.0 / 4.2 | 24 | 861 |
-| 3.2M documents buffered (6.6 GB) | 1.3 / 15.4 | 27 | 1,205 |
-| The 50 s in which the backlog drained | 1.5 / 709, and 1.9% got 429 | 301 | 2,447 |
+| Phase | Heap | Simple search p50 / p99, ms | Write p99, ms | CPU a search with its updates, µs |
+|---|---|---|---|---|
+| Empty buffer | growing | 1.0 / 4.2 | 24 | 861 |
+| 3.2M documents buffered (6.6 GB) | growing | 1.3 / 15.4 | 27 | 1,205 |
+| The 50 s in which the backlog drained | growing | 1.5 / 709, and 1.9% got 429 | 301 | 2,447 |
+| Empty buffer | fixed | 1.0 / 5.8 | 22 | 818 |
+| 3.2M documents buffered | fixed | 1.0 / 17.8 | 9 | 1,048 |
+| The 50 s in which the backlog drained | fixed | 1.4 / 19.8 | 24 | 1,912 |
 
-With the full buffer, p99 is within 50 ms but 3.7 times its value with an empty one, against a goal of 1.5. The CPU is 1.4 times.
+The first drain stalled: its 5-second windows had a p99 of 19, 22, 140, 1,098, 20, 21, 65 and then 5 ms. Collections took 3.7 s in the whole run, so they were not the stall. The heap had started at 12 GB and grown past 16 GB with `-XX:+AlwaysPreTouch`, which touches every added page while allocation waits. With the heap fixed at 21 GB and the same code, the worst window was 40 ms. That is one run, on a machine that was also quieter, so it supports the explanation without proving it. The launcher now uses that option only with a fixed heap.
 
-Draining missed the limit. Its 5-second windows had a p99 of 19, 22, 140, 1,098, 20, 21, 65 and then 5 ms. Collections took 3.7 s in the whole run, so they were not the stall. The heap had started at 12 GB and grown past 16 GB with `-XX:+AlwaysPreTouch`, which touches every added page while allocation waits, and that option is now used only with a fixed heap. A new version of the term statistics was also built during the run. Neither cause was confirmed.
+With the full buffer, p99 is within 50 ms but 3.1 to 3.7 times its value with an empty one, against a goal of 1.5. The median hardly moves and the CPU is 1.3 to 1.4 times. The tail was not profiled; a guess is the first decoding of frequent terms in 25 new chunks.
 
 An earlier run at 2,000 searches a second, while the machine was short of memory, gave a p99 of 181 ms with an empty buffer, 27 ms with the full one, and 299 ms while it drained.
 
