@@ -27,6 +27,21 @@ Where a case inside the subset matched a message, the message was changed. Four 
 wording alone: they expect advice to use scroll or a script, which would be wrong here, a spelling
 suggestion, or the text of a JSON library's exception.
 
+## Features that were slower than OpenSearch
+
+Mean µs for one request on 194,060 documents. The first run used a slower client, which adds about
+200 µs to both systems.
+
+| Feature | First run | OpenSearch | After the fix | Cause |
+|---|---|---|---|---|
+| Sort with a unique keyword as tie-break | 6,444 | 2,321 | 381 | The growing buffer chunk was inverted again for each search |
+| `value_count` on a multi-valued keyword | 16,984 | 2,773 | 874 | The same |
+| `range` on a number, alone | 4,228 | 1,884 | 748 | Under a constant score, the filter ran after ranking. The first fix, a ranking cache, changed nothing, since each search has a new bound |
+| `GET /_mapping` | 2,096 | 514 | 358 | Refreshes of the cluster map were spaced 2 ms apart to protect the controller |
+
+The run that confirmed the `range` fix used an OpenSearch that had just restarted and was 2 to 4 times
+slower than before, so its figures were discarded and the earlier ones kept.
+
 ## Wrong guesses
 
 - **OpenSearch with one shard was assumed to give exact `terms` counts.** Version 3.5 reported a
