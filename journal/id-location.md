@@ -19,6 +19,18 @@ The chosen rule needs no lock and no extra state. A sealed partition's ids never
 
 The planner keeps a slot's generations on one shard, so the walk happens inside one log entry. Probing each sealed partition in turn would still cost one hash lookup for each generation. Because an id is in at most one partition, the order of the probes does not matter: the engine has one id table for the shard, and `findPartition` answers in one lookup. Only a new id walks the chain, and that reads the partition table, not the id table. An index that has never rolled over skips the lookup.
 
+## Measurements
+
+The same 500,000 listings in three single-node clusters, each sharing 4 cores with the load generator. Server CPU for one operation, at 2,000 searches or 100,000 price updates a second, in three alternating rounds of 5 s:
+
+| Generations | Partitions a generation | Search, µs | Price update, µs |
+|---|---|---|---|
+| 1 | 256 | 538, 343, 469 | 11, 11, 10 |
+| 8 | 256 | 433, 464, 461 | 9, 8, 8 |
+| 1 | 4 | 410, 331, 402 | 8, 7, 7 |
+
+By medians, 8 generations cost 0.98 and 0.73 times one generation, within the target of 1.2. But 256 partitions cost 1.17 and 1.57 times 4 partitions, against a target of 1.1. The cause was not found. The first row is suspect, since the second has eight times its partitions and is cheaper, and an earlier round of the same clusters gave 415, 449 and 416 µs a search and 9, 9 and 8 µs an update. Each cluster was loaded once, so a difference in segment layout would show in every round. Against the second row, 256 partitions cost about 1.15 times 4.
+
 ## Left out
 
 A filter over a sealed partition's ids, cached at coordinators, would let a write skip a generation on another shard. It was not built: generations of a slot are apart only between the moves that carry them to a new shard.

@@ -54,3 +54,33 @@ The median gain is 10 µs, but it is within the noise of background merges. The 
 
 **Six full entries in flight.** With two, a bulk load left a third of the cores idle, because sending, syncing and applying did not overlap.
 
+## The price target
+
+Three nodes on 12 cores, 2M listings, three copies, bulks of 100, 7 s a step. A bulk load of another cluster used the same disk during both series.
+
+| Offered a second | One shard, Ratis: accepted, p50 / p99 in ms | Two shards on the same nodes, built-in log |
+|---|---|---|
+| 300,000 | 302,000, 15 / 57 | |
+| 400,000 | 396,000, 37 / 261 | 392,000, 11 / 100 |
+| 500,000 | 498,000, 313 / 705 | 500,000, 12 / 59; 499,000, 11 / 43; 497,000, 12 / 71 |
+| 600,000 and 650,000 | 586,000, saturated | 646,000, 26 / 295 |
+| 800,000 | | 796,000, 60 / 185 |
+
+One shard saturates its writer threads near 500,000 a second with more than half of the cores idle. A second shard gives each node a second writer and reaches the rate, but p99 was within 50 ms in one run of three. The planner does not choose this, because a second shard makes every search dearer. At 300,000 a second, p99 is about 20 ms in most seconds and about 200 ms in one of ten. That is roughly the period of checkpoints, but the cause was not confirmed.
+
+Single-document requests in the mix of the main job, on the two shards: 40,000 a second with p99 23 ms, 60,000 with 160 ms, and saturation near 87,000.
+
+## Overload
+
+The first limit was 32 MB of pending writes on each node. It bounds memory, but at three times peak the queue was seconds long, and with 1,024 connections the clients ran out before any 429. Admission now also refuses when more than 128 requests are pending and they have taken over 250 ms for a second. A bulk request is refused before it is parsed. The two changes were measured only together.
+
+Two runs at 1.5 and 2 million price updates a second are not reported: the load generator fell 4 to 8 s behind, so their rates mean little. The mix of the main job has a lower peak and can be overloaded. Three nodes with 2 GB heaps on 6 cores, 1M listings, 10 s a step:
+
+| Offered a second | Accepted | p50 / p99, ms |
+|---|---|---|
+| 75,000, the highest step that held p99 within 50 ms | 75,000 | 10 / 43 |
+| 75,000, just before the overload | 74,000 | 13 / 118 |
+| 240,000 | 128,000; 140,000; 179,000 | 381 / 819; 399 / 774; 309 / 500 |
+| 75,000, afterwards | 76,000 | 14 / 79; p99 25 in the first second |
+
+The excess got 429 and nothing else, no node ran out of memory, and no leader changed. The indexing backlog grew in two of the three steps, so the accepted rate would fall once the write buffer is full; that state was not reached. The benchmark pauses between steps, so the recovery time is not measured exactly.
