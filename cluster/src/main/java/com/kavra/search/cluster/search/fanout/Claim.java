@@ -98,6 +98,11 @@ final class Claim {
     return !failedPeers.contains(peer);
   }
 
+  /** Returns whether no replica has failed this claim yet, and it has more than one. */
+  boolean isFirstOfSeveralAttempts() {
+    return failedPeers.isEmpty() && replicas.size() > 1;
+  }
+
   void recordFailure(PeerState peer) {
     failedPeers.add(peer);
   }

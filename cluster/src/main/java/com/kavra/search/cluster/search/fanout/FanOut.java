@@ -33,6 +33,8 @@ final class FanOut<Q, R> {
   /** Bounds the work of following redirects that are out of date on both sides. */
   private static final int MAX_REDIRECT_COUNT = 64;
 
+  static final int MIN_SHARDS_FOR_OVERLOAD_RETRY = 8;
+
   private final ReadDispatcher dispatcher;
   private final ReadScope scope;
   private final ReadPlan plan;
@@ -200,8 +202,7 @@ final class FanOut<Q, R> {
     } else if (response.status() == ReadResponse.Status.STALE_SCHEMA) {
       throw new StaleSchemaException(plan.index());
     } else if (overloaded) {
-      // A rejected hedge leaves the original request; otherwise retrying would add to the overload.
-      if (requestClaims.stream().anyMatch(claim -> claim.getOutstandingRequests().isEmpty())) {
+      if (!requestClaims.stream().allMatch(this::survivesRejection)) {
         throw createOverloadedException();
       }
       requestClaims.forEach(claim -> claim.recordFailure(request.getPeer()));
@@ -227,6 +228,16 @@ final class FanOut<Q, R> {
       replies.add(new NodeReply<>(request, body));
     }
     return abandoned;
+  }
+
+  /**
+   * A rejected hedge leaves the original request. Otherwise a retry would add to the overload, so
+   * only a wide read makes one: failing would waste the work of all its other shards, and among many
+   * nodes one is often overloaded alone.
+   */
+  private boolean survivesRejection(Claim claim) {
+    return !claim.getOutstandingRequests().isEmpty()
+        || (plan.routes().size() >= MIN_SHARDS_FOR_OVERLOAD_RETRY && claim.isFirstOfSeveralAttempts());
   }
 
   /** Leaves the claims to another replica, or throws if every replica would fail alike. */

@@ -157,6 +157,28 @@ class FanOutTest {
   }
 
   @Test
+  void wideReadAsksOneMoreReplicaAfterARejection() {
+    cluster.startRollover().forEach(Runnable::run);
+    for (int i = 0; i < FanOut.MIN_SHARDS_FOR_OVERLOAD_RETRY; i++) {
+      PartitionId partition = new PartitionId(i / ReadCluster.SLOT_COUNT, i % ReadCluster.SLOT_COUNT);
+      cluster.startMove(partition, cluster.addShard(3)).forEach(Runnable::run);
+    }
+    coordinator.refreshMap();
+
+    for (ReadNode node : cluster.nodes.subList(3, 6)) {
+      node.overloaded = true;
+      for (int i = 0; i < 5; i++) {
+        readAndCheck(coordinator);
+      }
+      node.overloaded = false;
+      cluster.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    cluster.nodes.subList(3, 6).forEach(node -> node.overloaded = true);
+    assertThat(waitForFailure(coordinator.read(1, TIMEOUT))).isEqualTo(ErrorType.BUSY);
+  }
+
+  @Test
   void rejectsBeforeTheFanOutOnceAllReplicasAreKnownToBeOverloaded() {
     cluster.nodes.subList(3, 6).forEach(node -> node.overloaded = true);
     List<CompletableFuture<?>> reads = new ArrayList<>();

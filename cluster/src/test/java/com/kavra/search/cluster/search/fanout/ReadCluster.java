@@ -63,19 +63,22 @@ final class ReadCluster {
           new MapChange.PutNode(new NodeInfo(id, name, "", name, 0, 0, NodeState.ACTIVE, true)));
     }
     for (int firstNode : new int[] {0, 0, 3, 2}) {
-      ShardId shardId = new ShardId(shards.size());
-      List<NodeId> voters = ids.subList(firstNode, firstNode + 3);
-      shards.add(new FakeShard(new ShardLocation(shardId, voters), index.schema()));
-      GroupMembership members = GroupMembership.create(voters);
-      changeMap(
-          new MapChange.PutShard(
-              new ShardInfo(shardId, INDEX_ID, ShardState.ACTIVE, members, voters)));
+      addShard(firstNode);
     }
     startRollover().forEach(Runnable::run);
     ids.forEach(id -> nodes.add(new ReadNode(this, id)));
     for (ReadNode node : nodes) {
       ids.forEach(id -> node.transport.setAddress(id, SimulatedNetwork.getAddress(id.toString())));
     }
+  }
+
+  /** Adds an empty shard on three consecutive nodes. */
+  FakeShard addShard(int firstNode) {
+    ShardId shardId = new ShardId(shards.size());
+    List<NodeId> voters = IntStream.range(firstNode, firstNode + 3).mapToObj(NodeId::new).toList();
+    shards.add(new FakeShard(new ShardLocation(shardId, voters), map.getIndex(INDEX_ID).schema()));
+    changeMap(new MapChange.PutShard(new ShardInfo(shardId, INDEX_ID, ShardState.ACTIVE, GroupMembership.create(voters), voters)));
+    return shards.getLast();
   }
 
   /** Returns the shard that takes writes for {@code partition}, or null during a cutover. */
