@@ -232,12 +232,13 @@ final class FanOut<Q, R> {
 
   /**
    * A rejected hedge leaves the original request. Otherwise a retry would add to the overload, so
-   * only a wide read makes one: failing would waste the work of all its other shards, and among many
-   * nodes one is often overloaded alone.
+   * only a wide read makes one: failing would waste the work of all its other shards, and among
+   * many nodes one is often overloaded alone.
    */
   private boolean survivesRejection(Claim claim) {
     return !claim.getOutstandingRequests().isEmpty()
-        || (plan.routes().size() >= MIN_SHARDS_FOR_OVERLOAD_RETRY && claim.isFirstOfSeveralAttempts());
+        || (plan.routes().size() >= MIN_SHARDS_FOR_OVERLOAD_RETRY
+            && claim.isFirstOfSeveralAttempts());
   }
 
   /** Leaves the claims to another replica, or throws if every replica would fail alike. */

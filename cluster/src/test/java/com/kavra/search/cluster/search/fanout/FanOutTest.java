@@ -160,7 +160,8 @@ class FanOutTest {
   void wideReadAsksOneMoreReplicaAfterARejection() {
     cluster.startRollover().forEach(Runnable::run);
     for (int i = 0; i < FanOut.MIN_SHARDS_FOR_OVERLOAD_RETRY; i++) {
-      PartitionId partition = new PartitionId(i / ReadCluster.SLOT_COUNT, i % ReadCluster.SLOT_COUNT);
+      PartitionId partition =
+          new PartitionId(i / ReadCluster.SLOT_COUNT, i % ReadCluster.SLOT_COUNT);
       cluster.startMove(partition, cluster.addShard(3)).forEach(Runnable::run);
     }
     coordinator.refreshMap();

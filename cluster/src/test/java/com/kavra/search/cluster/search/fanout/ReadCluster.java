@@ -77,7 +77,10 @@ final class ReadCluster {
     ShardId shardId = new ShardId(shards.size());
     List<NodeId> voters = IntStream.range(firstNode, firstNode + 3).mapToObj(NodeId::new).toList();
     shards.add(new FakeShard(new ShardLocation(shardId, voters), map.getIndex(INDEX_ID).schema()));
-    changeMap(new MapChange.PutShard(new ShardInfo(shardId, INDEX_ID, ShardState.ACTIVE, GroupMembership.create(voters), voters)));
+    changeMap(
+        new MapChange.PutShard(
+            new ShardInfo(
+                shardId, INDEX_ID, ShardState.ACTIVE, GroupMembership.create(voters), voters)));
     return shards.getLast();
   }
 
