@@ -35,3 +35,12 @@ Probes were expected to make false hedges rare enough to need no limit. With 160
 round trip took several ticks, half of all sub-requests were hedged, and the extra load made that worse. The tick
 now follows the median reply time; [scale-bottlenecks.md](scale-bottlenecks.md) has the figures.
 
+## Result
+
+On six nodes with two shards, at 1,000 searches a second on contended cores, pausing four nodes in turn gave a p99 of
+50, 48, 30 and 28 ms over the next 5 s, against 28 ms before, and no failed search. On three nodes, where only the read
+barrier involves a peer, docs/distributed-search.md has the figures: five of six faults met 50 ms.
+
+Killing the nodes in turn missed by far (162 and 885 ms). Each kill came seconds after the previous node's restart, so a JVM
+that had compiled nothing received half the traffic, and once also the leadership. With a warm-up before each kill the same
+faults gave 27 to 49 ms. Hedging cannot help there, because the cold node is the coordinator.
