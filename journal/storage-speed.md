@@ -36,7 +36,9 @@ On 3 nodes with 12 cores and 2M listings (`kavra bench small --variant updates-a
 | 4. Analysis on a second thread in large batches | At most 139,000 updates/s, on 7.5 cores. Load 25,600/s. | At most 173,000, on 11.2 cores. Load 30,100/s. |
 | 5. A heap that never shrinks, touched at start, with tenuring after one collection | Longest pause 198 ms | 24 ms |
 | 6. Six full log entries in flight instead of two | Load 30,100/s, with a quarter of the cores idle | 38,000/s. The log library changed between these runs too. |
-| 7. Larger chunks and no merges while a flush is behind; one probe sequence for a batch, largest leaf first | Load 38,000/s; merges 2.2 of each node's 3.6 busy cores | Not yet measured. |
+| 7. Larger chunks and no merges while a flush is behind; one probe sequence for a batch, largest leaf first | Load 38,000/s; merges 2.2 of each node's 3.6 busy cores | 43,000/s. CPU for the load fell from 521 s to 408 s, partly because merges are left for afterwards. |
+
+After step 7, price and stock updates alone held 160,000 a second with a p99 of 16 ms. They kept pace with 500,000 a second for 12 s on 4.6 cores, but with a p99 of 193 ms. The benchmark bursts to 1.5 times its rate, which is probably more than one writer thread applies.
 
 Step 4 moves only the work that no outcome depends on. The writer still merges the patch and parses the result, 29% of its time, because a failure must be known before anything changes. Doing that ahead on another thread, and checking the version afterwards, is the next step for updates alone. It would not help the main job, where the writer should be only a third busy.
 
