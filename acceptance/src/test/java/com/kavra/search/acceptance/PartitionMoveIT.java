@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.cli.client.RestResponse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +56,52 @@ final class PartitionMoveIT {
     }
   }
 
+  @Test
+  void changeThatIsTooLargeForALogEntryAbortsTheMove(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(directory, 2, Map.of("replication.copy_mb_per_second", "1"))) {
+      RestClient client = cluster.getClient(0);
+      client
+          .put(
+              "/listings",
+              """
+          {"settings": {"number_of_shards": 2, "number_of_replicas": 0, "partitions_per_generation": 1},
+           "mappings": {"dynamic": false}}
+          """)
+          .requireSuccess();
+      cluster.waitUntilGreen();
+      // The throttle makes the copy of this document take several seconds.
+      client.put("/listings/_doc/copied", createRandomDocument(8_000_000)).requireSuccess();
+      String ownerPath = "/indices/0/generations/0/shards_by_slot/0";
+      int source = client.get("/_kavra/cluster").requireSuccess().at(ownerPath).asInt();
+      client
+          .post(
+              "/_kavra/listings/move",
+              "{\"generation\":0,\"slot\":0,\"target_shard\":%d}".formatted(1 - source))
+          .requireSuccess();
+      await()
+          .until(
+              () ->
+                  client.get("/_kavra/moves").requireSuccess().at("/moves/0/copied_bytes").asLong(0)
+                      > 0);
+
+      client.put("/listings/_doc/changed", createRandomDocument(15_000_000)).requireSuccess();
+
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> client.get("/_kavra/moves").requireSuccess().get("moves").isEmpty());
+      assertThat(client.get("/_kavra/cluster").requireSuccess().at(ownerPath).asInt())
+          .isEqualTo(source);
+      assertThat(client.get("/listings/_count").requireSuccess().get("count").asInt()).isEqualTo(2);
+    }
+  }
+
+  private static String createRandomDocument(int characterCount) {
+    byte[] content = new byte[characterCount / 4 * 3];
+    new Random(characterCount).nextBytes(content);
+    return "{\"content\":\"" + Base64.getEncoder().encodeToString(content) + "\"}";
+  }
+
   private static void createIndex(RestClient client) {
     client
         .put(
@@ -79,21 +130,11 @@ final class PartitionMoveIT {
   private static void moveWhileCounting(List<RestClient> clients, int slot) {
     RestClient client = clients.getFirst();
     String ownerPath = "/indices/0/generations/0/shards_by_slot/" + slot;
-    JsonNode status = client.get("/_kavra/cluster").requireSuccess();
     int target =
-        status
-            .at("/indices/0/shards")
-            .valueStream()
-            .mapToInt(shard -> shard.get("id").asInt())
-            .filter(id -> id != status.at(ownerPath).asInt())
-            .findFirst()
-            .orElseThrow();
-
-    client
-        .post(
-            "/_kavra/listings/move",
-            "{\"generation\":0,\"slot\":%d,\"target_shard\":%d}".formatted(slot, target))
-        .requireSuccess();
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .until(() -> tryStartMove(client, slot, ownerPath), OptionalInt::isPresent)
+            .getAsInt();
 
     await()
         .pollInterval(Duration.ofMillis(1))
@@ -109,5 +150,24 @@ final class PartitionMoveIT {
               }
               return client.get("/_kavra/cluster").requireSuccess().at(ownerPath).asInt() == target;
             });
+  }
+
+  /** Returns the target, or nothing if the planner is moving the partition or has just moved it. */
+  private static OptionalInt tryStartMove(RestClient client, int slot, String ownerPath) {
+    JsonNode status = client.get("/_kavra/cluster").requireSuccess();
+    int target =
+        status
+            .at("/indices/0/shards")
+            .valueStream()
+            .mapToInt(shard -> shard.get("id").asInt())
+            .filter(id -> id != status.at(ownerPath).asInt())
+            .findFirst()
+            .orElseThrow();
+    RestResponse response =
+        client.post(
+            "/_kavra/listings/move",
+            "{\"generation\":0,\"slot\":%d,\"target_shard\":%d}".formatted(slot, target));
+    assertThat(response.status()).as(response.body()).isIn(200, 400, 409);
+    return response.isSuccess() ? OptionalInt.of(target) : OptionalInt.empty();
   }
 }

@@ -23,6 +23,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.ReplicatedGroup;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,9 @@ final class MoveDriver {
 
   /** The first searches of a smaller partition are cheap enough without a warm-up. */
   private static final long WARM_UP_THRESHOLD_BYTES = 64 << 20;
+
+  /** A larger change may not fit a log entry. The next move carries that document in its export. */
+  private static final int MAX_CHANGE_RECORD_BYTES = ReplicatedGroup.MAX_COMMAND_BYTES / 2;
 
   private final ShardReplica source;
   private final MoveContext context;
@@ -208,7 +212,14 @@ final class MoveDriver {
         endSequenceNumber);
     ChangeBatch changes = collectChanges(state, endSequenceNumber);
     boolean isCaughtUp = changes.endSequenceNumber() == endSequenceNumber;
-    if (isCaughtUp && isFenceQuorumApplied) {
+    if (changes.encodedStates().length > MAX_CHANGE_RECORD_BYTES) {
+      LOG.warn(
+          "Aborting move {}: a document that changed during it exceeds {} bytes",
+          move,
+          MAX_CHANGE_RECORD_BYTES);
+      continueAfter(
+          source.appendCommand(new ShardCommand.RequestAbort(move)), _ -> chooseStep(state));
+    } else if (isCaughtUp && isFenceQuorumApplied) {
       sendToTarget(new ShardCommand.Activate(move, changes, getPartitionState().nextGeneration()));
     } else if (isCaughtUp && wasCaughtUp) {
       fencePartition(state);
