@@ -69,12 +69,38 @@ A graceful shutdown now writes checkpoints, for up to 10 s. A crash still replay
 128 moves of 2 KB took 36 s on a busy machine, two at a time. The limit of two protects searches from
 exports and merges, which small shards do not have, so it is 16 while every shard is under 16 MB.
 
+## 7. Rejected searches at 160 nodes
+
+In `stand-in` on 48 machines, 12% of simple searches got 429, although in the steady phase at 160 nodes
+the processes used under half the cores. A coordinator failed a search at the first rejected sub-request,
+because on three nodes a retry only adds to the overload. With 56 shards it throws away 55 others, and
+some node is nearly always behind. A search over 8 or more shards now asks one more replica.
+
+That was a guess at the cause, and it did not cure it. A repeat, stopped during the shrink, still rejected
+10% of its searches, warm-up included. It had three generations and was not alternated with the old
+build, so the difference from 12% is no evidence of a gain. The retry stays because it is bounded and
+`FanOutTest` shows that one overloaded replica no longer fails a wide search. Why several replicas of
+a shard are overloaded at once was not found.
+
+Spreading the same run from 20 machines over 48 had been expected to help, on the guess that each
+machine's tunnel was the limit. It did not: 12% were rejected both times.
+
 ## Not fixed
 
+- **32 cores do not carry 160 processes through the growth.** Four machines stayed 98% busy, searches
+  failed, shard leaders were elected well over 100 times, and 313 of 380 moves had finished after 6 minutes. With 80
+  cores the same run failed no request and balanced in 65 s. Nothing slows moves or expensive searches
+  down when the machine, as opposed to the process, is saturated.
+- **Slow fetches repeat whole searches.** At 160 nodes under `stand-in`, 15% of searches ran a second
+  time, against 2 to 3% with 16 shards. Only the stalled node holds the snapshot, so a fetch is hedged
+  by a new run on every shard. The share due to that, and not to other reasons for a rerun, was not
+  measured.
+- **Bulk writes slowed with 48 nodes, cause unknown.** Their median was 72 ms at a low rate, against
+  19 ms with 12 nodes. A bulk to the same 16 shards on the idle cluster took 20 ms.
 - **Each export reads the whole source.** A small partition shares segments with the rest of its shard,
   so moving 15 of a shard's 20 slots passes over its postings 15 times, and each target merges what
   arrives. During 40 to 160 these took over 80% of the CPU that the nodes used once clients had stopped.
   Exporting several partitions in one pass would fix the first half.
 - **A new process is cold.** It receives its full share of sub-requests at its first cutover, before the
   JIT compiler has seen any. In the first `stand-in` run the first 429 came within seconds of the first
-  cutovers. Targets now replay recent searches before a cutover.
+  cutovers. Targets now replay recent searches before a cutover, and the first 429 still came that early.
