@@ -51,7 +51,7 @@ considered: the planner would then move another one back, in the middle of the o
 
 The minimum is what the receiving nodes lack for an even spread. `PlacementTest` holds 40 to 160, 160
 to 40 and five other changes to 1.25 times the minimum, and to 15% above the mean. It plans 40 to 1,000
-nodes with 100 generations (334 shards, 24,584 moves) in 295 to 433 ms on a busy machine.
+nodes with 100 generations (334 shards, 24,584 moves) in 295 to 640 ms on a busy machine.
 
 ## What is not minimal
 

@@ -13,6 +13,8 @@ import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -228,11 +230,13 @@ class PlacementTest {
     model.createIndex("{}", 100);
     model.addNodes(960, 3);
 
-    long startNanos = System.nanoTime();
+    // CPU time, because a busy test machine can stretch the elapsed time without limit.
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startNanos = threads.getCurrentThreadCpuTime();
     model.apply(LayoutPlanner.planLayout(model.getMap(), model.getIndex(), _ -> 1000));
     List<PlannedMove> moves =
         PartitionBalancer.planMoves(model.getMap(), model.getIndex(), _ -> 1000);
-    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+    Duration elapsed = Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNanos);
 
     System.out.printf(
         "Planned %d shards and %d moves in %d ms%n",
