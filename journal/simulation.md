@@ -50,7 +50,8 @@ the eleven invariants together.
 - **A rolled-back disk may be let in.** The checker of I11 objected when a node, cut off from its old peers, was
   vouched for by a voter that had joined after the rollback and remembered nothing. That is safe, because the
   newcomer has copied everything committed, and refusing would deadlock a group whose other voter is gone. The
-  checker exempts that case.
+  checker exempts that case, and is a little wider than the argument: it also exempts a group whose new
+  member has not caught up yet.
 - **An unknown outcome on a healthy cluster can be right.** With a session timeout of 4 s, a leadership transfer
   can meet an expired session. The check of I1 repeats its requests once in that case.
 
