@@ -1,0 +1,76 @@
+# The baseline, and the comparison with OpenSearch
+
+## Problem
+
+A speed-up needs two fixed references: OpenSearch, and our own first working version. The tag
+`baseline` (7f0c9ce) is the first commit that ran the main job on three replicas with every answer
+check passing, and passed the test on real product data. It replicates with Ratis.
+
+The development machine could not rank versions: at a load average of 40 to 130, one build varied by
+40% between runs. So these figures come from a separate, otherwise idle 32-core AMD EPYC virtual
+machine: 3 nodes on 12 cores, the generator on 4, 8 GB heaps, three runs with new seeds. Every answer
+check that ran passed. [docs/performance.md](../docs/performance.md) has the current figures.
+
+## Results
+
+2M listings. OpenSearch 3.5 has one shard.
+
+| | OpenSearch, document replication | OpenSearch, segment replication | `baseline` | 60112a7 |
+|---|---|---|---|---|
+| Main job, searches/s | 1,341 / 1,193 / 1,265 | 1,931 / 1,717 / 1,821 | 11,517 / 9,893 / 10,860 | 19,917 / 25,193 / 19,917 |
+| Median over OpenSearch's best | | | 5.6 | 10.3 |
+| CPU a search with its updates, µs | | 4,700 to 5,600 | 865 to 889 | 395 to 502 |
+| Of which shard-side search | | | 483 to 499 | 205 to 225 |
+| Bulk load, listings/s | 15,701 / 14,722 / 14,316 | 15,190 / 14,132 / 14,226 | 29,344 / 25,563 / 27,910 | 35,511 / 41,446 / 39,907 |
+| Disk, GB | 7.4 to 8.1 after the load | 7.95 to 10.3 | 12.9 to 13.4 after the load, 11.4 to 12.8 later | 12.7 to 15.0 after the load |
+| Main job at 200k listings | | a miss at 3,500 / 3,500 / 3,500 | | 15,908 / 26,992 / 22,631 |
+| Method | 8 s steps | 8 s steps | 30 s confirmation, naive model | 6 s steps |
+
+The host was contended in the first and third 2M runs of 60112a7, and in OpenSearch's first 200k run.
+
+Between the two commits, shard-side CPU fell by about 275 µs and the rest by about 150. The 70 commits
+were not timed one by one on this machine. What each change gave in its own benchmark is in:
+
+| Change | Entry |
+|---|---|
+| Value index for sorts, cached rankings, cheaper write buffer reads | [query-execution.md](query-execution.md), [sorting.md](sorting.md), [search-caches.md](search-caches.md) |
+| A built-in Raft log instead of Ratis; entries 5 ms apart | [replication-library.md](replication-library.md), [write-batching.md](write-batching.md) |
+| Analysis on a second thread, large file writes, flushes before merges | [storage-speed.md](storage-speed.md) |
+| Bulk lines scanned as bytes, sized response buffers | [http-layer.md](http-layer.md) |
+
+## Wrong guesses
+
+- **The budget.** We planned 450 µs for a search and two updates: 190 for query and fetch, and 260 for
+  the rest. `baseline` took about 490 and 385, so no single fix could close the gap.
+- **That 450 µs would give 26,000 searches a second on 12 cores.** That assumes cores which are fully
+  busy at a p99 of 50 ms. `baseline` stopped at about 9.5 busy cores (10,860 a second at 875 µs).
+- **That the ratio would stay above 8 with a tenth of the data.** OpenSearch nearly doubles at 200k
+  listings, and our median rises by 14%, so the ratio falls to 6.5. We did not profile that size.
+- **That no more disk than OpenSearch meant no more bytes a listing.** A settled replica has 1,040
+  against OpenSearch's 1,080, and yet the cluster uses nearly twice as much when a load ends. On the
+  development machine a later build fell from 16.2 GB to 6.3 GB within about a minute.
+
+The choice of OpenSearch's settings decides the verdict. Segment replication gives it 44% more on the
+main job, and three shards nearly double its bulk load. Against its default, document replication with
+one shard, the ratios would be 14.9 and 2.5, and both targets would look met.
+
+The development machine would have misled too: OpenSearch passed only 800 searches a second there
+([benchmark-design.md](benchmark-design.md)).
+
+## Compromises in the method
+
+[docs/benchmark.md](../docs/benchmark.md#method) asks for 10 s steps, a 120 s confirmation and
+alternating runs. These runs took less time than that, in these ways:
+
+| Compromise | Favours |
+|---|---|
+| OpenSearch had its 180 s warm-up, but 8 s steps and no confirmation. | OpenSearch |
+| 60112a7 had 6 s steps and no confirmation, and `baseline` a 30 s one. A short step can fall between merges. | 60112a7, over both |
+| A second benchmark ran on the other 16 cores and shared memory and disk, except beside `baseline`. | `baseline` |
+| `baseline` alternated with OpenSearch at 2M listings, and 60112a7 with OpenSearch at 200k. The two commits did not alternate with each other. | Unknown |
+| OpenSearch's distinct searches and result pages ran only with document replication. | Kavra Search |
+| Its distinct searches ran after its main job, on a warmer JVM, which may be why they were faster. | OpenSearch |
+| Its three-shard bulk load ran once, on the development machine. Its heap size was not tuned. | Kavra Search |
+| Its write latency is waived (p99 0.6 to 1.3 s in the main job), and its searches may be stale. | OpenSearch |
+
+Neither system ran with 20M listings.
