@@ -65,5 +65,16 @@ node's port was taken, on a machine whose ephemeral range starts at 16384.
 
 ## Results
 
-The current figures are in [docs/guarantees.md](../docs/guarantees.md). The first series, at fab28f4, had
-942 faults on nine clusters of 3 to 6 nodes and no violation.
+No run of the shipping code broke a promise. Each series used new seeds. A cluster's processes shared one
+8-core virtual machine, which checks about 10 faults a minute.
+
+| Commit | Workload | Clusters | Faults |
+|---|---|---|---|
+| fab28f4 | First, with large documents | 9, of 3 to 6 nodes | 942 |
+| Up to 8b178a7 | With read-back clients; top-10 searches in four | 15, of 3 to 7 nodes | 1,621 |
+| d0c03a8, after the speed work | Final | 10, of 3 to 7 nodes | 783 |
+| 78767c0, after a change to the fan-out | Final | 10, of 3 to 5 nodes | 263 |
+
+On five separate machines, `RunningClusterIT` passed at fab28f4 and at d0c03a8 under power loss on one
+node and on all, two-way and one-way partitions, a slow disk, a clock jump, and a full disk on one node
+and on all. A destroyed and replaced machine was tested only at fab28f4.
