@@ -38,6 +38,24 @@ were not timed one by one on this machine. What each change gave in its own benc
 | Analysis on a second thread, large file writes, flushes before merges | [storage-speed.md](storage-speed.md) |
 | Bulk lines scanned as bytes, sized response buffers | [http-layer.md](http-layer.md) |
 
+## The main job for 120 s
+
+Commit d0c03a8 alternated with OpenSearch three times, with nothing else on the machine.
+
+| Run | Best 5 s step | At 22,494 | At 20,244 | At 18,220 |
+|---|---|---|---|---|
+| 1 | 22,494 | Missed after 6 s | Write p99 52 ms over 120 s | Held: p99 39 ms, write p99 42 ms |
+| 2 | 22,494 | Missed after 40 s | Missed after 48 s, with 130 answers of 429 | Missed after 48 s |
+| 3 | 22,494 | Missed after 16 s | Missed after 81 s | Missed after 38 s; then one 429 at 16,398 |
+
+Short steps overstate the sustained rate by a fifth or more. CPU an operation rose from 426 to 462 µs
+in the steps to 499 to 550 µs in the last long runs. The suspects are more segments, merges that
+empty the cache, and checkpoints; none was profiled. Each confirmation also followed an overload directly.
+The time limit ended every run before the naive model, and two before a sustained rate was found.
+
+OpenSearch held 2,000 for 7 s and missed 2,249. Its other two runs timed out: we had counted on
+`--reuse` to skip their load, but an interrupted command saves no state to reuse.
+
 ## Wrong guesses
 
 - **The budget.** We planned 450 µs for a search and two updates: 190 for query and fetch, and 260 for
