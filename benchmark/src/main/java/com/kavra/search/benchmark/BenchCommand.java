@@ -11,6 +11,8 @@ import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.engine.BacklogBenchCommand;
 import com.kavra.search.benchmark.engine.EngineBenchCommand;
 import com.kavra.search.benchmark.engine.StorageBenchCommand;
+import com.kavra.search.benchmark.isolation.ScenarioKind;
+import com.kavra.search.benchmark.isolation.ScenarioResult;
 import com.kavra.search.benchmark.load.LoadGenerator;
 import com.kavra.search.benchmark.load.LoadSettings;
 import com.kavra.search.benchmark.load.Variant;
@@ -86,9 +88,10 @@ public final class BenchCommand implements Callable<Integer> {
     Target target = new Target(targetOptions, configuration);
     BenchmarkReport report;
     try (target) {
-      if (configuration.isScaling() && target.getSystem() != SearchSystem.KAVRA) {
+      if ((configuration.isScaling() || trafficOptions.scenario != null)
+          && target.getSystem() != SearchSystem.KAVRA) {
         throw new ParameterException(
-            spec.commandLine(), "the stand-in configurations need Kavra Search");
+            spec.commandLine(), "--scenario and the stand-in configurations need Kavra Search");
       }
       printLine(
           "Using %s with directory %s"
@@ -106,15 +109,17 @@ public final class BenchCommand implements Callable<Integer> {
       return ExitCode.SOFTWARE;
     }
     target.deleteTemporaryDirectory();
-    return report.scaling() == null || report.scaling().missedLimits().isEmpty()
-        ? ExitCode.OK
-        : EXIT_MISSED_LIMIT;
+    return report.hasMissedScenarioLimit() ? EXIT_MISSED_LIMIT : ExitCode.OK;
   }
 
   private void validateOptions() {
     try {
       targetOptions.validateOptions();
       trafficOptions.validateOptions();
+      checkArgument(
+          trafficOptions.scenario == null
+              || (targetOptions.fault == null && !configuration.isScaling()),
+          "--scenario excludes --fault and the stand-in configurations");
       if (targetOptions.fault != null) {
         validateFaultOptions();
       }
@@ -162,11 +167,19 @@ public final class BenchCommand implements Callable<Integer> {
     long seed = trafficOptions.seed;
     CheckResults checks = new CheckResults();
     TrafficRunner runner;
-    ScalingResult scaling;
+    ScalingResult scaling = null;
+    ScenarioResult isolation = null;
     try (LoadGenerator generator =
         new LoadGenerator(settings, state, checks, target::startMonitor, seed)) {
       runner = new TrafficRunner(generator, trafficOptions, configuration, target, this::printLine);
-      scaling = runTraffic(runner, target, index);
+      printLine("Latency is p50 / p99 / p99.9.");
+      runner.warmUp();
+      if (trafficOptions.scenario == null) {
+        scaling = runTraffic(runner, target, index);
+      } else {
+        isolation =
+            runner.measureIsolation(trafficOptions.scenario, target.createScenarioCluster());
+      }
     }
     index.saveState(state);
     if (!trafficOptions.skipsModel) {
@@ -190,6 +203,7 @@ public final class BenchCommand implements Callable<Integer> {
         runner.getHighestRates(),
         runner.getFaults(),
         scaling,
+        isolation,
         checks.getSummaries());
   }
 
@@ -211,8 +225,6 @@ public final class BenchCommand implements Callable<Integer> {
 
   private @Nullable ScalingResult runTraffic(
       TrafficRunner runner, Target target, BenchmarkIndex index) throws IOException {
-    printLine("Latency is p50 / p99 / p99.9.");
-    runner.warmUp();
     NodeFault fault = targetOptions.fault;
     if (fault != null) {
       for (int nodeIndex : targetOptions.faultNodeIndexes) {
@@ -263,6 +275,13 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Configuration convert(String name) {
       return parseHyphenatedName(Configuration.values(), name);
+    }
+  }
+
+  static final class ScenarioConverter implements ITypeConverter<ScenarioKind> {
+    @Override
+    public ScenarioKind convert(String name) {
+      return parseHyphenatedName(ScenarioKind.values(), name);
     }
   }
 

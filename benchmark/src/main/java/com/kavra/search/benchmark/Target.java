@@ -3,6 +3,7 @@ package com.kavra.search.benchmark;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.kavra.search.benchmark.deployment.ClusterDirectory;
+import com.kavra.search.benchmark.deployment.CoreList;
 import com.kavra.search.benchmark.deployment.KavraCluster;
 import com.kavra.search.benchmark.deployment.LaunchSettings;
 import com.kavra.search.benchmark.deployment.LaunchedCluster;
@@ -10,6 +11,7 @@ import com.kavra.search.benchmark.deployment.OpenSearchCluster;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.deployment.ServerMonitor;
 import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.isolation.ScenarioCluster;
 import com.kavra.search.benchmark.scaling.NodeResizer;
 import java.io.IOException;
 import java.net.URI;
@@ -17,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +86,15 @@ final class Target implements AutoCloseable {
 
   LaunchedCluster getLaunchedCluster() {
     return Objects.requireNonNull(cluster, "the cluster was given by --url");
+  }
+
+  ScenarioCluster createScenarioCluster() {
+    CoreList cores = options.getCores();
+    return new ScenarioCluster(
+        client,
+        options.index,
+        cluster,
+        cores == null ? OptionalInt.empty() : OptionalInt.of(cores.cores().size()));
   }
 
   NodeResizer createResizer() {

@@ -3,6 +3,7 @@ package com.kavra.search.benchmark;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.benchmark.deployment.SearchSystem;
+import com.kavra.search.benchmark.isolation.ScenarioKind;
 import com.kavra.search.benchmark.load.Freshness;
 import com.kavra.search.benchmark.load.LoadSettings;
 import com.kavra.search.benchmark.load.Variant;
@@ -29,6 +30,22 @@ final class TrafficOptions {
             + "result-pages, single-document, searches-alone, expensive-alone, updates-alone, price-stock-alone, single-document-alone."
       })
   List<Variant> variants = new ArrayList<>();
+
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      converter = BenchCommand.ScenarioConverter.class,
+      description =
+          "Test isolation: expensive-searches, backlog, backlog-restart, search-overload or write-overload. "
+              + "--rate gives the peak rate, which is otherwise searched for.")
+  @Nullable ScenarioKind scenario;
+
+  @Option(
+      names = "--backlog",
+      paramLabel = "N",
+      description =
+          "Documents that a backlog scenario puts in each node's write buffer. Default: 3000000.")
+  int backlogCount = 3_000_000;
 
   @Option(
       names = "--rate",
@@ -110,6 +127,10 @@ final class TrafficOptions {
     checkArgument(
         rates.isEmpty() || startRate == null, "--rate and --start-rate exclude each other");
     rates.forEach(rate -> checkMinimum("--rate", rate, 0.1));
+    checkArgument(
+        scenario == null || (variants.isEmpty() && rates.size() <= 1),
+        "--scenario excludes --variant, and takes at most one --rate");
+    checkMinimum("--backlog", backlogCount, 1);
     checkMinimum("--start-rate", startRate, 0.1);
     checkMinimum("--update-rate", updateRate, 0);
     checkMinimum("--seconds", seconds, 0);
@@ -122,6 +143,9 @@ final class TrafficOptions {
   }
 
   List<Variant> getVariants(Configuration configuration) {
+    if (scenario != null) {
+      return List.of(scenario.getPeakVariant());
+    }
     return variants.isEmpty() ? List.of(configuration.getVariant()) : variants;
   }
 
@@ -171,6 +195,9 @@ final class TrafficOptions {
   }
 
   Duration getWindow(Configuration configuration) {
+    if (windowSeconds == null && scenario != null) {
+      return scenario.getWindow();
+    }
     return Duration.ofSeconds(
         Objects.requireNonNullElse(windowSeconds, configuration.isScaling() ? 30 : 5));
   }

@@ -4,6 +4,10 @@ import com.kavra.search.benchmark.deployment.LaunchedCluster;
 import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.isolation.ScenarioCluster;
+import com.kavra.search.benchmark.isolation.ScenarioContext;
+import com.kavra.search.benchmark.isolation.ScenarioKind;
+import com.kavra.search.benchmark.isolation.ScenarioResult;
 import com.kavra.search.benchmark.load.LoadGenerator;
 import com.kavra.search.benchmark.load.RateSearch;
 import com.kavra.search.benchmark.load.RunResult;
@@ -62,10 +66,10 @@ final class TrafficRunner {
     Variant variant = options.getVariants(configuration).getFirst();
     Duration stage = options.getWarmUpDuration(system).dividedBy(WARM_UP_SHARES.size());
     if (!stage.isZero()) {
+      double rate =
+          getFirstRate(variant) * (options.scenario == null ? 1 : ScenarioContext.BASE_LOAD_SHARE);
       for (double share : WARM_UP_SHARES) {
-        runPlan(
-            new TrafficPlan(variant, Purpose.WARM_UP, share * getFirstRate(variant), stage),
-            () -> false);
+        runPlan(new TrafficPlan(variant, Purpose.WARM_UP, share * rate, stage), () -> false);
       }
     }
   }
@@ -95,6 +99,26 @@ final class TrafficRunner {
     TrafficPlan plan =
         new TrafficPlan(variant, Purpose.FIXED_RATE, getFirstRate(variant), MAX_SCENARIO_DURATION);
     return scenario.runScenario(shouldStop -> runPlan(plan, shouldStop));
+  }
+
+  /** Runs an isolation scenario, after a search for the peak rate if no rate was given. */
+  ScenarioResult measureIsolation(ScenarioKind kind, ScenarioCluster cluster) {
+    Variant variant = kind.getPeakVariant();
+    double peakRate = getFirstRate(variant);
+    if (options.getRates(configuration).isEmpty()) {
+      measureVariants();
+      peakRate = highestRates.getOrDefault(variant, 0.0);
+    }
+    return kind.runScenario(
+        new ScenarioContext(
+            cluster,
+            this::runPlan,
+            generator.getListings(),
+            peakRate,
+            options.getRunDuration(configuration),
+            options.backlogCount,
+            options.seed,
+            progress));
   }
 
   /** Makes one run in which a node fails at the start of the second window, and recovers it. */

@@ -15,12 +15,19 @@ final class ArrivalProcess {
 
   private final double ratePerNano;
   private final boolean hasBursts;
+  private final TrafficPlan.Surge surge;
   private final SplittableRandom random;
   private double nextOffsetNanos;
 
-  ArrivalProcess(double ratePerSecond, boolean hasBursts, Duration leadIn, long seed) {
+  ArrivalProcess(
+      double ratePerSecond,
+      boolean hasBursts,
+      TrafficPlan.Surge surge,
+      Duration leadIn,
+      long seed) {
     this.ratePerNano = ratePerSecond / 1e9;
     this.hasBursts = hasBursts;
+    this.surge = surge;
     this.random = new SplittableRandom(seed);
     this.nextOffsetNanos = (double) -leadIn.toNanos();
     advanceArrival();
@@ -32,10 +39,10 @@ final class ArrivalProcess {
   }
 
   void advanceArrival() {
-    double factor = 1;
+    double factor = surge.getFactorAt(nextOffsetNanos);
     if (hasBursts) {
       boolean isInBurst = nextOffsetNanos % BURST_PERIOD_NANOS >= BURST_PERIOD_NANOS - BURST_NANOS;
-      factor = isInBurst ? BURST_FACTOR : QUIET_FACTOR;
+      factor *= isInBurst ? BURST_FACTOR : QUIET_FACTOR;
     }
     nextOffsetNanos += random.nextExponential() / (ratePerNano * factor);
   }

@@ -7,6 +7,7 @@ import com.kavra.search.benchmark.deployment.ServerMonitor;
 import com.kavra.search.benchmark.http.ConnectionPool;
 import com.kavra.search.benchmark.http.RestClient;
 import com.kavra.search.benchmark.load.TrafficPlan.Purpose;
+import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.SeenTexts;
 import io.netty.channel.EventLoopGroup;
 import java.net.URI;
@@ -109,10 +110,14 @@ public final class LoadGenerator implements AutoCloseable {
         plan.rate(),
         seconds,
         recorder.summarizeTraffic(),
-        recorder.summarizeWindows(),
+        recorder.summarizeWindows((long) (seconds * 1e9)),
         new RunResult.GeneratorUsage(cpuCores, settings.threadCount(), recorder.summarizeSendLag()),
         monitor.finishMonitoring(),
         List.of());
+  }
+
+  public ListingGenerator getListings() {
+    return state.getListings();
   }
 
   public LoadSettings getSettings() {

@@ -53,9 +53,10 @@ final class LoadWorker {
     double writeRate =
         plan.getUpdateRate(context.settings()) / WriteSender.getUpdatesPerRequest(context);
     this.searchArrivals =
-        new ArrivalProcess(plan.getSearchRate() / threadCount, false, leadIn, seeds.nextLong());
+        new ArrivalProcess(
+            plan.getSearchRate() / threadCount, false, plan.surge(), leadIn, seeds.nextLong());
     this.writeArrivals =
-        new ArrivalProcess(writeRate / threadCount, true, leadIn, seeds.nextLong());
+        new ArrivalProcess(writeRate / threadCount, true, plan.surge(), leadIn, seeds.nextLong());
     this.searchSender =
         new SearchSender(
             context,

@@ -40,19 +40,20 @@ final class Recorder {
     }
     Series target = getSeries(requestClass);
     long micros = (completedNanos - intendedNanos) / 1_000;
-    target.successCount += successCount;
-    target.totalMicros.recordValue(micros);
-    target.getWindow((int) (intendedNanos / windowNanos)).recordValue(micros);
+    target.total.addSuccess(micros, successCount);
+    target.getWindow(getWindowIndex(intendedNanos)).addSuccess(micros, successCount);
   }
 
   /** Returns whether this is the first error with this class and cause. */
-  synchronized boolean recordError(RequestClass requestClass, String cause, int operationCount) {
-    return getSeries(requestClass).errors.merge(cause, (long) operationCount, Long::sum)
-        == operationCount;
+  synchronized boolean recordError(
+      RequestClass requestClass, String cause, long observedNanos, int operationCount) {
+    Series target = getSeries(requestClass);
+    target.getWindow(getWindowIndex(observedNanos)).addError(cause, operationCount);
+    return target.total.addError(cause, operationCount) == operationCount;
   }
 
   synchronized long countSlowerThan(RequestClass requestClass, double millis) {
-    Histogram micros = getSeries(requestClass).totalMicros;
+    Histogram micros = getSeries(requestClass).total.micros;
     return micros.getTotalCount() - micros.getCountBetweenValues(0, (long) (millis * 1_000));
   }
 
@@ -61,19 +62,21 @@ final class Recorder {
   }
 
   synchronized Map<RequestClass, RunResult.Traffic> summarizeTraffic() {
-    return mapClasses(requestClass -> getSeries(requestClass).summarizeTraffic());
+    return mapClasses(requestClass -> getSeries(requestClass).total.summarizeTraffic());
   }
 
-  synchronized List<RunResult.Window> summarizeWindows() {
-    int windowCount =
-        series.values().stream().mapToInt(each -> each.windowMicros.size()).max().orElse(0);
+  /** Returns the windows that start within {@code runNanos}, up to the last with an outcome. */
+  synchronized List<RunResult.Window> summarizeWindows(long runNanos) {
+    int recordedCount =
+        series.values().stream().mapToInt(each -> each.windows.size()).max().orElse(0);
+    int windowCount = Math.min(recordedCount, getWindowIndex(runNanos - 1) + 1);
     List<RunResult.Window> windows = new ArrayList<>();
     for (int index = 0; index < windowCount; index++) {
       int window = index;
       windows.add(
           new RunResult.Window(
               window * windowNanos / 1e9,
-              mapClasses(each -> Latency.summarizeMicros(getSeries(each).getWindow(window)))));
+              mapClasses(each -> getSeries(each).getWindow(window).summarizeTraffic())));
     }
     return windows;
   }
@@ -90,22 +93,41 @@ final class Recorder {
     return Objects.requireNonNull(series.get(requestClass));
   }
 
+  private int getWindowIndex(long offsetNanos) {
+    return (int) (Math.max(0, offsetNanos) / windowNanos);
+  }
+
+  /** The outcomes of one request class, in all and by window. */
   private static final class Series {
-    final Histogram totalMicros = new Histogram(SIGNIFICANT_DIGITS);
-    final List<Histogram> windowMicros = new ArrayList<>();
+    final Outcomes total = new Outcomes();
+    final List<Outcomes> windows = new ArrayList<>();
+
+    Outcomes getWindow(int index) {
+      while (windows.size() <= index) {
+        windows.add(new Outcomes());
+      }
+      return windows.get(index);
+    }
+  }
+
+  private static final class Outcomes {
+    final Histogram micros = new Histogram(SIGNIFICANT_DIGITS);
     final Map<String, Long> errors = new TreeMap<>();
     long successCount;
 
-    Histogram getWindow(int index) {
-      while (windowMicros.size() <= index) {
-        windowMicros.add(new Histogram(SIGNIFICANT_DIGITS));
-      }
-      return windowMicros.get(index);
+    void addSuccess(long latencyMicros, int operationCount) {
+      micros.recordValue(latencyMicros);
+      successCount += operationCount;
+    }
+
+    /** Returns the errors with {@code cause} so far. */
+    long addError(String cause, int operationCount) {
+      return errors.merge(cause, (long) operationCount, Long::sum);
     }
 
     RunResult.Traffic summarizeTraffic() {
       return new RunResult.Traffic(
-          successCount, Latency.summarizeMicros(totalMicros), new TreeMap<>(errors));
+          successCount, Latency.summarizeMicros(micros), new TreeMap<>(errors));
     }
   }
 }

@@ -41,12 +41,14 @@ record RunContext(
   }
 
   void recordFailure(RequestClass requestClass, Exchange.Failure failure, int operationCount) {
-    recorder.recordError(requestClass, failure.name().toLowerCase(Locale.ROOT), operationCount);
+    recorder.recordError(
+        requestClass, failure.name().toLowerCase(Locale.ROOT), getOffsetNanos(), operationCount);
   }
 
   /** Counts an error response, and logs the first one of each status. */
   void recordErrorResponse(RequestClass requestClass, int status, int operationCount, byte[] body) {
-    if (recorder.recordError(requestClass, Integer.toString(status), operationCount)) {
+    if (recorder.recordError(
+        requestClass, Integer.toString(status), getOffsetNanos(), operationCount)) {
       String text = Ascii.truncate(new String(body, StandardCharsets.UTF_8), 600, "...");
       LOGGER.warn("First {} for {} in this run: {}", status, requestClass, text);
     }

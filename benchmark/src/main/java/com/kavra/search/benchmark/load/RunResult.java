@@ -46,10 +46,14 @@ public record RunResult(
     }
   }
 
-  /** The latency of the requests that were due in one interval. */
-  public record Window(double startSeconds, Map<RequestClass, Latency> latency) {
+  /** The successes that were due in one interval, and the errors that were observed in it. */
+  public record Window(double startSeconds, Map<RequestClass, Traffic> traffic) {
+    public Traffic getTraffic(RequestClass requestClass) {
+      return Objects.requireNonNull(traffic.get(requestClass));
+    }
+
     public Latency getLatency(RequestClass requestClass) {
-      return Objects.requireNonNull(latency.get(requestClass));
+      return getTraffic(requestClass).latency();
     }
   }
 

@@ -95,7 +95,7 @@ final class SearchSender {
     @Override
     public void handleFailure(Failure failure) {
       if (disconnects && failure == Failure.TIMEOUT) {
-        context.recorder().recordError(requestClass, ABANDONED, 1);
+        context.recorder().recordError(requestClass, ABANDONED, context.getOffsetNanos(), 1);
       } else {
         context.recordFailure(requestClass, failure, 1);
       }

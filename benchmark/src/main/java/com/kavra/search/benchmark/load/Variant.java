@@ -51,7 +51,7 @@ public enum Variant {
     return this != SINGLE_DOCUMENT && this != SINGLE_DOCUMENT_ALONE;
   }
 
-  double getExpensiveShare() {
+  public double getExpensiveShare() {
     return switch (this) {
       case EXPENSIVE, DISGUISED, DISCONNECTING -> 0.02;
       case EXPENSIVE_ALONE -> 1;
@@ -75,7 +75,7 @@ public enum Variant {
     };
   }
 
-  Search generateExpensiveSearch(SearchGenerator generator) {
+  public Search generateExpensiveSearch(SearchGenerator generator) {
     return this == DISGUISED
         ? generator.generateDisguisedExpensiveSearch()
         : generator.generateExpensiveSearch();

@@ -4,6 +4,7 @@ import com.kavra.search.benchmark.check.Check;
 import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.deployment.ServerUsage;
+import com.kavra.search.benchmark.isolation.ScenarioResult;
 import com.kavra.search.benchmark.load.Freshness;
 import com.kavra.search.benchmark.load.RunResult;
 import com.kavra.search.benchmark.load.Variant;
@@ -26,6 +27,7 @@ public record BenchmarkReport(
     Map<Variant, Double> highestRates,
     List<FaultResult> faults,
     @Nullable ScalingResult scaling,
+    @Nullable ScenarioResult isolation,
     List<CheckResults.Summary> checks) {
 
   /** What was measured, and how to repeat it. */
@@ -42,6 +44,11 @@ public record BenchmarkReport(
 
   public boolean hasWrongAnswers() {
     return checks.stream().anyMatch(check -> check.failureCount() > 0 && !isWaived(check.check()));
+  }
+
+  public boolean hasMissedScenarioLimit() {
+    return (scaling != null && !scaling.missedLimits().isEmpty())
+        || (isolation != null && !isolation.isPassed());
   }
 
   boolean isWaived(Check check) {

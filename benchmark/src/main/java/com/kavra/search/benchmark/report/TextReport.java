@@ -3,6 +3,7 @@ package com.kavra.search.benchmark.report;
 import com.google.common.base.Ascii;
 import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.deployment.ServerUsage;
+import com.kavra.search.benchmark.isolation.ScenarioResult;
 import com.kavra.search.benchmark.load.RequestClass;
 import com.kavra.search.benchmark.load.RunResult;
 import com.kavra.search.benchmark.load.RunResult.Latency;
@@ -81,6 +82,9 @@ public final class TextReport {
     }
     if (report.scaling() != null) {
       appendScaling(report.scaling(), lines);
+    }
+    if (report.isolation() != null) {
+      appendIsolation(report.isolation(), lines);
     }
     appendChecks(report, lines);
     return String.join("\n", lines) + "\n";
@@ -184,6 +188,13 @@ public final class TextReport {
             event -> lines.add("- %.0f s: %s".formatted(event.seconds(), event.description())));
     lines.add(scaling.missedLimits().isEmpty() ? "\nEvery limit was met." : "\nMissed limits:\n");
     scaling.missedLimits().forEach(limit -> lines.add("- " + limit));
+  }
+
+  private static void appendIsolation(ScenarioResult result, List<String> lines) {
+    lines.add("\n## Scenario %s\n".formatted(formatName(result.kind())));
+    lines.add("| Phase | Measure | Value | Limit | Verdict |");
+    lines.add("|---|---|---|---|---|");
+    result.criteria().forEach(criterion -> lines.add(criterion.formatRow()));
   }
 
   private static void appendChecks(BenchmarkReport report, List<String> lines) {

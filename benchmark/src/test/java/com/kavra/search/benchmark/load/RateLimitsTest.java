@@ -35,11 +35,11 @@ class RateLimitsTest {
 
   @Test
   void onlyExpensiveSearchesBesideOtherTrafficMayBeRejected() {
-    recorder.recordError(RequestClass.EXPENSIVE_SEARCH, "429", 1);
+    recorder.recordError(RequestClass.EXPENSIVE_SEARCH, "429", 0, 1);
     assertThat(findMissedLimits(Variant.EXPENSIVE, Freshness.IMMEDIATE)).isEmpty();
     assertThat(findMissedLimits(Variant.EXPENSIVE_ALONE, Freshness.IMMEDIATE)).hasSize(1);
 
-    recorder.recordError(RequestClass.SIMPLE_SEARCH, "429", 1);
+    recorder.recordError(RequestClass.SIMPLE_SEARCH, "429", 0, 1);
 
     assertThat(findMissedLimits(Variant.EXPENSIVE, Freshness.IMMEDIATE))
         .containsExactly("simple search errors {429=1}");
@@ -69,7 +69,7 @@ class RateLimitsTest {
             100,
             5,
             recorder.summarizeTraffic(),
-            recorder.summarizeWindows(),
+            recorder.summarizeWindows(Duration.ofSeconds(5).toNanos()),
             new RunResult.GeneratorUsage(0, 1, recorder.summarizeSendLag()),
             new ServerUsage(0, 0, 0, 0, 0, List.of()),
             List.of());

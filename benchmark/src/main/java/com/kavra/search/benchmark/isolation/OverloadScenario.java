@@ -1,0 +1,127 @@
+package com.kavra.search.benchmark.isolation;
+
+import com.kavra.search.benchmark.load.RateLimits;
+import com.kavra.search.benchmark.load.RequestClass;
+import com.kavra.search.benchmark.load.RunResult.Traffic;
+import com.kavra.search.benchmark.load.RunResult.Window;
+import com.kavra.search.benchmark.load.TrafficPlan;
+import com.kavra.search.benchmark.load.Variant;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Raises one kind of traffic from the base rate to a multiple of the peak rate and lowers it again,
+ * in one run with no pause, so that whatever the overload queued counts against the recovery.
+ * Confined to one thread.
+ */
+final class OverloadScenario {
+  static final Duration WINDOW = Duration.ofSeconds(1);
+
+  private static final double OVERLOAD_FACTOR = 3;
+  private static final double MIN_THROUGHPUT_SHARE = 0.8;
+  private static final double MAX_RECOVERY_SECONDS = 5;
+  private static final Duration BEFORE_OVERLOAD = Duration.ofSeconds(10);
+  private static final Duration AFTER_OVERLOAD = Duration.ofSeconds(20);
+
+  /** Latency has recovered at the start of this many consecutive windows within the limits. */
+  private static final int RECOVERED_WINDOW_COUNT = 3;
+
+  private final ScenarioContext context;
+  private final List<Criterion> criteria;
+  private final Variant variant;
+  private final RequestClass requestClass;
+
+  OverloadScenario(
+      ScenarioContext context,
+      List<Criterion> criteria,
+      Variant variant,
+      RequestClass requestClass) {
+    this.context = context;
+    this.criteria = criteria;
+    this.variant = variant;
+    this.requestClass = requestClass;
+  }
+
+  void runPhases() {
+    Duration end = BEFORE_OVERLOAD.plus(context.phaseDuration());
+    TrafficPlan plan =
+        context
+            .createPlan(variant, end.plus(AFTER_OVERLOAD))
+            .withSurge(
+                new TrafficPlan.Surge(
+                    BEFORE_OVERLOAD, end, OVERLOAD_FACTOR / ScenarioContext.BASE_LOAD_SHARE));
+    ClusterSample before = context.cluster().takeSample();
+    Phase phase = Phase.runPlan(context, plan, _ -> false);
+    ClusterSample after = context.cluster().takeSample();
+
+    List<Window> windows = phase.run().windows();
+    checkOverload(
+        windows.stream()
+            .filter(
+                window ->
+                    window.startSeconds() >= BEFORE_OVERLOAD.toSeconds()
+                        && window.startSeconds() < end.toSeconds())
+            .map(window -> window.getTraffic(requestClass))
+            .toList());
+    Traffic total = phase.run().getTraffic(requestClass);
+    long otherErrorCount = total.getErrorCount() - total.errors().getOrDefault("429", 0L);
+    criteria.add(
+        Criterion.requireAtMost(
+            "overload", "Failures other than 429", (double) otherErrorCount, 0));
+    criteria.add(
+        Criterion.requireAtMost(
+            "overload", "Restarted nodes", (double) after.countRestartsSince(before), 0));
+    criteria.add(
+        Criterion.requireAtMost(
+            "overload",
+            "Rise of the replicas' terms",
+            (double) (after.getTermSum() - before.getTermSum()),
+            0));
+    criteria.add(
+        Criterion.requireAtMost(
+            "recovery",
+            "Seconds",
+            computeRecoverySeconds(windows, requestClass, end),
+            MAX_RECOVERY_SECONDS));
+  }
+
+  /** Returns the time from {@code overloadEnd} until latency has recovered, or infinity. */
+  static double computeRecoverySeconds(
+      List<Window> windows, RequestClass requestClass, Duration overloadEnd) {
+    List<Window> later =
+        windows.stream()
+            .filter(window -> window.startSeconds() >= overloadEnd.toSeconds())
+            .toList();
+    for (int first = 0; first + RECOVERED_WINDOW_COUNT <= later.size(); first++) {
+      if (later.subList(first, first + RECOVERED_WINDOW_COUNT).stream()
+          .allMatch(window -> isWithinLimits(window.getTraffic(requestClass)))) {
+        return later.get(first).startSeconds() - overloadEnd.toSeconds();
+      }
+    }
+    return Double.POSITIVE_INFINITY;
+  }
+
+  private void checkOverload(List<Traffic> windows) {
+    double seconds = (double) context.phaseDuration().toSeconds();
+    double acceptedRate = windows.stream().mapToLong(Traffic::successCount).sum() / seconds;
+    double rejectedRate = windows.stream().mapToLong(Traffic::getErrorCount).sum() / seconds;
+    double[] p99s =
+        windows.stream().mapToDouble(window -> window.latency().p99()).sorted().toArray();
+    criteria.add(Criterion.reportValue("overload", "Accepted a second", acceptedRate));
+    criteria.add(Criterion.reportValue("overload", "Refused a second", rejectedRate));
+    criteria.add(
+        Criterion.reportValue("overload", "p99 of the median window, ms", p99s[p99s.length / 2]));
+    criteria.add(
+        Criterion.requireAtLeast(
+            "overload",
+            "Accepted / peak",
+            acceptedRate / context.peakRate(),
+            MIN_THROUGHPUT_SHARE));
+  }
+
+  private static boolean isWithinLimits(Traffic traffic) {
+    return traffic.successCount() > 0
+        && traffic.getErrorCount() == 0
+        && traffic.latency().p99() <= RateLimits.MAX_P99_MILLIS;
+  }
+}
