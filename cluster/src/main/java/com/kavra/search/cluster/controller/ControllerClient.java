@@ -22,6 +22,7 @@ import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Transport;
 import com.kavra.search.transport.TransportException;
 import java.time.Duration;
 import java.util.List;
@@ -209,9 +210,7 @@ public final class ControllerClient implements ClusterAdmin {
           hint != null ? hint : voters.get(Math.floorMod(nextVoterIndex++, voters.size()));
       Duration timeout =
           request instanceof ControllerRequest.Idempotent ? ATTEMPT_TIMEOUT : CHANGE_TIMEOUT;
-      environment
-          .transport()
-          .send(node, ControllerService.REQUEST, request, timeout)
+      sendAttempt(node, timeout)
           .whenCompleteAsync(
               (reply, failure) -> {
                 if (failure != null) {
@@ -225,6 +224,25 @@ public final class ControllerClient implements ClusterAdmin {
                 }
               },
               executor);
+    }
+
+    /** A local request is timed on this executor, because the transport's timer wakes a thread. */
+    CompletableFuture<ControllerReply> sendAttempt(NodeId node, Duration timeout) {
+      Transport transport = environment.transport();
+      if (!node.equals(environment.getLocalNodeId())) {
+        return transport.send(node, ControllerService.REQUEST, request, timeout);
+      }
+      CompletableFuture<ControllerReply> reply =
+          transport.send(node, ControllerService.REQUEST, request, Transport.NO_LOCAL_TIMEOUT);
+      SerialExecutor.ScheduledTask timer =
+          executor.schedule(
+              timeout,
+              () ->
+                  reply.completeExceptionally(
+                      new TransportException(
+                          TransportException.Reason.TIMEOUT,
+                          "no reply from the local controller within " + timeout)));
+      return reply.whenComplete((_, _) -> timer.cancel());
     }
 
     void completeWithMap(NodeId controller, ControllerReply.Accepted reply) {

@@ -12,6 +12,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -58,10 +59,16 @@ final class NodePoller {
     private CompletableFuture<Void> sendPoll() {
       List<MapUpdate> updates = context.localMap().getUpdatesSince(mapVersion);
       long expectedVersion = context.getMap().getVersion();
+      // The local node answers on this executor, so a timer would only wake another thread.
+      boolean isLocal = id.equals(context.environment().getLocalNodeId());
       return context
           .environment()
           .transport()
-          .send(id, MembershipMessages.POLL, new Poll(updates), POLL_TIMEOUT)
+          .send(
+              id,
+              MembershipMessages.POLL,
+              new Poll(updates),
+              isLocal ? Transport.NO_LOCAL_TIMEOUT : POLL_TIMEOUT)
           .handleAsync((report, _) -> recordOutcome(report), context.getExecutor())
           .thenCompose(
               answered ->

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when to run the planner, and records its steps in the map. Confined to the control
@@ -52,6 +53,11 @@ final class Rebalancer {
   private long firstNodeChangeNanos;
   private long lastNodeChangeNanos;
 
+  /** Spares each status request a run of the planner. Expires with each {@link #reconcile}. */
+  private @Nullable Assessment lastAssessment;
+
+  private record Assessment(long mapVersion, boolean isRebalancing) {}
+
   Rebalancer(ControllerContext context) {
     this.context = context;
     firstNodeChangeNanos = context.getNanos();
@@ -59,6 +65,7 @@ final class Rebalancer {
   }
 
   void reconcile(ClusterMap map) {
+    lastAssessment = null;
     trackNodeChanges(map);
     context.commitIfNeeded("start voter changes", VoterPlanner::startVoterChanges);
     context.commitIfNeeded("remove empty shards", this::planShardRemovals);
@@ -85,6 +92,13 @@ final class Rebalancer {
 
   /** Returns whether any placement work is running or yet to start. */
   boolean isRebalancing(ClusterMap map) {
+    if (lastAssessment == null || lastAssessment.mapVersion() != map.getVersion()) {
+      lastAssessment = new Assessment(map.getVersion(), hasPlacementWork(map));
+    }
+    return lastAssessment.isRebalancing();
+  }
+
+  private boolean hasPlacementWork(ClusterMap map) {
     GroupMembership metadataGroup = map.getMetadataGroup();
     return !map.getMoves().isEmpty()
         || metadataGroup.isChanging()

@@ -72,6 +72,18 @@ public final class MapExchange implements ClusterMapSource {
 
   @Override
   public CompletableFuture<ClusterMap> confirmLatestMap() {
+    ReplicatedGroup<Boolean> group = metadataReplica.findGroup();
+    if (group == null) {
+      return confirmByRefresh();
+    }
+    // The replica publishes to the local map before its barrier passes, so no fetch is needed.
+    return group
+        .awaitReadBarrier()
+        .thenApply(_ -> getMap())
+        .exceptionallyCompose(_ -> confirmByRefresh());
+  }
+
+  private CompletableFuture<ClusterMap> confirmByRefresh() {
     return executor
         .submit(refresh::requestRun)
         .thenApply(

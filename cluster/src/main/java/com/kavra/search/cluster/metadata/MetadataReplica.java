@@ -27,7 +27,7 @@ public final class MetadataReplica {
   private final ReplicationService replication;
   private final LocalClusterMap localMap;
   private Runnable statusListener = () -> {};
-  private @Nullable OpenReplica replica;
+  private volatile @Nullable OpenReplica replica;
 
   private record OpenReplica(ReplicatedGroup<Boolean> group, MetadataStateMachine stateMachine) {}
 
@@ -78,9 +78,10 @@ public final class MetadataReplica {
     return closing == null ? completedFuture(null) : closing.group().close();
   }
 
-  /** Returns the group, or null if the replica is not open. */
+  /** Returns the group, or null if the replica is not open. Callable on any thread. */
   public @Nullable ReplicatedGroup<Boolean> findGroup() {
-    return replica == null ? null : replica.group();
+    OpenReplica current = replica;
+    return current == null ? null : current.group();
   }
 
   public @Nullable GroupStatus findStatus() {

@@ -29,12 +29,22 @@ public final class AnalyzeEndpoint {
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_FILTER_COUNT = 32;
 
+  /** An event loop analyzes this much text in well under a millisecond. */
+  private static final int MAX_FAST_CHAR_COUNT = 1024;
+
   private record AnalyzeRequest(
       List<String> texts,
       @Nullable String analyzer,
       @Nullable String field,
       @Nullable String tokenizer,
-      List<Definition> filters) {}
+      List<Definition> filters) {
+
+    /** Building a filter, such as one with many synonyms, can take longer than any short text. */
+    boolean isSlow() {
+      return !filters.isEmpty()
+          || texts.stream().mapToInt(text -> 1 + text.length()).sum() > MAX_FAST_CHAR_COUNT;
+    }
+  }
 
   private final ClusterMapSource mapSource;
 
@@ -74,12 +84,12 @@ public final class AnalyzeEndpoint {
             });
   }
 
-  /** Building a synonym filter can be slow, so the analysis is part of a slow response. */
+  /** The analysis runs while the response is rendered, not on the thread that confirms the map. */
   private static RestResponse renderTokens(
       AnalyzeRequest request, Mapping mapping, AnalysisSettings settings) {
-    return RestResponse.ofJson(
-            200, json -> writeTokens(json, listTokens(request, mapping, settings)))
-        .asSlow();
+    RestResponse response =
+        RestResponse.ofJson(200, json -> writeTokens(json, listTokens(request, mapping, settings)));
+    return request.isSlow() ? response.asSlow() : response;
   }
 
   private static List<Token> listTokens(

@@ -28,6 +28,9 @@ public final class IndexEndpoints {
   /** The largest mapping or settings. They are parsed into a tree and sent to every node. */
   private static final int MAX_DEFINITION_BYTES = 4 << 20;
 
+  /** An event loop describes this many fields and setting values in well under a millisecond. */
+  private static final int MAX_FAST_ENTRY_COUNT = 500;
+
   private record Definition(JsonNode settings, JsonNode mappings, List<String> aliases) {}
 
   private final ClusterMapSource mapSource;
@@ -190,17 +193,27 @@ public final class IndexEndpoints {
       RestRequest request, BiConsumer<IndexMetadata, ObjectNode> describer) {
     return IndexSelector.of(request)
         .fetchIndices(mapSource)
-        .thenApply(
-            indices ->
-                RestResponse.ofJson(
-                        200,
-                        json -> {
-                          ObjectNode root = Json.MAPPER.createObjectNode();
-                          indices.forEach(
-                              index -> describer.accept(index, root.putObject(index.name())));
-                          json.writeTree(root);
-                        })
-                    .asSlow());
+        .thenApply(indices -> renderDescriptions(indices, describer));
+  }
+
+  private static RestResponse renderDescriptions(
+      List<IndexMetadata> indices, BiConsumer<IndexMetadata, ObjectNode> describer) {
+    RestResponse response =
+        RestResponse.ofJson(
+            200,
+            json -> {
+              ObjectNode root = Json.MAPPER.createObjectNode();
+              indices.forEach(index -> describer.accept(index, root.putObject(index.name())));
+              json.writeTree(root);
+            });
+    long entryCount = 0;
+    for (IndexMetadata index : indices) {
+      entryCount += 1 + index.schema().mapping().getFields().size();
+      for (List<String> values : index.settings().values().values()) {
+        entryCount += values.size();
+      }
+    }
+    return entryCount > MAX_FAST_ENTRY_COUNT ? response.asSlow() : response;
   }
 
   /** Changes nothing, since every acknowledged write is visible, but still checks the names. */
