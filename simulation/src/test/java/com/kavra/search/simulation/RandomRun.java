@@ -20,9 +20,6 @@ public final class RandomRun {
   private static final int STEP_COUNT = 30;
   private static final Duration MAX_STEP_INTERVAL = Duration.ofSeconds(2);
 
-  /** A node refuses writes until its next check shows that its disk is no longer full. */
-  private static final Duration FREE_SPACE_DETECTION_TIME = Duration.ofSeconds(3);
-
   /** What a run did. Two runs of one seed must have equal summaries. */
   public record Summary(long eventCount, long simulatedNanos, int successCount, int failureCount) {}
 
@@ -60,7 +57,7 @@ public final class RandomRun {
     }
     faults.endAllFaults();
     workload.stop();
-    simulator.runFor(FREE_SPACE_DETECTION_TIME);
+    faults.waitForFreeSpaceDetection();
     operator.stop();
     checkers.checkSettledState();
     return new Summary(

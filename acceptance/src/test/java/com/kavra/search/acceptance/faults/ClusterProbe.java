@@ -7,6 +7,7 @@ import com.kavra.search.cli.client.RestClient;
 import com.kavra.search.cli.client.RestResponse;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -16,9 +17,9 @@ public record ClusterProbe(List<RestClient> clients) {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Waits until every node has joined and every shard has a leader. */
-  public void waitUntilAvailable() {
-    waitForStatus(
+  /** Waits until every node has joined and every shard has a leader. Returns each node's answer. */
+  public List<JsonNode> waitUntilAvailable() {
+    return waitForStatus(
         status ->
             assertThat(status.path("health").asString()).as("%s", status).isNotEqualTo("red"));
   }
@@ -44,12 +45,29 @@ public record ClusterProbe(List<RestClient> clients) {
     waitForStatus(status -> assertThat(status.required("moves")).isEmpty());
   }
 
-  private void waitForStatus(Consumer<JsonNode> assertion) {
+  /** Waits until the member {@code nodeId} has been superseded or has left the cluster. */
+  public void waitUntilReplaced(String nodeId) {
+    waitForStatus(
+        status ->
+            assertThat(status.path("nodes"))
+                .as("%s", status)
+                .filteredOn(node -> node.path("id").asString().equals(nodeId))
+                .allMatch(node -> node.path("state").asString().equals("superseded")));
+  }
+
+  private List<JsonNode> waitForStatus(Consumer<JsonNode> assertion) {
+    List<JsonNode> statuses = new ArrayList<>();
     await()
         .pollInSameThread()
         .pollInterval(Duration.ofMillis(200))
         .atMost(RECOVERY_TIMEOUT)
-        .untilAsserted(() -> clients.forEach(client -> assertion.accept(fetchStatus(client))));
+        .untilAsserted(
+            () -> {
+              statuses.clear();
+              clients.forEach(client -> statuses.add(fetchStatus(client)));
+              statuses.forEach(assertion);
+            });
+    return statuses;
   }
 
   private static JsonNode fetchStatus(RestClient client) {

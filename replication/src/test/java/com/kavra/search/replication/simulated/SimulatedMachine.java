@@ -33,6 +33,7 @@ public final class SimulatedMachine {
   private final String host;
   private final Path dataDirectory;
   private final Path fillerFile;
+  private boolean hasDiskBeenFull;
 
   public SimulatedMachine(Simulator simulator, SimulatedNetwork network, String host) {
     this(simulator, network, host, DEFAULT_DISK_BYTES);
@@ -60,6 +61,7 @@ public final class SimulatedMachine {
 
   /** Uses up the disk, except for about {@code freeBytes}, until {@link #freeDisk}. */
   public void fillDisk(long freeBytes) {
+    hasDiskBeenFull = true;
     try {
       Files.deleteIfExists(fillerFile);
       long usableBytes = Files.getFileStore(fillerFile.getRoot()).getUsableSpace();
@@ -67,6 +69,10 @@ public final class SimulatedMachine {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public boolean hasDiskBeenFull() {
+    return hasDiskBeenFull;
   }
 
   public void freeDisk() {

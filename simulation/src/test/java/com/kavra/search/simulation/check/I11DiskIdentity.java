@@ -1,27 +1,37 @@
 package com.kavra.search.simulation.check;
 
+import static java.util.Comparator.comparingLong;
+
 import com.google.common.base.Throwables;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.simulation.cluster.DiskLoss;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /**
  * I11: a node with an emptied, rolled-back or damaged disk opens no affected log under its old id,
- * and founds no cluster. No replica stops unless its disk is full.
+ * and founds no cluster. No replica stops unless its disk has been full.
  *
- * <p>A group that has gained a member since the loss is exempt. That member remembers nothing of
- * the disk and may vouch for it, which is safe: it has copied everything that was committed before.
+ * <p>After a rollback, a group is exempt once its log has committed a voter that it lacked at the
+ * loss. That voter remembers nothing of the disk and may confirm it, which is safe: the group
+ * committed that entry, and so stored all earlier ones, on a majority without this node.
  */
 final class I11DiskIdentity extends Checker {
   private final Map<NodeId, Predicate<GroupId>> lostGroupsByNode = new HashMap<>();
+
+  /** The newest committed configuration of each group's log. */
+  private final Map<GroupId, LogEntry.Configuration> configurations = new HashMap<>();
+
   private final long clusterId;
 
   I11DiskIdentity(SimulatedCluster cluster) {
@@ -30,13 +40,20 @@ final class I11DiskIdentity extends Checker {
   }
 
   @Override
-  public void onDiskLost(SimulatedNode node, Predicate<GroupId> isLost) {
+  public void onConfigurationCommitted(GroupId group, LogEntry.Configuration configuration) {
+    configurations.merge(
+        group, configuration, BinaryOperator.maxBy(comparingLong(LogEntry::index)));
+  }
+
+  @Override
+  public void onDiskLost(SimulatedNode node, DiskLoss loss, Predicate<GroupId> isLost) {
     ClusterMap mapAtLoss = cluster.getNewestMap();
-    lostGroupsByNode.put(
-        node.getId(),
+    Predicate<GroupId> hasNoNewVoter =
         group ->
-            isLost.test(group)
-                && getHosts(mapAtLoss, group).containsAll(getHosts(node.getMap(), group)));
+            !configurations.containsKey(group)
+                || getHosts(mapAtLoss, group).containsAll(configurations.get(group).voters());
+    lostGroupsByNode.put(
+        node.getId(), loss == DiskLoss.ROLLED_BACK ? isLost.and(hasNoNewVoter) : isLost);
   }
 
   @Override
@@ -56,7 +73,7 @@ final class I11DiskIdentity extends Checker {
       for (ShardReplica replica : node.getReplicas()) {
         Throwable failure = replica.getGroup().getStatus().failure();
         check(
-            failure == null || isCausedByIo(failure),
+            failure == null || (node.getMachine().hasDiskBeenFull() && isCausedByIo(failure)),
             "shard %s on %s has stopped: %s",
             replica.getShardId(),
             node,

@@ -91,8 +91,8 @@ public final class SimulatedCluster {
   }
 
   /** Tells the observers that the disk of {@code node} was emptied, rolled back or damaged. */
-  public void reportDiskLoss(SimulatedNode node, Predicate<GroupId> isLost) {
-    observers.forEach(observer -> observer.onDiskLost(node, isLost));
+  public void reportDiskLoss(SimulatedNode node, DiskLoss loss, Predicate<GroupId> isLost) {
+    observers.forEach(observer -> observer.onDiskLost(node, loss, isLost));
   }
 
   public Simulator getSimulator() {

@@ -10,6 +10,8 @@ import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.simulated.SimulatedMachine;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
@@ -170,6 +172,10 @@ public final class SimulatedNode {
             });
   }
 
+  private void reportConfiguration(GroupId group, LogEntry.Configuration configuration) {
+    cluster.getObservers().forEach(it -> it.onConfigurationCommitted(group, configuration));
+  }
+
   private NodeResources createResources(SimulatedMachine.Boot boot, SplittableRandom random) {
     SerialExecutorFactory executors =
         new SerialExecutorFactory() {
@@ -190,7 +196,7 @@ public final class SimulatedNode {
                 .thenApply(
                     log -> {
                       cluster.getObservers().forEach(it -> it.onLogOpened(this, group));
-                      return log;
+                      return new ObservedLog(log, entry -> reportConfiguration(group, entry));
                     });
     MemoryEngineFactory engines =
         new MemoryEngineFactory(

@@ -3,6 +3,7 @@ package com.kavra.search.simulation.fault;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.DiskLoss;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -24,11 +25,15 @@ public final class FaultInjector {
   /** Peers learn of a disk's newer epoch, and store it, within this time. */
   private static final Duration EPOCH_PROPAGATION_TIME = Duration.ofMillis(3500);
 
+  /** A leader checks its free space at the first heartbeat of each second. */
+  private static final Duration FREE_SPACE_DETECTION_TIME = Duration.ofMillis(1500);
+
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final SplittableRandom random;
   private double stepFaultProbability;
+  private long faultsEndNanos;
 
   public FaultInjector(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -91,25 +96,27 @@ public final class FaultInjector {
     endAllFaults();
     cluster.waitUntilSettled();
     SimulatedNode node = selectVictim();
-    int kind = random.nextInt(3);
+    DiskLoss loss = DiskLoss.values()[random.nextInt(DiskLoss.values().length)];
     DiskImage image = DiskImage.createEmpty(node.getDataDirectory());
-    if (kind == 1 && cluster.getNewestMap().hostsAnyReplica(node.getId())) {
+    if (loss == DiskLoss.ROLLED_BACK && cluster.getNewestMap().hostsAnyReplica(node.getId())) {
       image = DiskImage.capture(node.getDataDirectory());
       simulator.runFor(EPOCH_PROPAGATION_TIME);
     }
     node.crash();
-    if (kind == 2) {
+    if (loss == DiskLoss.DAMAGED) {
       image = DiskImage.capture(node.getDataDirectory()).damageFiles(".log");
     }
-    LOGGER.info("Disk loss {} on {}", kind, node);
+    LOGGER.info("Disk loss {} on {}", loss, node);
     image.restore();
     DiskImage restoredImage = image;
-    cluster.reportDiskLoss(node, group -> kind != 2 || restoredImage.hasLogOf(group));
+    cluster.reportDiskLoss(
+        node, loss, group -> loss != DiskLoss.DAMAGED || restoredImage.hasLogOf(group));
     simulator.schedule(Duration.ofMillis(random.nextInt(1000)), node::ensureRunning);
   }
 
   public void endAllFaults() {
     LOGGER.info("Ending all faults");
+    faultsEndNanos = simulator.getNowNanos();
     stepFaultProbability = 0;
     network.heal();
     network.setMaxDelay(Duration.ofMillis(1));
@@ -124,6 +131,15 @@ public final class FaultInjector {
       node.ensureRunning();
       node.getProcess().setMaxDiskDelay(Duration.ofMillis(3));
       node.getProcess().setMaxTaskDelay(Duration.ofNanos(200_000));
+    }
+  }
+
+  /** If a disk has been full, runs until its node may no longer refuse writes for that reason. */
+  public void waitForFreeSpaceDetection() {
+    if (cluster.getNodes().stream().anyMatch(node -> node.getMachine().hasDiskBeenFull())) {
+      long remainingNanos =
+          faultsEndNanos + FREE_SPACE_DETECTION_TIME.toNanos() - simulator.getNowNanos();
+      simulator.runFor(Duration.ofNanos(Math.max(0, remainingNanos)));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.simulation.cluster.DiskLoss;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
@@ -37,7 +38,7 @@ final class MembershipScenarioTest {
     NodeId oldId = node.getId();
     scenario.startClients();
 
-    restartWithDisk(node, DiskImage.createEmpty(node.getDataDirectory()));
+    restartWithDisk(node, DiskLoss.EMPTIED, DiskImage.createEmpty(node.getDataDirectory()));
 
     assertReplaced(node, oldId);
   }
@@ -50,7 +51,7 @@ final class MembershipScenarioTest {
     scenario.startClients();
     scenario.simulator.runFor(Duration.ofSeconds(3));
 
-    restartWithDisk(node, backup);
+    restartWithDisk(node, DiskLoss.ROLLED_BACK, backup);
     scenario.simulator.waitUntil(() -> Files.exists(node.getDataDirectory().resolve("quarantine")));
 
     assertReplaced(node, oldId);
@@ -65,7 +66,7 @@ final class MembershipScenarioTest {
     DiskImage backup = DiskImage.capture(node.getDataDirectory());
     scenario.simulator.runFor(Duration.ofSeconds(3));
     cluster.isolateNode(node);
-    restartWithDisk(node, backup);
+    restartWithDisk(node, DiskLoss.ROLLED_BACK, backup);
     scenario.simulator.runFor(Duration.ofSeconds(20));
     assertThat(node.getReplicas()).isEmpty();
 
@@ -82,7 +83,8 @@ final class MembershipScenarioTest {
     scenario.startClients();
     node.crash();
 
-    restartWithDisk(node, DiskImage.capture(node.getDataDirectory()).damageFiles(".log"));
+    restartWithDisk(
+        node, DiskLoss.DAMAGED, DiskImage.capture(node.getDataDirectory()).damageFiles(".log"));
 
     assertReplaced(node, oldId);
   }
@@ -177,10 +179,10 @@ final class MembershipScenarioTest {
     assertThat(node.getReplicas()).isNotEmpty();
   }
 
-  private void restartWithDisk(SimulatedNode node, DiskImage disk) {
+  private void restartWithDisk(SimulatedNode node, DiskLoss loss, DiskImage disk) {
     node.crash();
     disk.restore();
-    cluster.reportDiskLoss(node, _ -> true);
+    cluster.reportDiskLoss(node, loss, _ -> true);
     node.ensureRunning();
   }
 

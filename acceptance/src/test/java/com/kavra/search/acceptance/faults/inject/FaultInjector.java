@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Injects overlapping faults and heals them. Crashes, pauses and cuts may take out a majority. A
@@ -58,10 +59,10 @@ public final class FaultInjector {
       injectOverlappingFaults();
       sleepRandomly(MAX_HOLD_MILLIS);
       healAll();
-      probe.waitUntilAvailable();
+      List<JsonNode> statuses = probe.waitUntilAvailable();
       cluster.assertNoNodeExited();
       eventLog.accept("available");
-      nodeRotation.advance();
+      nodeRotation.advance(statuses);
       sleepRandomly(MAX_HEALTHY_MILLIS);
     }
   }

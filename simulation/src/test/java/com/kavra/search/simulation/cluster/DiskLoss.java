@@ -1,0 +1,8 @@
+package com.kavra.search.simulation.cluster;
+
+/** How a disk lost data. */
+public enum DiskLoss {
+  EMPTIED,
+  ROLLED_BACK,
+  DAMAGED
+}

@@ -1,0 +1,54 @@
+package com.kavra.search.simulation.cluster;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.log.ReplicatedLog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Forwards to {@code log}, and reports each committed configuration that is read. */
+record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
+    implements ReplicatedLog {
+  @Override
+  public List<LogEntry> readCommitted(long firstIndex, int maxBytes) {
+    List<LogEntry> entries = log.readCommitted(firstIndex, maxBytes);
+    for (LogEntry entry : entries) {
+      if (entry instanceof LogEntry.Configuration configuration) {
+        listener.accept(configuration);
+      }
+    }
+    return entries;
+  }
+
+  @Override
+  public void append(long term, byte[] payload) {
+    log.append(term, payload);
+  }
+
+  @Override
+  public CompletableFuture<Long> requestReadIndex() {
+    return log.requestReadIndex();
+  }
+
+  @Override
+  public CompletableFuture<Void> changeVoters(List<NodeId> voters) {
+    return log.changeVoters(voters);
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(NodeId target) {
+    return log.transferLeadership(target);
+  }
+
+  @Override
+  public void truncate(LogCheckpoint checkpoint, long firstRetainedIndex) {
+    log.truncate(checkpoint, firstRetainedIndex);
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    return log.close();
+  }
+}
