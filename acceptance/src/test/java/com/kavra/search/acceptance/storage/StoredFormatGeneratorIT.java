@@ -59,7 +59,7 @@ final class StoredFormatGeneratorIT {
       Path dataDirectory = cluster.getNode(0).getDataDirectory();
       client.put("/listings", INDEX_DEFINITION).requireSuccess();
       fillSegment(client);
-      await().atMost(Duration.ofMinutes(1)).until(() -> hasFile(dataDirectory, ".source"));
+      await().atMost(Duration.ofMinutes(1)).until(() -> hasFile(dataDirectory, ".source0"));
       changeListings(client, 0);
       await().atMost(Duration.ofMinutes(1)).until(() -> hasFile(dataDirectory, "manifest"));
       changeListings(client, 10);

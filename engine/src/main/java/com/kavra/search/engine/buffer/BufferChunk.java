@@ -243,7 +243,7 @@ public final class BufferChunk implements LeafContent {
   private synchronized void setPersisted(LeafFiles files, int documentCount) throws IOException {
     persistedFiles = files;
     persistedCount = documentCount;
-    diskBytes = workingDirectory.computeSize(files);
+    diskBytes = workingDirectory.getDirectory().fileLength(files.getFileName(EXTENSION));
   }
 
   private @Nullable BufferField getField(int fieldOrdinal) {

@@ -1,10 +1,15 @@
 package com.kavra.search.engine.leaf;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOUtils;
@@ -61,6 +66,11 @@ public final class WorkingDirectory {
     return linked;
   }
 
+  /** Gives a file of this directory a second name. */
+  public void linkFile(String fileName, String linkName) throws IOException {
+    Files.createLink(path.resolve(linkName), path.resolve(fileName));
+  }
+
   /** Deletes those of {@code files} that exist. */
   public void delete(LeafFiles files) throws IOException {
     for (String fileName : files.getFileNames()) {
@@ -75,13 +85,15 @@ public final class WorkingDirectory {
     }
   }
 
-  /** Returns the total size of {@code files}. */
-  public long computeSize(LeafFiles files) throws IOException {
-    long totalBytes = 0;
+  /** Returns the size of each of {@code files} by its identity, which its hard links share. */
+  public Map<Object, Long> readFileSizes(LeafFiles files) throws IOException {
+    Map<Object, Long> sizes = new HashMap<>();
     for (String fileName : files.getFileNames()) {
-      totalBytes += directory.fileLength(fileName);
+      BasicFileAttributes attributes =
+          Files.readAttributes(path.resolve(fileName), BasicFileAttributes.class);
+      sizes.put(requireNonNullElse(attributes.fileKey(), fileName), attributes.size());
     }
-    return totalBytes;
+    return sizes;
   }
 
   private static void link(

@@ -4,6 +4,7 @@ import com.kavra.search.engine.leaf.FileFormat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
@@ -26,6 +27,11 @@ record MappedFile(IndexInput input, RandomAccessInput body) implements Closeable
       IOUtils.closeWhileHandlingException(input);
       throw e;
     }
+  }
+
+  /** Returns the size of the file between its header and its footer. */
+  long getBodyBytes() {
+    return body.length() - CodecUtil.footerLength();
   }
 
   int readUnsignedByte(long offset) {

@@ -1,16 +1,10 @@
 package com.kavra.search.engine.segment;
 
-import static com.kavra.search.engine.segment.SegmentMetadata.ID_LENGTH_BITS;
-import static com.kavra.search.engine.segment.SegmentMetadata.ROW_ID_OFFSET;
-import static com.kavra.search.engine.segment.SegmentMetadata.ROW_PARTITION_OFFSET;
-import static com.kavra.search.engine.segment.SegmentMetadata.ROW_RECORD_LENGTH_OFFSET;
-
 import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.FileFormat;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
-import com.kavra.search.engine.leaf.Prefetch;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.Closeable;
@@ -19,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.apache.lucene.codecs.FieldsProducer;
 import org.apache.lucene.index.SegmentReadState;
@@ -38,12 +33,13 @@ public final class Segment implements LeafContent {
   private final List<Closeable> resources;
   private final SegmentMetadata metadata;
   private final MappedFile documents;
-  private final MappedFile source;
+  private final DocumentRows rows;
   private final IdSlots idSlots;
-  private final long rowWidth;
+
   private final long hashesOffset;
   private final long idTableOffset;
   private final long deletionTimesOffset;
+  private final Map<Object, Long> fileSizes;
   private final long diskBytes;
   private final int[] fieldOrdinals;
   private final @Nullable Terms[] termsByOrdinal;
@@ -61,13 +57,19 @@ public final class Segment implements LeafContent {
             files.getFileName(SegmentMetadata.METADATA_EXTENSION),
             SegmentMetadata::readFrom);
     documents = mapFile(SegmentMetadata.DOCUMENTS_FORMAT, SegmentMetadata.DOCUMENTS_EXTENSION);
-    source = mapFile(SegmentMetadata.SOURCE_FORMAT, SegmentMetadata.SOURCE_EXTENSION);
+    List<MappedFile> sourceFiles = new ArrayList<>();
+    for (int fileNumber = 0; fileNumber < metadata.sourceFileCount(); fileNumber++) {
+      sourceFiles.add(
+          mapFile(SegmentMetadata.SOURCE_FORMAT, SegmentMetadata.getSourceExtension(fileNumber)));
+    }
+    rows = new DocumentRows(metadata, documents, sourceFiles);
     idSlots = metadata.getIdSlots();
-    rowWidth = metadata.getRowWidth();
+
     hashesOffset = metadata.getHashesOffset();
     idTableOffset = metadata.getIdTableOffset();
     deletionTimesOffset = metadata.getDeletionTimesOffset();
-    diskBytes = workingDirectory.computeSize(files);
+    fileSizes = workingDirectory.readFileSizes(files);
+    diskBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
     fieldOrdinals = metadata.fields().stream().mapToInt(SegmentMetadata.Field::ordinal).toArray();
     int ordinalLimit = Arrays.stream(fieldOrdinals).max().orElse(-1) + 1;
     termsByOrdinal = new Terms[ordinalLimit];
@@ -91,6 +93,16 @@ public final class Segment implements LeafContent {
 
   public SourceDictionary getDictionary() {
     return metadata.dictionary();
+  }
+
+  /** Returns the size of each file by its identity, which hard links to one file share. */
+  public Map<Object, Long> getFileSizes() {
+    return fileSizes;
+  }
+
+  /** Returns the share of the disk bytes that belongs to documents of this segment, from 0 to 1. */
+  public double getReferencedShare() {
+    return 1 - (double) metadata.unreferencedSourceBytes() / diskBytes;
   }
 
   @Override
@@ -126,24 +138,12 @@ public final class Segment implements LeafContent {
 
   @Override
   public long touchSourceRecord(int document) {
-    long start = documents.readLong(document * rowWidth) >>> ID_LENGTH_BITS;
-    long end = documents.readLong((document + 1) * rowWidth) >>> ID_LENGTH_BITS;
-    long sum = 0;
-    for (long offset = start;
-        offset < start + Prefetch.RECORD_BYTES;
-        offset += Prefetch.LINE_BYTES) {
-      sum += source.readUnsignedByte(Math.min(offset, end));
-    }
-    return sum;
+    return rows.touchRecord(document);
   }
 
   @Override
   public byte[] getId(int document) {
-    long location = documents.readLong(document * rowWidth);
-    int idLength = getIdLength(location);
-    return idLength <= metadata.idWidth()
-        ? documents.readBytes(document * rowWidth + ROW_ID_OFFSET, idLength)
-        : source.readBytes(location >>> ID_LENGTH_BITS, idLength);
+    return rows.getId(document);
   }
 
   @Override
@@ -153,18 +153,17 @@ public final class Segment implements LeafContent {
 
   @Override
   public int getPartitionOrdinal(int document) {
-    return documents.readInt(document * rowWidth + ROW_PARTITION_OFFSET);
+    return rows.getPartitionOrdinal(document);
   }
 
   @Override
   public byte[] readSourceRecord(int document) {
-    return getDictionary()
-        .decompress(readCompressedRecord(document), getSourceRecordLength(document));
+    return rows.readRecord(document);
   }
 
   @Override
   public int getSourceRecordLength(int document) {
-    return documents.readInt(document * rowWidth + ROW_RECORD_LENGTH_OFFSET);
+    return rows.getRecordLength(document);
   }
 
   @Override
@@ -215,21 +214,16 @@ public final class Segment implements LeafContent {
     workingDirectory.delete(files);
   }
 
-  /** Returns the record followed by padding, which for the last one is the file's footer. */
-  byte[] readCompressedRecord(int document) {
-    long location = documents.readLong(document * rowWidth);
-    int idLength = getIdLength(location);
-    long start = (location >>> ID_LENGTH_BITS) + (idLength > metadata.idWidth() ? idLength : 0);
-    long end = documents.readLong((document + 1) * rowWidth) >>> ID_LENGTH_BITS;
-    return source.readBytes(start, (int) (end - start) + SourceDictionary.PADDING_BYTES);
+  DocumentRows getRows() {
+    return rows;
+  }
+
+  String getSourceFileName(int fileNumber) {
+    return files.getFileName(SegmentMetadata.getSourceExtension(fileNumber));
   }
 
   private int readIdEntry(int slot) {
     return documents.readInt(idTableOffset + (long) slot * Integer.BYTES);
-  }
-
-  private static int getIdLength(long location) {
-    return (int) location & ((1 << ID_LENGTH_BITS) - 1);
   }
 
   private MappedFile mapFile(FileFormat format, String extension) throws IOException {

@@ -28,9 +28,7 @@ import org.apache.lucene.util.Version;
  * Describes a segment, and locates the sections of its {@code documents} file, which are, in order:
  *
  * <ol>
- *   <li>one row for each document and one more: the offset of its data in the {@code source} file
- *       (48 bits) and its id's length (16), its partition, its source record's length, and its id.
- *       An id longer than {@code idWidth} precedes the compressed record instead.
+ *   <li>the {@link DocumentRows}
  *   <li>the hash of each id
  *   <li>the id table ({@link IdSlots})
  *   <li>the deletion time of each tombstone
@@ -38,6 +36,7 @@ import org.apache.lucene.util.Version;
  * </ol>
  *
  * @param liveDocumentLimit the number of documents; tombstones are numbered from here
+ * @param unreferencedSourceBytes the size of the records in the source files that no row locates
  * @param postingsFormatName the Lucene format of the remaining files
  */
 record SegmentMetadata(
@@ -45,20 +44,17 @@ record SegmentMetadata(
     int documentCount,
     int liveDocumentLimit,
     int idWidth,
+    int sourceFileCount,
+    long unreferencedSourceBytes,
     List<Field> fields,
     String postingsFormatName,
     SourceDictionary dictionary) {
   static final String METADATA_EXTENSION = "metadata";
   static final String DOCUMENTS_EXTENSION = "documents";
-  static final String SOURCE_EXTENSION = "source";
-  static final FileFormat METADATA_FORMAT = new FileFormat("KavraSegment", 1);
-  static final FileFormat DOCUMENTS_FORMAT = new FileFormat("KavraSegmentDocuments", 1);
-  static final FileFormat SOURCE_FORMAT = new FileFormat("KavraSegmentSource", 1);
 
-  static final int ID_LENGTH_BITS = 16;
-  static final int ROW_PARTITION_OFFSET = 8;
-  static final int ROW_RECORD_LENGTH_OFFSET = 12;
-  static final int ROW_ID_OFFSET = 16;
+  static final FileFormat METADATA_FORMAT = new FileFormat("KavraSegment", 2);
+  static final FileFormat DOCUMENTS_FORMAT = new FileFormat("KavraSegmentDocuments", 2);
+  static final FileFormat SOURCE_FORMAT = new FileFormat("KavraSegmentSource", 1);
 
   /** A text or keyword field. {@code lengthWidth} is the bytes of one stored token count. */
   record Field(int ordinal, boolean hasPositions, int lengthWidth) {
@@ -68,8 +64,12 @@ record SegmentMetadata(
     }
   }
 
+  static String getSourceExtension(int fileNumber) {
+    return "source" + fileNumber;
+  }
+
   int getRowWidth() {
-    return ROW_ID_OFFSET + idWidth;
+    return DocumentRows.ID_OFFSET + idWidth;
   }
 
   IdSlots getIdSlots() {
@@ -77,7 +77,7 @@ record SegmentMetadata(
   }
 
   long getHashesOffset() {
-    return (documentCount + 1L) * getRowWidth();
+    return (long) documentCount * getRowWidth();
   }
 
   long getIdTableOffset() {
@@ -122,6 +122,8 @@ record SegmentMetadata(
     output.writeVInt(documentCount);
     output.writeVInt(liveDocumentLimit);
     output.writeVInt(idWidth);
+    output.writeVInt(sourceFileCount);
+    output.writeVLong(unreferencedSourceBytes);
     output.writeVInt(fields.size());
     for (Field field : fields) {
       output.writeVInt(field.ordinal);
@@ -138,6 +140,8 @@ record SegmentMetadata(
     int documentCount = input.readVInt();
     int liveDocumentLimit = input.readVInt();
     int idWidth = input.readVInt();
+    int sourceFileCount = input.readVInt();
+    long unreferencedSourceBytes = input.readVLong();
     List<Field> fields = new ArrayList<>();
     for (int remainingFields = input.readVInt(); remainingFields > 0; remainingFields--) {
       fields.add(new Field(input.readVInt(), input.readByte() != 0, input.readVInt()));
@@ -147,6 +151,8 @@ record SegmentMetadata(
         documentCount,
         liveDocumentLimit,
         idWidth,
+        sourceFileCount,
+        unreferencedSourceBytes,
         fields,
         input.readString(),
         SourceDictionary.readFrom(input));

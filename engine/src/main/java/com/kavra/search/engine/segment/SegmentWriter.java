@@ -1,14 +1,11 @@
 package com.kavra.search.engine.segment;
 
-import static com.kavra.search.engine.segment.SegmentMetadata.ID_LENGTH_BITS;
-
 import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
-import com.kavra.search.engine.source.SourceCompressor;
 import com.kavra.search.engine.source.SourceDictionary;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -17,6 +14,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.lucene.codecs.FieldsConsumer;
 import org.apache.lucene.index.SegmentWriteState;
 import org.apache.lucene.index.Terms;
@@ -36,13 +34,16 @@ public final class SegmentWriter {
   private static final int MAX_ID_WIDTH = 48;
   private static final int MAX_ONE_BYTE_LENGTH = 254;
 
+  private final WorkingDirectory workingDirectory;
   private final DocumentSelection selection;
   private final TrackingDirectoryWrapper directory;
   private final String baseName;
   private final Runnable cancellationCheck;
+  private final List<String> linkNames = new ArrayList<>();
 
   private SegmentWriter(
       WorkingDirectory workingDirectory, DocumentSelection selection, Runnable cancellationCheck) {
+    this.workingDirectory = workingDirectory;
     this.selection = selection;
     this.directory = new TrackingDirectoryWrapper(workingDirectory.getDirectory());
     this.baseName = workingDirectory.createBaseName();
@@ -53,12 +54,14 @@ public final class SegmentWriter {
    * Writes and opens a segment, or leaves no file behind.
    *
    * @param sharedDictionary the dictionary to use, unless the selection can train a better one
+   * @param minLinkedRecordCount a source file with fewer selected records is copied, not linked
    * @param cancellationCheck called often; it throws to stop the work
    */
   public static Segment write(
       WorkingDirectory workingDirectory,
       DocumentSelection selection,
       @Nullable SourceDictionary sharedDictionary,
+      int minLinkedRecordCount,
       Runnable cancellationCheck)
       throws IOException {
     // Otherwise a damaged input would get a valid checksum in the output.
@@ -67,7 +70,11 @@ public final class SegmentWriter {
     }
     SegmentWriter writer = new SegmentWriter(workingDirectory, selection, cancellationCheck);
     try {
-      writer.writeFiles(writer.createMetadata(sharedDictionary));
+      SourceDictionary dictionary = writer.chooseDictionary(sharedDictionary);
+      LinkedSourceFiles linkedFiles =
+          new LinkedSourceFiles(selection, dictionary, minLinkedRecordCount);
+      writer.linkSourceFiles(linkedFiles);
+      writer.writeFiles(writer.createMetadata(dictionary, linkedFiles), linkedFiles);
       return Segment.open(workingDirectory, writer.listCreatedFiles());
     } catch (IOException | RuntimeException e) {
       workingDirectory.delete(writer.listCreatedFiles());
@@ -78,32 +85,37 @@ public final class SegmentWriter {
   private LeafFiles listCreatedFiles() {
     return new LeafFiles(
         baseName,
-        directory.getCreatedFiles().stream()
+        Stream.concat(directory.getCreatedFiles().stream(), linkNames.stream())
             .map(fileName -> fileName.substring(baseName.length() + 1))
             .sorted()
             .toList());
   }
 
-  private SegmentMetadata createMetadata(@Nullable SourceDictionary sharedDictionary)
+  private SegmentMetadata createMetadata(SourceDictionary dictionary, LinkedSourceFiles linkedFiles)
       throws IOException {
     IntSummaryStatistics idLengths = new IntSummaryStatistics();
-    IntSummaryStatistics recordLengths = new IntSummaryStatistics();
-    selection.visitAll(
-        (content, document) -> {
-          idLengths.accept(content.getId(document).length);
-          recordLengths.accept(content.getSourceRecordLength(document));
-        });
-    long sampleBytes = Math.min(recordLengths.getSum(), SourceDictionary.MAX_SAMPLE_BYTES);
+    selection.visitAll((content, document) -> idLengths.accept(content.getId(document).length));
     return new SegmentMetadata(
         StringHelper.randomId(),
         selection.getDocumentCount(),
         selection.getLiveDocumentLimit(),
         Math.min(idLengths.getMax(), MAX_ID_WIDTH),
+        linkedFiles.getFileNames().size() + 1,
+        linkedFiles.getUnreferencedBytes(),
         describeFields(),
         POSTINGS_FORMAT_NAME,
-        sharedDictionary != null && sharedDictionary.getSampleBytes() * 2L > sampleBytes
-            ? sharedDictionary
-            : trainDictionary(recordLengths.getSum()));
+        dictionary);
+  }
+
+  private SourceDictionary chooseDictionary(@Nullable SourceDictionary sharedDictionary)
+      throws IOException {
+    IntSummaryStatistics recordLengths = new IntSummaryStatistics();
+    selection.visitAll(
+        (content, document) -> recordLengths.accept(content.getSourceRecordLength(document)));
+    long sampleBytes = Math.min(recordLengths.getSum(), SourceDictionary.MAX_SAMPLE_BYTES);
+    return sharedDictionary != null && sharedDictionary.getSampleBytes() * 2L > sampleBytes
+        ? sharedDictionary
+        : trainDictionary(recordLengths.getSum());
   }
 
   /** Trains on records spread evenly over the selection. */
@@ -145,7 +157,16 @@ public final class SegmentWriter {
     return fields;
   }
 
-  private void writeFiles(SegmentMetadata metadata) throws IOException {
+  private void linkSourceFiles(LinkedSourceFiles linkedFiles) throws IOException {
+    for (String fileName : linkedFiles.getFileNames()) {
+      String linkName = baseName + "." + SegmentMetadata.getSourceExtension(linkNames.size() + 1);
+      workingDirectory.linkFile(fileName, linkName);
+      linkNames.add(linkName);
+    }
+  }
+
+  private void writeFiles(SegmentMetadata metadata, LinkedSourceFiles linkedFiles)
+      throws IOException {
     SegmentMetadata.METADATA_FORMAT.write(
         directory, baseName + "." + SegmentMetadata.METADATA_EXTENSION, metadata::writeTo);
     SegmentMetadata.DOCUMENTS_FORMAT.write(
@@ -154,8 +175,11 @@ public final class SegmentWriter {
         documents -> {
           SegmentMetadata.SOURCE_FORMAT.write(
               directory,
-              baseName + "." + SegmentMetadata.SOURCE_EXTENSION,
-              source -> writeRowsAndSource(metadata, documents, source));
+              baseName
+                  + "."
+                  + SegmentMetadata.getSourceExtension(LinkedSourceFiles.WRITTEN_FILE_NUMBER),
+              source ->
+                  writeRows(new DocumentRowsWriter(metadata, linkedFiles, documents, source)));
           writeIdTable(metadata.getIdSlots(), documents);
           selection.visitTombstones(
               (content, document) -> documents.writeLong(content.getDeletedAtMillis(document)));
@@ -168,32 +192,12 @@ public final class SegmentWriter {
     }
   }
 
-  private void writeRowsAndSource(SegmentMetadata metadata, IndexOutput rows, IndexOutput source)
-      throws IOException {
-    long sourceStart = source.getFilePointer();
-    byte[] padding = new byte[metadata.getRowWidth()];
-    SourceCompressor compressor = metadata.dictionary().createCompressor();
+  private void writeRows(DocumentRowsWriter rowsWriter) throws IOException {
     selection.visitAll(
         (content, document) -> {
           cancellationCheck.run();
-          byte[] id = content.getId(document);
-          int inlineLength = id.length <= metadata.idWidth() ? id.length : 0;
-          rows.writeLong((source.getFilePointer() - sourceStart) << ID_LENGTH_BITS | id.length);
-          rows.writeInt(content.getPartitionOrdinal(document));
-          rows.writeInt(content.getSourceRecordLength(document));
-          rows.writeBytes(id, inlineLength);
-          rows.writeBytes(padding, metadata.idWidth() - inlineLength);
-          source.writeBytes(id, id.length - inlineLength);
-          if (content instanceof Segment segment
-              && segment.getDictionary() == metadata.dictionary()) {
-            byte[] compressed = segment.readCompressedRecord(document);
-            source.writeBytes(compressed, compressed.length - SourceDictionary.PADDING_BYTES);
-          } else {
-            compressor.compress(content.readSourceRecord(document), source);
-          }
+          rowsWriter.addDocument(content, document);
         });
-    rows.writeLong((source.getFilePointer() - sourceStart) << ID_LENGTH_BITS);
-    rows.writeBytes(padding, padding.length - Long.BYTES);
   }
 
   private void writeIdTable(IdSlots layout, IndexOutput output) throws IOException {

@@ -151,7 +151,11 @@ final class CheckpointWriter {
       throws IOException {
     Segment segment =
         SegmentWriter.write(
-            context.workingDirectory(), selection, dictionary, context::checkNotClosed);
+            context.workingDirectory(),
+            selection,
+            dictionary,
+            context.settings().getMinLinkedRecordCount(),
+            context::checkNotClosed);
     try {
       return segment.linkFiles(selection.getDocumentCount(), path, EXTRACTED_BASE_NAME);
     } finally {

@@ -55,6 +55,11 @@ public record EngineSettings(
         dedicatedDocumentCount);
   }
 
+  /** Returns the records from which a merge links a source file, as it does for most flushes. */
+  int getMinLinkedRecordCount() {
+    return Math.ceilDiv(chunkDocumentCount, 2);
+  }
+
   public EngineSettings withBufferLimitBytes(long limitBytes) {
     return new EngineSettings(
         chunkDocumentCount,

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage;
 
+import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.model.PartitionId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,8 +24,8 @@ final class MergePolicy {
 
   private static final int SHARED_GROUP = -1;
 
-  /** A segment is rewritten when more than one document in this many is dead. */
-  private static final int DEAD_DOCUMENT_DIVISOR = 3;
+  /** A segment is rewritten when current documents have less than this share of its files. */
+  private static final double MIN_USED_SHARE = 0.7;
 
   private final EngineSettings settings;
 
@@ -93,11 +94,11 @@ final class MergePolicy {
     for (int i = 0; i < group.size(); i++) {
       OpenLeaf segment = group.get(i);
       long currentCount = segment.getCurrentCount();
-      long totalCount = segment.getContent().getDocumentCount();
+
       smallerCount -= currentCount;
       // Half a segment of slack, because segments of one tier differ by their dead documents.
       boolean isOutgrown = 2 * smallerCount >= currentCount * (2L * settings.mergeFactor() - 3);
-      boolean isWasteful = (totalCount - currentCount) * DEAD_DOCUMENT_DIVISOR > totalCount;
+      boolean isWasteful = estimateUsedShare(segment) < MIN_USED_SHARE;
       boolean isCrowded = group.size() - i > 3 * settings.mergeFactor();
       if (isOutgrown || isWasteful) {
         return List.copyOf(group.subList(i, group.size()));
@@ -107,5 +108,10 @@ final class MergePolicy {
       }
     }
     return List.of();
+  }
+
+  private static double estimateUsedShare(OpenLeaf leaf) {
+    Segment segment = (Segment) leaf.getContent();
+    return segment.getReferencedShare() * leaf.getCurrentCount() / segment.getDocumentCount();
   }
 }

@@ -71,7 +71,11 @@ final class MergeTask {
     }
     Segment segment =
         SegmentWriter.write(
-            context.workingDirectory(), selection, dictionary, this::checkNotObsolete);
+            context.workingDirectory(),
+            selection,
+            dictionary,
+            context.settings().getMinLinkedRecordCount(),
+            this::checkNotObsolete);
     changedDocuments.forEach(changed -> changed.drain(_ -> {}));
     LeafColumns columns = selection.copyColumns(context.undoLog(), LATEST);
     OpenLeaf leaf =

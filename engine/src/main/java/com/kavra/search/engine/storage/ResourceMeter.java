@@ -1,7 +1,7 @@
 package com.kavra.search.engine.storage;
 
 import com.kavra.search.engine.EngineStatistics;
-import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.segment.Segment;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -17,10 +17,11 @@ final class ResourceMeter {
   private static final long MIN_WASTED_BYTES = 16 << 20;
 
   private final EngineContext context;
-  private final Map<LeafContent, Long> checkpointedSegments = new HashMap<>();
+
   private final LeafSet leaves;
   private final AtomicLong nodeBacklogBytes;
   private long countedBacklogBytes;
+  private Map<Object, Long> checkpointedFileSizes = Map.of();
   private volatile Measurement measurement = new Measurement(EngineStatistics.EMPTY, false, 0);
 
   ResourceMeter(EngineContext context, LeafSet leaves, AtomicLong nodeBacklogBytes) {
@@ -49,23 +50,17 @@ final class ResourceMeter {
 
   /** Records that a checkpoint has hard links to the current segments. */
   void recordCheckpoint() {
-    checkpointedSegments.clear();
-    for (OpenLeaf leaf : leaves.getLeaves()) {
-      if (!leaf.isBuffered()) {
-        checkpointedSegments.put(leaf.getContent(), leaf.getContent().getDiskBytes());
-      }
-    }
+    checkpointedFileSizes = listSegmentFileSizes();
   }
 
-  /**
-   * Returns whether replaced segments in the checkpoint are a fifth of the size of current ones.
-   */
+  /** Returns whether the files that only the checkpoint has are a tenth of the size of the rest. */
   boolean isCheckpointWasteful() {
-    long replacedBytes = checkpointedSegments.values().stream().mapToLong(Long::longValue).sum();
-    for (OpenLeaf leaf : leaves.getLeaves()) {
-      replacedBytes -= checkpointedSegments.getOrDefault(leaf.getContent(), 0L);
+    Map<Object, Long> currentFileSizes = listSegmentFileSizes();
+    long replacedBytes = 0;
+    for (Map.Entry<Object, Long> file : checkpointedFileSizes.entrySet()) {
+      replacedBytes += currentFileSizes.containsKey(file.getKey()) ? 0 : file.getValue();
     }
-    return replacedBytes > Math.max(MIN_WASTED_BYTES, measurement.statistics.diskBytes() / 5);
+    return replacedBytes > Math.max(MIN_WASTED_BYTES, measurement.statistics.diskBytes() / 10);
   }
 
   void measure() {
@@ -98,5 +93,15 @@ final class ResourceMeter {
                 bufferDocumentCount, bufferBytes, 0, segmentCount, columnBytes, diskBytes),
             oldestFrozen != null,
             oldestFrozen == null ? 0 : oldestFrozen.getFrozenNanos());
+  }
+
+  private Map<Object, Long> listSegmentFileSizes() {
+    Map<Object, Long> fileSizes = new HashMap<>();
+    for (OpenLeaf leaf : leaves.getLeaves()) {
+      if (leaf.getContent() instanceof Segment segment) {
+        fileSizes.putAll(segment.getFileSizes());
+      }
+    }
+    return fileSizes;
   }
 }

@@ -10,6 +10,7 @@ import com.kavra.search.engine.leaf.FileFormat;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -83,9 +84,39 @@ final class EngineLifecycleTest {
                   leaf.getPartitions().equals(Set.of(LARGE)) && leaf.getLiveDocumentCount() >= 300);
       snapshot.release();
 
-      Path linkedSource = harness.export(LARGE).resolve("0.source");
+      Path linkedSource = harness.export(LARGE).resolve("0.source0");
 
       assertThat((int) Files.getAttribute(linkedSource, "unix:nlink")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void mergeLinksSourceFilesUnlessManyOfTheirRecordsAreDead() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(20))) {
+      String longId = "x".repeat(100);
+      // Large enough that merges keep the dictionary of this flush.
+      harness.index(
+          longId, "{\"title\":\"long id\",\"blob\":\"%s\"}".formatted("word ".repeat(5_000)));
+      indexDocuments(harness, EngineHarness.PARTITION, 0, 19);
+      harness.runAllTasks();
+      Path flushedSource = harness.writeCheckpoint().resolve("0.source0");
+      for (int firstNumber = 19; firstNumber < 59; firstNumber += 20) {
+        indexDocuments(harness, EngineHarness.PARTITION, firstNumber, 20);
+        harness.runAllTasks();
+      }
+
+      assertThat(getStatistics(harness).segmentCount()).isEqualTo(1);
+      assertThat(listFiles(harness.getWorkingDirectory()))
+          .anyMatch(file -> isSameFile(file, flushedSource));
+      assertThat(harness.getSource(longId)).contains("long id");
+
+      harness.index(longId, "{\"title\":\"long id\"}");
+      indexDocuments(harness, EngineHarness.PARTITION, 0, 39);
+      harness.runAllTasks();
+
+      assertThat(listFiles(harness.getWorkingDirectory()))
+          .noneMatch(file -> isSameFile(file, flushedSource));
+      assertThat(harness.getSource(longId)).contains("long id");
     }
   }
 
@@ -155,7 +186,7 @@ final class EngineLifecycleTest {
     try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(10))) {
       indexDocuments(harness, EngineHarness.PARTITION, 0, 10);
       harness.runAllTasks();
-      Path sourceFile = harness.writeCheckpoint().resolve("0.source");
+      Path sourceFile = harness.writeCheckpoint().resolve("0.source0");
       try (FileChannel channel = FileChannel.open(sourceFile, StandardOpenOption.WRITE)) {
         channel.write(ByteBuffer.wrap(new byte[] {-1, -2, -3}), channel.size() / 2);
       }
@@ -184,6 +215,14 @@ final class EngineLifecycleTest {
   private static List<Path> listFiles(Path path) throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files.toList();
+    }
+  }
+
+  private static boolean isSameFile(Path first, Path second) {
+    try {
+      return Files.isSameFile(first, second);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
