@@ -16,6 +16,7 @@ import java.util.function.IntPredicate;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +134,7 @@ public final class BufferChunk implements LeafContent {
 
   @Override
   public long touchSourceRecord(int document) {
-    byte[] sourceRecord = readSourceRecord(document);
+    byte[] sourceRecord = documents.get(document).sourceRecord();
     int limit = Math.min(sourceRecord.length, Prefetch.RECORD_BYTES);
     long sum = 0;
     for (int offset = 0; offset < limit; offset += Prefetch.LINE_BYTES) {
@@ -158,8 +159,8 @@ public final class BufferChunk implements LeafContent {
   }
 
   @Override
-  public byte[] readSourceRecord(int document) {
-    return documents.get(document).sourceRecord();
+  public BytesRef readSourceRecord(int document) {
+    return new BytesRef(documents.get(document).sourceRecord());
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.lucene.index.Terms;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +44,11 @@ public interface LeafContent {
 
   int getPartitionOrdinal(int document);
 
-  /** Returns the encoded source record, which is empty for a tombstone. Do not modify it. */
-  byte[] readSourceRecord(int document);
+  /**
+   * Returns the encoded source record, which is empty for a tombstone. It must not be modified, and
+   * is valid until the calling thread reads another record from any leaf.
+   */
+  BytesRef readSourceRecord(int document);
 
   /** Returns the length of {@link #readSourceRecord} without reading it. */
   int getSourceRecordLength(int document);

@@ -11,7 +11,7 @@ public final class Prefetch {
   public static final int LINE_BYTES = 64;
 
   /** How much of a record is worth loading: the hardware prefetcher follows a longer read. */
-  public static final int RECORD_BYTES = 8 * LINE_BYTES;
+  public static final int RECORD_BYTES = 14 * LINE_BYTES;
 
   private static final long IMPROBABLE_SUM = 0x5DEECE66D1234567L;
 

@@ -1,8 +1,10 @@
 package com.kavra.search.engine.segment;
 
 import com.kavra.search.engine.leaf.Prefetch;
+import com.kavra.search.engine.source.SourceDecompressor;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * Reads the id, partition and source record of a segment's documents. Thread-safe.
@@ -62,14 +64,16 @@ final class DocumentRows {
     return rows.readInt(document * rowWidth + RECORD_LENGTH_OFFSET);
   }
 
-  byte[] readRecord(int document) {
+  /** Returns the source record, which is valid until the calling thread reads another. */
+  BytesRef readRecord(int document) {
     long location = getLocation(document);
     int idLength = getIdLength(location);
     int skippedLength = idLength > idWidth ? idLength : 0;
-    // The padding of a file's last record is the file's footer.
-    int paddedLength = getStoredLength(document) - skippedLength + SourceDictionary.PADDING_BYTES;
-    return dictionary.decompress(
-        getFile(location).readBytes(getOffset(location) + skippedLength, paddedLength),
+    return SourceDecompressor.decompress(
+        dictionary,
+        getFile(location).body(),
+        getOffset(location) + skippedLength,
+        getStoredLength(document) - skippedLength,
         getRecordLength(document));
   }
 

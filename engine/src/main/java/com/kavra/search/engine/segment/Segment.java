@@ -20,6 +20,7 @@ import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +158,7 @@ public final class Segment implements LeafContent {
   }
 
   @Override
-  public byte[] readSourceRecord(int document) {
+  public BytesRef readSourceRecord(int document) {
     return rows.readRecord(document);
   }
 

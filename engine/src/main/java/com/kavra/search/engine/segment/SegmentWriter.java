@@ -21,6 +21,7 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.TrackingDirectoryWrapper;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.InfoStream;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +126,7 @@ public final class SegmentWriter {
     selection.visitLiveDocuments(
         (content, document) -> {
           if ((content.getIdHash(document) >>> Integer.SIZE) % stride == 0) {
-            samples.add(content.readSourceRecord(document));
+            samples.add(BytesRef.deepCopyOf(content.readSourceRecord(document)).bytes);
           }
         });
     return SourceDictionary.train(samples);

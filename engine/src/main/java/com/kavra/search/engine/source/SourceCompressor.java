@@ -9,6 +9,7 @@ import java.io.IOException;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
 
 /** Encodes records with one {@link SourceDictionary}. Not thread-safe. */
 public final class SourceCompressor {
@@ -27,18 +28,19 @@ public final class SourceCompressor {
   }
 
   /** Writes the number of code bytes, the codes, then the literal bytes. */
-  public void compress(byte[] sourceRecord, DataOutput output) throws IOException {
+  public void compress(BytesRef sourceRecord, DataOutput output) throws IOException {
     codes = ArrayUtil.growNoCopy(codes, sourceRecord.length * Short.BYTES);
     literals = ArrayUtil.growNoCopy(literals, sourceRecord.length);
     codesLength = 0;
     literalsLength = 0;
     openLiteralLength = 0;
-    for (int start = 0; start < sourceRecord.length; ) {
-      SourceDictionary.splitPieces(sourceRecord, start, batch);
+    int end = sourceRecord.offset + sourceRecord.length;
+    for (int start = sourceRecord.offset; start < end; ) {
+      SourceDictionary.splitPieces(sourceRecord.bytes, start, end, batch);
       pieces.findAll(batch);
       for (int i = 0; i < batch.getCount(); i++) {
         if (batch.getId(i) == ByteStringTable.NOT_FOUND) {
-          appendLiteral(sourceRecord, start, batch.getLength(i));
+          appendLiteral(sourceRecord.bytes, start, batch.getLength(i));
         } else {
           appendCode(FIRST_PIECE_CODE + batch.getId(i));
           openLiteralLength = 0;

@@ -1,8 +1,6 @@
 package com.kavra.search.engine.source;
 
-import static org.apache.lucene.util.BitUtil.VH_LE_INT;
 import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
-import static org.apache.lucene.util.BitUtil.VH_LE_SHORT;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
@@ -23,20 +21,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record is cut into pieces: punctuation followed by a word, at most 15 bytes in all. A piece
  * in the dictionary becomes a 16-bit code. A code n below 16 stands for the next n of the literal
- * bytes that follow the codes. Decoding a code is one 16-byte copy with no unpredictable branch.
- * See journal/source-store.md. Immutable.
+ * bytes that follow the codes. See journal/source-store.md. Immutable.
  */
 public final class SourceDictionary {
   /** The sample size past which training no longer improves the dictionary. */
   public static final int MAX_SAMPLE_BYTES = 8 << 20;
 
-  /** The bytes that {@link #decompress} may read past the end of a compressed record. */
-  public static final int PADDING_BYTES = 16;
-
   static final int MAX_PIECE_LENGTH = 15;
   static final int FIRST_PIECE_CODE = MAX_PIECE_LENGTH + 1;
-
-  private static final int ENTRY_BYTES = 16;
+  static final int ENTRY_BYTES = 16;
 
   /** A table of 256 KiB. All 65,536 codes save 14% of the disk, and slow a fetch by a half. */
   private static final int MAX_CODE_COUNT = 16_384;
@@ -46,16 +39,16 @@ public final class SourceDictionary {
   /** Segments share a dictionary, and so its lines in the processor's cache. */
   private static final Interner<SourceDictionary> INSTANCES = Interners.newWeakInterner();
 
-  /** For each code, its piece padded with zeros to 15 bytes, then its length. */
-  private final byte[] entries;
+  /** Two little-endian words a code: its piece padded with zeros to 15 bytes, then its length. */
+  private final long[] entries;
 
   private final int sampleBytes;
 
   private SourceDictionary(int pieceCount, int sampleBytes) {
-    this.entries = new byte[(FIRST_PIECE_CODE + pieceCount) * ENTRY_BYTES];
+    this.entries = new long[2 * (FIRST_PIECE_CODE + pieceCount)];
     this.sampleBytes = sampleBytes;
     for (int code = 0; code < FIRST_PIECE_CODE; code++) {
-      entries[code * ENTRY_BYTES + MAX_PIECE_LENGTH] = (byte) code;
+      setPiece(code, new BytesRef(new byte[code]));
     }
   }
 
@@ -69,7 +62,7 @@ public final class SourceDictionary {
       for (int start = 0, end;
           start < sample.length && sampleBytes < MAX_SAMPLE_BYTES;
           start = end) {
-        end = splitPieces(sample, start, batch);
+        end = splitPieces(sample, start, sample.length, batch);
         sampleBytes += end - start;
         pieces.addAll(batch);
         counts = ArrayUtil.grow(counts, pieces.getCount());
@@ -97,8 +90,9 @@ public final class SourceDictionary {
     output.writeVInt(getCodeCount() - FIRST_PIECE_CODE);
     output.writeVInt(sampleBytes);
     for (int code = FIRST_PIECE_CODE; code < getCodeCount(); code++) {
-      output.writeByte(getLength(code));
-      output.writeBytes(entries, code * ENTRY_BYTES, getLength(code));
+      BytesRef piece = getPiece(code);
+      output.writeByte((byte) piece.length);
+      output.writeBytes(piece.bytes, piece.length);
     }
   }
 
@@ -110,38 +104,10 @@ public final class SourceDictionary {
   public SourceCompressor createCompressor() {
     ByteStringTable pieces = new ByteStringTable();
     for (int code = FIRST_PIECE_CODE; code < getCodeCount(); code++) {
-      pieces.add(entries, code * ENTRY_BYTES, getLength(code));
+      BytesRef piece = getPiece(code);
+      pieces.add(piece.bytes, 0, piece.length);
     }
     return new SourceCompressor(pieces);
-  }
-
-  /** Decodes a compressed record that is followed by {@link #PADDING_BYTES} arbitrary bytes. */
-  public byte[] decompress(byte[] compressed, int recordLength) {
-    byte[] output = new byte[recordLength];
-    int codesEnd = Integer.BYTES + (int) VH_LE_INT.get(compressed, 0);
-    int literalOffset = codesEnd;
-    int outputOffset = 0;
-    for (int offset = Integer.BYTES; offset < codesEnd; offset += Short.BYTES) {
-      int code = Short.toUnsignedInt((short) VH_LE_SHORT.get(compressed, offset));
-      int literalMask = (code - FIRST_PIECE_CODE) >> (Integer.SIZE - 1);
-      long secondWord = (long) VH_LE_LONG.get(entries, code * ENTRY_BYTES + Long.BYTES);
-      int length = (int) (secondWord >>> (Long.SIZE - Byte.SIZE));
-      if (outputOffset + ENTRY_BYTES <= recordLength) {
-        // A literal's entry is zeros, so OR selects. The next code overwrites the excess bytes.
-        long firstWord = (long) VH_LE_LONG.get(entries, code * ENTRY_BYTES);
-        firstWord |= (long) VH_LE_LONG.get(compressed, literalOffset) & literalMask;
-        secondWord |= (long) VH_LE_LONG.get(compressed, literalOffset + Long.BYTES) & literalMask;
-        VH_LE_LONG.set(output, outputOffset, firstWord);
-        VH_LE_LONG.set(output, outputOffset + Long.BYTES, secondWord);
-      } else if (literalMask != 0) {
-        System.arraycopy(compressed, literalOffset, output, outputOffset, length);
-      } else {
-        System.arraycopy(entries, code * ENTRY_BYTES, output, outputOffset, length);
-      }
-      literalOffset += code & literalMask;
-      outputOffset += length;
-    }
-    return output;
   }
 
   @Override
@@ -156,12 +122,21 @@ public final class SourceDictionary {
     return Arrays.hashCode(entries);
   }
 
-  /** Fills {@code batch} with the pieces from {@code start} on, and returns where they end. */
-  static int splitPieces(byte[] bytes, int start, ByteStringBatch batch) {
+  /** Returns the table itself, which must not be modified. */
+  long[] getEntries() {
+    return entries;
+  }
+
+  static int getPieceLength(long secondWord) {
+    return (int) (secondWord >>> (Long.SIZE - Byte.SIZE));
+  }
+
+  /** Fills {@code batch} with the first pieces of a range, and returns where they end. */
+  static int splitPieces(byte[] bytes, int start, int end, ByteStringBatch batch) {
     batch.clear();
     int offset = start;
-    while (offset < bytes.length && !batch.isFull()) {
-      int length = measurePiece(bytes, offset);
+    while (offset < end && !batch.isFull()) {
+      int length = measurePiece(bytes, offset, end);
       batch.add(bytes, offset, length);
       offset += length;
     }
@@ -169,9 +144,9 @@ public final class SourceDictionary {
   }
 
   /** A piece ends before the first non-word byte that follows a word byte. */
-  private static int measurePiece(byte[] bytes, int start) {
-    if (start + ENTRY_BYTES > bytes.length) {
-      return bytes.length - start;
+  private static int measurePiece(byte[] bytes, int start, int end) {
+    if (start + ENTRY_BYTES > end) {
+      return end - start;
     }
     int wordBits =
         findWordBytes((long) VH_LE_LONG.get(bytes, start))
@@ -201,15 +176,21 @@ public final class SourceDictionary {
   }
 
   private int getCodeCount() {
-    return entries.length / ENTRY_BYTES;
+    return entries.length / 2;
   }
 
-  private byte getLength(int code) {
-    return entries[code * ENTRY_BYTES + MAX_PIECE_LENGTH];
+  private BytesRef getPiece(int code) {
+    byte[] entry = new byte[ENTRY_BYTES];
+    VH_LE_LONG.set(entry, 0, entries[2 * code]);
+    VH_LE_LONG.set(entry, Long.BYTES, entries[2 * code + 1]);
+    return new BytesRef(entry, 0, entry[MAX_PIECE_LENGTH]);
   }
 
   private void setPiece(int code, BytesRef piece) {
-    System.arraycopy(piece.bytes, piece.offset, entries, code * ENTRY_BYTES, piece.length);
-    entries[code * ENTRY_BYTES + MAX_PIECE_LENGTH] = (byte) piece.length;
+    byte[] entry = new byte[ENTRY_BYTES];
+    System.arraycopy(piece.bytes, piece.offset, entry, 0, piece.length);
+    entry[MAX_PIECE_LENGTH] = (byte) piece.length;
+    entries[2 * code] = (long) VH_LE_LONG.get(entry, 0);
+    entries[2 * code + 1] = (long) VH_LE_LONG.get(entry, Long.BYTES);
   }
 }

@@ -18,7 +18,7 @@ public final class SourceMerger {
 
   private SourceMerger(byte[] source) {
     this.source = source;
-    this.splicer = new Splicer(source, 0);
+    this.splicer = new Splicer(source, 0, source.length);
   }
 
   /** Merges two valid JSON objects. {@code source} ends with its closing brace. */

@@ -9,6 +9,7 @@ import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * The stored form of a document: where its column values lie in the JSON, then the JSON. A record
@@ -39,11 +40,13 @@ public final class SourceRecords {
 
   /** Returns the JSON of {@code document}, with its column values as of {@code version}. */
   public static byte[] decode(
-      byte[] sourceRecord, Mapping mapping, LeafColumns columns, int document, long version) {
-    BinaryReader header = new BinaryReader(sourceRecord);
-    int jsonStart = sourceRecord.length - header.readVarInt();
+      BytesRef sourceRecord, Mapping mapping, LeafColumns columns, int document, long version) {
+    BinaryReader header =
+        new BinaryReader(sourceRecord.bytes, sourceRecord.offset, sourceRecord.length);
+    int jsonEnd = sourceRecord.offset + sourceRecord.length;
+    int jsonStart = jsonEnd - header.readVarInt();
     int valueCount = header.readVarInt();
-    Splicer splicer = new Splicer(sourceRecord, jsonStart);
+    Splicer splicer = new Splicer(sourceRecord.bytes, jsonStart, jsonEnd);
     int offset = jsonStart;
     for (int i = 0; i < valueCount; i++) {
       int fieldOrdinal = header.readVarInt();

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.source;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Collects replacements of byte ranges, and applies them with a single copy. */
@@ -9,14 +10,16 @@ final class Splicer {
 
   private final byte[] original;
   private final int originalStart;
+  private final int originalEnd;
   private final List<Replacement> replacements = new ArrayList<>();
   private int resultLength;
 
-  /** Starts from the bytes of {@code original} at and after {@code originalStart}. */
-  Splicer(byte[] original, int originalStart) {
+  /** Starts from a range of {@code original}. */
+  Splicer(byte[] original, int originalStart, int originalEnd) {
     this.original = original;
     this.originalStart = originalStart;
-    this.resultLength = original.length - originalStart;
+    this.originalEnd = originalEnd;
+    this.resultLength = originalEnd - originalStart;
   }
 
   /** Replaces a range of the original. Ranges are given in order and do not overlap. */
@@ -26,6 +29,9 @@ final class Splicer {
   }
 
   byte[] toByteArray() {
+    if (replacements.isEmpty()) {
+      return Arrays.copyOfRange(original, originalStart, originalEnd);
+    }
     byte[] result = new byte[resultLength];
     int readOffset = originalStart;
     int writeOffset = 0;
@@ -37,7 +43,7 @@ final class Splicer {
       writeOffset += replacement.bytes.length;
       readOffset = replacement.end;
     }
-    System.arraycopy(original, readOffset, result, writeOffset, original.length - readOffset);
+    System.arraycopy(original, readOffset, result, writeOffset, originalEnd - readOffset);
     return result;
   }
 }

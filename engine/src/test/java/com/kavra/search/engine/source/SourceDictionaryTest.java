@@ -4,10 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SourceDictionaryTest {
   private static final byte[] SAMPLE =
@@ -19,8 +24,8 @@ final class SourceDictionaryTest {
   void knownWordsShrink() throws IOException {
     byte[] compressed = compress(SAMPLE);
 
-    assertThat(compressed.length - SourceDictionary.PADDING_BYTES).isLessThan(SAMPLE.length / 3);
-    assertThat(DICTIONARY.decompress(compressed, SAMPLE.length)).isEqualTo(SAMPLE);
+    assertThat(compressed.length).isLessThan(SAMPLE.length / 3);
+    assertThat(decompress(compressed, SAMPLE.length)).isEqualTo(SAMPLE);
   }
 
   @Test
@@ -32,8 +37,22 @@ final class SourceDictionaryTest {
       int knownLength = Math.min(length, SAMPLE.length);
       System.arraycopy(SAMPLE, 0, original, random.nextInt(length - knownLength + 1), knownLength);
 
-      assertThat(DICTIONARY.decompress(compress(original), length)).isEqualTo(original);
+      assertThat(decompress(compress(original), length)).isEqualTo(original);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {32_767, 32_768, 32_769, 1_000_000})
+  void recordsAroundTheSizeOfTheSharedBuffersSurvive(int length) throws IOException {
+    byte[] compressible = new byte[length];
+    for (int i = 0; i < length; i++) {
+      compressible[i] = SAMPLE[i % SAMPLE.length];
+    }
+    byte[] incompressible = new byte[length];
+    new SplittableRandom(length).nextBytes(incompressible);
+
+    assertThat(decompress(compress(compressible), length)).isEqualTo(compressible);
+    assertThat(decompress(compress(incompressible), length)).isEqualTo(incompressible);
   }
 
   @Test
@@ -46,8 +65,14 @@ final class SourceDictionaryTest {
 
   private static byte[] compress(byte[] original) throws IOException {
     ByteBuffersDataOutput output = new ByteBuffersDataOutput();
-    DICTIONARY.createCompressor().compress(original, output);
-    output.writeBytes(SAMPLE, SourceDictionary.PADDING_BYTES);
+    DICTIONARY.createCompressor().compress(new BytesRef(original), output);
     return output.toArrayCopy();
+  }
+
+  private static byte[] decompress(byte[] compressed, int recordLength) {
+    ByteBuffersDataInput file = new ByteBuffersDataInput(List.of(ByteBuffer.wrap(compressed)));
+    return BytesRef.deepCopyOf(
+            SourceDecompressor.decompress(DICTIONARY, file, 0, compressed.length, recordLength))
+        .bytes;
   }
 }

@@ -1,0 +1,92 @@
+package com.kavra.search.engine.source;
+
+import static com.kavra.search.engine.source.SourceDictionary.ENTRY_BYTES;
+import static com.kavra.search.engine.source.SourceDictionary.FIRST_PIECE_CODE;
+import static org.apache.lucene.util.BitUtil.VH_LE_INT;
+import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
+import static org.apache.lucene.util.BitUtil.VH_LE_SHORT;
+
+import com.kavra.search.engine.leaf.Prefetch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.lucene.store.RandomAccessInput;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * Inverts {@link SourceCompressor}. Each thread decodes in the same two buffers, which stay in the
+ * processor's cache, where new arrays would be written to memory. See journal/source-store.md.
+ */
+public final class SourceDecompressor {
+  /** A larger record gets buffers of its own, so that no thread retains a large array. */
+  private static final int SHARED_BUFFER_BYTES = 32 << 10;
+
+  private static final ThreadLocal<SourceDecompressor> SHARED =
+      ThreadLocal.withInitial(() -> new SourceDecompressor(SHARED_BUFFER_BYTES));
+
+  /** Both buffers have room for a whole entry to be copied at their end. */
+  private final byte[] input;
+
+  private final byte[] output;
+
+  private SourceDecompressor(int capacity) {
+    input = new byte[capacity + ENTRY_BYTES];
+    output = new byte[capacity + ENTRY_BYTES];
+  }
+
+  /**
+   * Returns the record of {@code recordLength} bytes whose compressed form is in a range of {@code
+   * file}. The result is valid until the calling thread's next call.
+   */
+  public static BytesRef decompress(
+      SourceDictionary dictionary,
+      RandomAccessInput file,
+      long offset,
+      int compressedLength,
+      int recordLength) {
+    int capacity = Math.max(compressedLength, recordLength);
+    SourceDecompressor decompressor =
+        capacity <= SHARED_BUFFER_BYTES ? SHARED.get() : new SourceDecompressor(capacity);
+    try {
+      file.readBytes(offset, decompressor.input, 0, compressedLength);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    int codesEnd = Integer.BYTES + (int) VH_LE_INT.get(decompressor.input, 0);
+    decompressor.prefetchEntries(dictionary.getEntries(), codesEnd);
+    decompressor.decodeCodes(dictionary.getEntries(), codesEnd);
+    return new BytesRef(decompressor.output, 0, recordLength);
+  }
+
+  /** A search evicts the dictionary, and the decoding loop is too long to overlap its misses. */
+  private void prefetchEntries(long[] entries, int codesEnd) {
+    long sum = 0;
+    for (int offset = Integer.BYTES; offset < codesEnd; offset += Short.BYTES) {
+      sum += entries[2 * readCode(offset)];
+    }
+    Prefetch.consume(sum);
+  }
+
+  /** Copies 16 bytes for each code, with no branch. The next code overwrites the excess. */
+  private void decodeCodes(long[] entries, int codesEnd) {
+    int literalOffset = codesEnd;
+    int outputOffset = 0;
+    for (int offset = Integer.BYTES; offset < codesEnd; offset += Short.BYTES) {
+      int code = readCode(offset);
+      int literalMask = (code - FIRST_PIECE_CODE) >> (Integer.SIZE - 1);
+      long firstWord = entries[2 * code];
+      long secondWord = entries[2 * code + 1];
+      int length = SourceDictionary.getPieceLength(secondWord);
+      // A literal's entry has no piece, so OR selects.
+      firstWord |= (long) VH_LE_LONG.get(input, literalOffset) & literalMask;
+      secondWord |= (long) VH_LE_LONG.get(input, literalOffset + Long.BYTES) & literalMask;
+      VH_LE_LONG.set(output, outputOffset, firstWord);
+      VH_LE_LONG.set(output, outputOffset + Long.BYTES, secondWord);
+      literalOffset += code & literalMask;
+      outputOffset += length;
+    }
+  }
+
+  private int readCode(int offset) {
+    return Short.toUnsignedInt((short) VH_LE_SHORT.get(input, offset));
+  }
+}
