@@ -10,4 +10,14 @@ public interface FieldLengths {
 
   /** Returns the token count of {@code document}, or {@link #MISSING}. */
   int get(int document);
+
+  /**
+   * Sets {@code tokenCounts[i] = get(documents[i])} for i below {@code count}. The arrays may be
+   * one.
+   */
+  default void gather(int[] documents, int count, int[] tokenCounts) {
+    for (int i = 0; i < count; i++) {
+      tokenCounts[i] = get(documents[i]);
+    }
+  }
 }

@@ -2,10 +2,9 @@ package com.kavra.search.engine;
 
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.model.PartitionId;
-import java.io.IOException;
 import java.util.Set;
-import org.apache.lucene.index.Terms;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Leaf {
   /**
-   * Returns the inverted index of a field, or null if it has no term in this leaf. Text fields have
-   * frequencies and positions. Postings and {@code docFreq} include documents that are not live.
+   * Returns the inverted index of a field, or null if no document of this leaf has it. Postings
+   * include documents that are not live.
    */
-  @Nullable Terms getTerms(String fieldName) throws IOException;
+  @Nullable FieldTerms getTerms(String fieldName);
 
   /** Returns the token counts of a text or keyword field, or null if no document has the field. */
   @Nullable FieldLengths getFieldLengths(String fieldName);

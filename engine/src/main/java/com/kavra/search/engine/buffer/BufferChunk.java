@@ -6,6 +6,7 @@ import com.kavra.search.engine.leaf.FileFormat;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.Prefetch;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.postings.FieldTerms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BytesRef;
@@ -179,7 +179,7 @@ public final class BufferChunk implements LeafContent {
   }
 
   @Override
-  public @Nullable Terms getTerms(int fieldOrdinal, int documentCount) {
+  public @Nullable FieldTerms getTerms(int fieldOrdinal, int documentCount) {
     BufferField field = getField(fieldOrdinal);
     return field == null ? null : new BufferTerms(field, documentCount);
   }

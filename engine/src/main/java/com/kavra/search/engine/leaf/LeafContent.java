@@ -1,11 +1,11 @@
 package com.kavra.search.engine.leaf;
 
 import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.postings.FieldTerms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,7 @@ public interface LeafContent {
   /** Returns the ordinals of the text and keyword fields. Do not modify the array. */
   int[] getInvertedFields();
 
-  @Nullable Terms getTerms(int fieldOrdinal, int documentCount) throws IOException;
+  @Nullable FieldTerms getTerms(int fieldOrdinal, int documentCount);
 
   @Nullable FieldLengths getFieldLengths(int fieldOrdinal);
 

@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -20,7 +20,7 @@ import org.apache.lucene.util.IOUtils;
  */
 public final class WorkingDirectory {
   private final Path path;
-  private final Directory directory;
+  private final FSDirectory directory;
   private final String namePrefix;
   private final AtomicLong nextLeafNumber = new AtomicLong();
 
@@ -34,11 +34,11 @@ public final class WorkingDirectory {
   }
 
   /** Returns a Lucene view of {@code path}, which is created if necessary. */
-  public static Directory openDirectory(Path path) throws IOException {
+  public static FSDirectory openDirectory(Path path) throws IOException {
     return new LargeWriteDirectory(path);
   }
 
-  public Directory getDirectory() {
+  public FSDirectory getDirectory() {
     return directory;
   }
 

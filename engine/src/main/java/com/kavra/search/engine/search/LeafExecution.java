@@ -3,10 +3,10 @@ package com.kavra.search.engine.search;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.aggregation.AggregationSet;
 import com.kavra.search.engine.search.match.Conjunction;
-import com.kavra.search.engine.search.match.DocumentSet;
 import com.kavra.search.engine.search.match.LiveMatcher;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.score.Scorer;
 import org.jspecify.annotations.Nullable;
@@ -174,7 +174,7 @@ final class LeafExecution {
     Matcher query = conditions.query();
     int deletedCount = maxDocument - leaf.getLiveDocumentCount();
     int minimumCount = query.getMinimumCount(maxDocument) - deletedCount;
-    boolean isExact = query == Matcher.ALL || (deletedCount == 0 && query instanceof DocumentSet);
+    boolean isExact = query == Matcher.ALL || (deletedCount == 0 && query instanceof SetMatcher);
     if (!isExact && minimumCount < counter.getRemainingCount()) {
       return false;
     }

@@ -66,7 +66,7 @@ final class LeafSearch {
       return rankingLoader == null || rankingLoader.advance(slice, scratch);
     }
     if (execution == null) {
-      context.beginRequests(slice);
+      context.beginRequests(slice, scratch);
       LeafExecution prepared = prepareExecution(scratch);
       if (context.isSuspended()) {
         return false;

@@ -38,7 +38,7 @@ final class RankingLoader {
   /** Does one step, and returns whether the ranking is cached. */
   boolean advance(TimeSlice slice, Scratch scratch) {
     if (execution == null) {
-      context.beginRequests(slice);
+      context.beginRequests(slice, scratch);
       // Deleted documents are ranked too: an older snapshot may still see them.
       Scorer scorer =
           new LeafBinder(context, state.weights(), state.ids(), Matcher.ALL)

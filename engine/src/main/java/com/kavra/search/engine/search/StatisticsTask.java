@@ -10,6 +10,7 @@ import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.model.PartitionId;
@@ -108,14 +109,14 @@ final class StatisticsTask implements ResumableTask<long[]> {
   private void countDocuments(
       StatisticsKey key, Matcher visible, TimeSlice slice, Scratch scratch) {
     context = context != null ? context : session.openLeaf(leafIndex);
-    context.beginRequests(slice);
-    Postings postings = context.getValue(new PostingsKey.SingleTerm(key.field(), key.term(), true));
+    context.beginRequests(slice, scratch);
+    Postings postings = context.getValue(new PostingsKey.SingleTerm(key.field(), key.term()));
     if (!context.isSuspended()) {
-      Matcher documents = Conjunction.intersect(postings.getMatcher(), visible);
+      int maxDocument = context.getLeaf().getMaxDocument();
+      Matcher documents =
+          Conjunction.intersect(SetMatcher.matchSet(postings.getDocuments(), maxDocument), visible);
       int from = nextDocument;
-      nextDocument =
-          Matcher.findRangeEnd(
-              from, STEP_NANOS / documents.getScanNanos(), context.getLeaf().getMaxDocument());
+      nextDocument = Matcher.findRangeEnd(from, STEP_NANOS / documents.getScanNanos(), maxDocument);
       values[keyIndex] += documents.count(from, nextDocument, scratch);
     }
   }

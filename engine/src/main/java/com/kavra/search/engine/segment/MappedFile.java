@@ -42,14 +42,6 @@ record MappedFile(IndexInput input, RandomAccessInput body) implements Closeable
     }
   }
 
-  int readUnsignedShort(long offset) {
-    try {
-      return Short.toUnsignedInt(body.readShort(offset));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   int readInt(long offset) {
     try {
       return body.readInt(offset);

@@ -6,6 +6,8 @@ import com.kavra.search.engine.leaf.FileFormat;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.SegmentPostings;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,18 +17,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import org.apache.lucene.codecs.FieldsProducer;
-import org.apache.lucene.index.SegmentReadState;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.IOContext;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable, memory-mapped leaf: Lucene postings, an id table and compressed source records. It
- * holds almost nothing on the heap. {@link SegmentMetadata} gives the layout. Thread-safe.
+ * An immutable, memory-mapped leaf: an inverted index, an id table and compressed source records.
+ * It holds almost nothing on the heap. {@link SegmentMetadata} gives the layout. Thread-safe.
  */
 public final class Segment implements LeafContent {
   private final WorkingDirectory workingDirectory;
@@ -42,9 +40,7 @@ public final class Segment implements LeafContent {
   private final long deletionTimesOffset;
   private final Map<Object, Long> fileSizes;
   private final long diskBytes;
-  private final int[] fieldOrdinals;
-  private final @Nullable Terms[] termsByOrdinal;
-  private final @Nullable FieldLengths[] lengthsByOrdinal;
+  private final SegmentPostings postings;
 
   private Segment(WorkingDirectory workingDirectory, LeafFiles files, List<Closeable> resources)
       throws IOException {
@@ -71,13 +67,8 @@ public final class Segment implements LeafContent {
     deletionTimesOffset = metadata.getDeletionTimesOffset();
     fileSizes = workingDirectory.readFileSizes(files);
     diskBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
-    fieldOrdinals = metadata.fields().stream().mapToInt(SegmentMetadata.Field::ordinal).toArray();
-    int ordinalLimit = Arrays.stream(fieldOrdinals).max().orElse(-1) + 1;
-    termsByOrdinal = new Terms[ordinalLimit];
-    lengthsByOrdinal = new FieldLengths[ordinalLimit];
-    if (ordinalLimit > 0) {
-      openFields(directory);
-    }
+    postings = SegmentPostings.open(workingDirectory.getDirectory(), files.baseName());
+    resources.add(postings);
   }
 
   /** Opens {@code files} in the working directory, which the segment then owns. */
@@ -175,17 +166,17 @@ public final class Segment implements LeafContent {
 
   @Override
   public int[] getInvertedFields() {
-    return fieldOrdinals;
+    return postings.getFieldOrdinals();
   }
 
   @Override
-  public @Nullable Terms getTerms(int fieldOrdinal, int documentCount) {
-    return fieldOrdinal < termsByOrdinal.length ? termsByOrdinal[fieldOrdinal] : null;
+  public @Nullable FieldTerms getTerms(int fieldOrdinal, int documentCount) {
+    return postings.findField(fieldOrdinal);
   }
 
   @Override
   public @Nullable FieldLengths getFieldLengths(int fieldOrdinal) {
-    return fieldOrdinal < lengthsByOrdinal.length ? lengthsByOrdinal[fieldOrdinal] : null;
+    return postings.findField(fieldOrdinal);
   }
 
   @Override
@@ -232,37 +223,5 @@ public final class Segment implements LeafContent {
         MappedFile.open(workingDirectory.getDirectory(), files.getFileName(extension), format);
     resources.add(file);
     return file;
-  }
-
-  private void openFields(Directory directory) throws IOException {
-    SegmentReadState state =
-        new SegmentReadState(
-            directory,
-            metadata.createSegmentInfo(directory, files.baseName()),
-            metadata.createFieldInfos(),
-            IOContext.DEFAULT);
-    FieldsProducer postings = metadata.getPostingsFormat().fieldsProducer(state);
-    resources.add(postings);
-    long offset = metadata.getLengthsOffset();
-    int limit = metadata.liveDocumentLimit();
-    for (SegmentMetadata.Field field : metadata.fields()) {
-      termsByOrdinal[field.ordinal()] = postings.terms(field.getLuceneName());
-      lengthsByOrdinal[field.ordinal()] =
-          new StoredLengths(documents, offset, field.lengthWidth(), limit);
-      offset += (long) limit * field.lengthWidth();
-    }
-  }
-
-  private record StoredLengths(MappedFile file, long offset, int width, int liveDocumentLimit)
-      implements FieldLengths {
-    @Override
-    public int get(int document) {
-      if (document >= liveDocumentLimit) {
-        return MISSING;
-      }
-      return width == 1
-          ? file.readUnsignedByte(offset + document) - 1
-          : file.readUnsignedShort(offset + 2L * document) - 1;
-    }
   }
 }

@@ -1,10 +1,14 @@
 package com.kavra.search.engine.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.leaf.IdSlots;
-import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.postings.DocumentMap;
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.PostingsWriter;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.source.SourceDictionary;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -15,15 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.apache.lucene.codecs.FieldsConsumer;
-import org.apache.lucene.index.SegmentWriteState;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.TrackingDirectoryWrapper;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.InfoStream;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +29,8 @@ import org.jspecify.annotations.Nullable;
  * their selection. Runs on a background thread, and leaves durability to checkpoints.
  */
 public final class SegmentWriter {
-  private static final String POSTINGS_FORMAT_NAME = "Lucene104";
+
   private static final int MAX_ID_WIDTH = 48;
-  private static final int MAX_ONE_BYTE_LENGTH = 254;
 
   private final WorkingDirectory workingDirectory;
   private final DocumentSelection selection;
@@ -97,14 +94,11 @@ public final class SegmentWriter {
     IntSummaryStatistics idLengths = new IntSummaryStatistics();
     selection.visitAll((content, document) -> idLengths.accept(content.getId(document).length));
     return new SegmentMetadata(
-        StringHelper.randomId(),
         selection.getDocumentCount(),
         selection.getLiveDocumentLimit(),
         Math.min(idLengths.getMax(), MAX_ID_WIDTH),
         linkedFiles.getFileNames().size() + 1,
         linkedFiles.getUnreferencedBytes(),
-        describeFields(),
-        POSTINGS_FORMAT_NAME,
         dictionary);
   }
 
@@ -130,32 +124,6 @@ public final class SegmentWriter {
           }
         });
     return SourceDictionary.train(samples);
-  }
-
-  private List<SegmentMetadata.Field> describeFields() throws IOException {
-    if (selection.getLiveDocumentLimit() == 0) {
-      return List.of();
-    }
-    Map<Integer, Boolean> hasPositionsByOrdinal = new TreeMap<>();
-    for (Input input : selection.getInputs()) {
-      for (int ordinal : input.content().getInvertedFields()) {
-        Terms terms = input.content().getTerms(ordinal, input.documentMap().length);
-        hasPositionsByOrdinal.merge(
-            ordinal, terms != null && terms.hasPositions(), Boolean::logicalOr);
-      }
-    }
-    List<SegmentMetadata.Field> fields = new ArrayList<>();
-    for (Map.Entry<Integer, Boolean> entry : hasPositionsByOrdinal.entrySet()) {
-      int ordinal = entry.getKey();
-      IntSummaryStatistics lengths = new IntSummaryStatistics();
-      selection.visitLiveDocuments(
-          (content, document) -> lengths.accept(getLength(content, ordinal, document)));
-      if (lengths.getMax() != FieldLengths.MISSING) {
-        int lengthWidth = lengths.getMax() <= MAX_ONE_BYTE_LENGTH ? 1 : 2;
-        fields.add(new SegmentMetadata.Field(ordinal, entry.getValue(), lengthWidth));
-      }
-    }
-    return fields;
   }
 
   private void linkSourceFiles(LinkedSourceFiles linkedFiles) throws IOException {
@@ -184,13 +152,8 @@ public final class SegmentWriter {
           writeIdTable(metadata.getIdSlots(), documents);
           selection.visitTombstones(
               (content, document) -> documents.writeLong(content.getDeletedAtMillis(document)));
-          for (SegmentMetadata.Field field : metadata.fields()) {
-            writeLengths(field, documents);
-          }
         });
-    if (!metadata.fields().isEmpty()) {
-      writePostings(metadata);
-    }
+    writePostings();
   }
 
   private void writeRows(DocumentRowsWriter rowsWriter) throws IOException {
@@ -219,35 +182,22 @@ public final class SegmentWriter {
     }
   }
 
-  private void writeLengths(SegmentMetadata.Field field, IndexOutput output) throws IOException {
-    selection.visitLiveDocuments(
-        (content, document) -> {
-          int storedLength = getLength(content, field.ordinal(), document) + 1;
-          if (field.lengthWidth() == 1) {
-            output.writeByte((byte) storedLength);
-          } else {
-            output.writeShort((short) storedLength);
-          }
-        });
-  }
-
-  private void writePostings(SegmentMetadata metadata) throws IOException {
-    SegmentWriteState state =
-        new SegmentWriteState(
-            InfoStream.NO_OUTPUT,
-            directory,
-            metadata.createSegmentInfo(directory.getDelegate(), baseName),
-            metadata.createFieldInfos(),
-            /* segUpdates= */ null,
-            IOContext.DEFAULT);
-    try (FieldsConsumer consumer = metadata.getPostingsFormat().fieldsConsumer(state)) {
-      consumer.write(
-          new MergedFields(selection, metadata.fields(), cancellationCheck), /* norms= */ null);
+  private void writePostings() throws IOException {
+    Map<Integer, List<PostingsWriter.FieldInput>> inputsByOrdinal = new TreeMap<>();
+    for (Input input : selection.getInputs()) {
+      DocumentMap documentMap =
+          new DocumentMap(input.documentMap(), selection.getLiveDocumentLimit());
+      for (int ordinal : input.content().getInvertedFields()) {
+        FieldTerms terms = input.content().getTerms(ordinal, input.documentMap().length);
+        FieldLengths lengths = input.content().getFieldLengths(ordinal);
+        inputsByOrdinal
+            .computeIfAbsent(ordinal, _ -> new ArrayList<>())
+            .add(
+                new PostingsWriter.FieldInput(
+                    requireNonNull(terms), requireNonNull(lengths), documentMap));
+      }
     }
-  }
-
-  private static int getLength(LeafContent content, int fieldOrdinal, int document) {
-    FieldLengths lengths = content.getFieldLengths(fieldOrdinal);
-    return lengths == null ? FieldLengths.MISSING : lengths.get(document);
+    PostingsWriter.write(
+        directory, baseName, selection.getDocumentCount(), inputsByOrdinal, cancellationCheck);
   }
 }

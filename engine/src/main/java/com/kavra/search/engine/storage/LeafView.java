@@ -15,14 +15,13 @@ import com.kavra.search.engine.column.MutableColumn;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
-import java.io.IOException;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.apache.lucene.index.Terms;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link OpenLeaf} as of one undo log position. Created on the writer thread. Immutable. */
@@ -69,7 +68,7 @@ final class LeafView implements Leaf {
   }
 
   @Override
-  public @Nullable Terms getTerms(String fieldName) throws IOException {
+  public @Nullable FieldTerms getTerms(String fieldName) {
     FieldMapping field = mapping.findField(fieldName);
     return field == null ? null : content.getTerms(field.ordinal(), documentCount);
   }

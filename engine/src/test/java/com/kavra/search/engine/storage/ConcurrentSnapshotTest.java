@@ -9,6 +9,7 @@ import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.postings.DocumentSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,8 +20,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,13 +110,12 @@ final class ConcurrentSnapshotTest {
     long totalStock = 0;
     int matchCount = 0;
     for (Leaf leaf : snapshot.getLeaves()) {
-      TermsEnum terms = leaf.getTerms("title").iterator();
-      assertThat(terms.seekExact(new BytesRef("common"))).isTrue();
-      PostingsEnum postings = terms.postings(null);
+      DocumentSet set = leaf.getTerms("title").findPostings(new BytesRef("common")).getDocuments();
+      int[] documents = new int[set.getSize()];
+      set.copyMembers(0, documents, 0, documents.length);
       DocumentBits live = leaf.getLiveDocuments();
       NumericColumn column = leaf.getColumn("stock");
-      while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
-        int document = postings.docID();
+      for (int document : documents) {
         if (live.get(document)) {
           long stock = column.get(document);
           totalStock += stock;

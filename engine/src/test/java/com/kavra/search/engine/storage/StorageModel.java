@@ -11,6 +11,9 @@ import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.PositionLists;
+import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
@@ -20,9 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 
 /** What an engine should hold, in plain maps, and its comparison with a snapshot. */
@@ -122,24 +122,28 @@ record StorageModel(Map<PartitionedId, ExpectedState> entries) {
         .toArray();
   }
 
-  private static void collectTitleTokens(Leaf leaf, Set<String> tokens) throws IOException {
-    Terms terms = leaf.getTerms("title");
-    TermsEnum termsEnum = terms == null ? TermsEnum.EMPTY : terms.iterator();
+  private static void collectTitleTokens(Leaf leaf, Set<String> tokens) {
+    FieldTerms terms = leaf.getTerms("title");
+    if (terms == null) {
+      return;
+    }
+    TermIterator iterator = terms.openIterator();
     DocumentBits live = leaf.getLiveDocuments();
     String previousWord = "";
-    for (BytesRef term = termsEnum.next(); term != null; term = termsEnum.next()) {
+    for (BytesRef term = iterator.nextTerm(); term != null; term = iterator.nextTerm()) {
       String word = term.utf8ToString();
       assertThat(word).isGreaterThan(previousWord);
       previousWord = word;
-      PostingsEnum postings = termsEnum.postings(null, PostingsEnum.POSITIONS);
-      while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
-        int document = postings.docID();
-        assertThat(document).isLessThan(leaf.getMaxDocument());
-        for (int i = 0; live.get(document) && i < postings.freq(); i++) {
-          PartitionedId key = new PartitionedId(leaf.getPartition(document), leaf.getId(document));
-          assertThat(tokens.add(key + word + "@" + postings.nextPosition())).isTrue();
-        }
-      }
+      PositionLists.readPositions(iterator.openPostings())
+          .forEach(
+              (document, positions) -> {
+                assertThat(document).isLessThan(leaf.getMaxDocument());
+                for (int i = 0; live.get(document) && i < positions.size(); i++) {
+                  PartitionedId key =
+                      new PartitionedId(leaf.getPartition(document), leaf.getId(document));
+                  assertThat(tokens.add(key + word + "@" + positions.get(i))).isTrue();
+                }
+              });
     }
   }
 }

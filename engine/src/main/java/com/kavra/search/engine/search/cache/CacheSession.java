@@ -14,6 +14,8 @@ public final class CacheSession {
   private final CacheKey<?>[] keys = new CacheKey<?>[MAX_REMEMBERED_KEYS];
   private final CacheEntry[][] entriesByKey = new CacheEntry[MAX_REMEMBERED_KEYS][];
   private int keyCount;
+  private final CacheKey<?>[] requestedKeys = new CacheKey<?>[MAX_REMEMBERED_KEYS];
+  private int requestedCount;
 
   public CacheSession(SearchCache cache, EngineSnapshot snapshot) {
     this.cache = cache;
@@ -41,6 +43,20 @@ public final class CacheSession {
     }
     cache.recordLookup(key, /* isHit= */ false);
     return null;
+  }
+
+  /** Returns whether {@code key} is new, and false once too many keys are remembered. */
+  boolean isFirstRequest(CacheKey<?> key) {
+    for (int i = 0; i < requestedCount; i++) {
+      if (requestedKeys[i] == key) {
+        return false;
+      }
+    }
+    if (requestedCount == requestedKeys.length) {
+      return false;
+    }
+    requestedKeys[requestedCount++] = key;
+    return true;
   }
 
   /** Adds a value to the cache. */

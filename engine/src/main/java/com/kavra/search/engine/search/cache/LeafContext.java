@@ -1,12 +1,13 @@
 package com.kavra.search.engine.search.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.scheduler.TimeSlice;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class LeafContext {
   private int requestCount;
   private long retainedBytes;
   private TimeSlice slice = TimeSlice.UNLIMITED;
+  private @Nullable Scratch scratch;
   private LeafKey.@Nullable Loader<? extends LeafValue> unfinishedLoader;
   private boolean hasLoaded;
   private boolean isSuspended;
@@ -66,6 +68,11 @@ public final class LeafContext {
     session.putValue(scope, key, value);
   }
 
+  /** Returns true once for each {@code key} of the task, in whichever leaf it is asked first. */
+  public boolean isFirstRequest(CacheKey<?> key) {
+    return session.isFirstRequest(key);
+  }
+
   public EngineSnapshot getSnapshot() {
     return snapshot;
   }
@@ -80,8 +87,9 @@ public final class LeafContext {
   }
 
   /** Begins, or after a suspension begins again, the sequence of {@link #getValue} calls. */
-  public void beginRequests(TimeSlice newSlice) {
+  public void beginRequests(TimeSlice newSlice, Scratch newScratch) {
     slice = newSlice;
+    scratch = newScratch;
     requestCount = 0;
     hasLoaded = false;
     isSuspended = false;
@@ -104,6 +112,10 @@ public final class LeafContext {
     if (isSuspended) {
       return key.getEmptyValue();
     }
+    V stored = key.findStoredValue(this);
+    if (stored != null) {
+      return stored;
+    }
     if (requestCount == values.size()) {
       V value = unfinishedLoader != null ? null : findCachedValue(key);
       if (value == null) {
@@ -124,17 +136,13 @@ public final class LeafContext {
       return null;
     }
     hasLoaded = true;
+    LeafKey.Loader<V> loader =
+        unfinishedLoader != null ? (LeafKey.Loader<V>) unfinishedLoader : key.createLoader(this);
     V value;
-    try {
-      LeafKey.Loader<V> loader =
-          unfinishedLoader != null ? (LeafKey.Loader<V>) unfinishedLoader : key.createLoader(this);
-      do {
-        value = loader.advance();
-      } while (value == null && !slice.isExpired());
-      unfinishedLoader = value == null ? loader : null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    do {
+      value = loader.advance(requireNonNull(scratch));
+    } while (value == null && !slice.isExpired());
+    unfinishedLoader = value == null ? loader : null;
     if (value != null) {
       retain(value);
       cacheValue(key, value);

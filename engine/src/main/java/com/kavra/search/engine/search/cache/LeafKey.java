@@ -1,6 +1,6 @@
 package com.kavra.search.engine.search.cache;
 
-import java.io.IOException;
+import com.kavra.search.engine.search.match.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /** The key of a value that is loaded whenever it is needed and not cached. */
@@ -8,11 +8,16 @@ public interface LeafKey<V extends LeafValue> extends CacheKey<V> {
   /** Computes a value in steps. Not thread-safe. */
   interface Loader<V> {
     /** Does at most about 100 microseconds of work, and returns the value once it is complete. */
-    @Nullable V advance() throws IOException;
+    @Nullable V advance(Scratch scratch);
+  }
+
+  /** Returns the value if the leaf of {@code context} stores it, so that it needs no loading. */
+  default @Nullable V findStoredValue(LeafContext context) {
+    return null;
   }
 
   /** Returns a new loader of the value in the leaf of {@code context}. */
-  Loader<V> createLoader(LeafContext context) throws IOException;
+  Loader<V> createLoader(LeafContext context);
 
   /** Returns whether loading takes long even in a small leaf. */
   default boolean isCostly() {

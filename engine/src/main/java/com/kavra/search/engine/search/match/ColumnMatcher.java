@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.match;
 
+import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
+
 import com.kavra.search.engine.column.NumericColumn;
 import java.util.Arrays;
 import java.util.function.LongPredicate;

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.match;
 
+import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
+
 /** The documents that another matcher does not match. */
 public final class Complement extends Matcher {
   private final Matcher excluded;

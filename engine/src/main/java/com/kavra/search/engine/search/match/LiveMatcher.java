@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.match;
 
+import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
+
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.model.PartitionId;

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.match;
 
+import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
+
 import java.util.Arrays;
 
 /**
@@ -175,7 +177,20 @@ public abstract class Matcher {
   /** Implements {@link #fillWords} for a matcher that has its own {@link #scan}. */
   final void fillWordsByScan(int from, int to, long[] words, Scratch scratch) {
     Arrays.fill(words, 0, countWords(to - from), 0);
-    scan(from, to, scratch, (documents, count) -> setBits(documents, 0, count, from, words));
+    orWordsByScan(from, to, words, scratch);
+  }
+
+  /** Implements {@link #orWords} for a matcher that has its own {@link #scan}. */
+  final void orWordsByScan(int from, int to, long[] words, Scratch scratch) {
+    scan(
+        from,
+        to,
+        scratch,
+        (documents, count) -> {
+          for (int i = 0; i < count; i++) {
+            words[(documents[i] - from) >>> 6] |= 1L << documents[i];
+          }
+        });
   }
 
   final int countByScan(int from, int to, Scratch scratch) {
@@ -184,22 +199,11 @@ public abstract class Matcher {
     return total[0];
   }
 
-  static void setBits(int[] documents, int start, int end, int firstDocument, long[] words) {
-    for (int i = start; i < end; i++) {
-      words[(documents[i] - firstDocument) >>> 6] |= 1L << documents[i];
-    }
-  }
-
   /** Returns the end of a range of about {@code width} documents; NaN selects all the rest. */
   public static int findRangeEnd(int from, float width, int maxDocument) {
     return width < maxDocument
         ? (int) Math.min((from + (long) width | 63) + 1, maxDocument)
         : maxDocument;
-  }
-
-  /** Returns the length of a bitmap of {@code documentCount} documents. */
-  public static int countWords(int documentCount) {
-    return (documentCount + Long.SIZE - 1) >>> 6;
   }
 
   /** Returns 1 if the non-negative {@code value} is 0, else 0, without a branch. */

@@ -2,9 +2,10 @@ package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.search.cache.LeafContext;
-import com.kavra.search.engine.search.match.DocumentSet;
 import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.model.PartitionId;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -48,9 +49,8 @@ public final class IdResolver {
             .sorted()
             .distinct()
             .toArray();
-    return documents.length == 0
-        ? Matcher.NONE
-        : DocumentSet.fromSortedArray(
-            documents, documents.length, context.getLeaf().getMaxDocument());
+    int maxDocument = context.getLeaf().getMaxDocument();
+    return SetMatcher.matchSet(
+        DocumentSet.fromSortedArray(documents, documents.length, maxDocument), maxDocument);
   }
 }

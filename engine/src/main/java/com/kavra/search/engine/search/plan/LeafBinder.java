@@ -1,6 +1,9 @@
 package com.kavra.search.engine.search.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.match.ColumnMatcher;
@@ -9,6 +12,7 @@ import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
+import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.score.ConstantScorer;
@@ -54,8 +58,8 @@ public final class LeafBinder {
   /** Returns the matches of {@code plan}, live or not. */
   public Matcher bindMatcher(QueryPlan plan) {
     return switch (plan) {
-      case QueryPlan.Weighted weighted -> context.getValue(weighted.key()).getMatcher();
-      case QueryPlan.InPostings postings -> context.getValue(postings.key()).getMatcher();
+      case QueryPlan.Weighted weighted -> bindPostings(weighted.key());
+      case QueryPlan.InPostings postings -> bindPostings(postings.key());
       case QueryPlan.InRange(String field, EncodedRange range) -> {
         NumericColumn column = context.getLeaf().getColumn(field);
         yield column == null
@@ -115,9 +119,14 @@ public final class LeafBinder {
     return switch (plan) {
       case QueryPlan.Weighted(PostingsKey key, int weightIndex) -> {
         Postings postings = context.getValue(key);
-        yield postings.getMatcher() == Matcher.NONE
+        Leaf leaf = context.getLeaf();
+        yield postings.getDocuments().getSize() == 0
             ? ConstantScorer.EMPTY
-            : new TermScorer(postings, weights[weightIndex]);
+            : new TermScorer(
+                postings,
+                requireNonNull(leaf.getFieldLengths(key.field())),
+                leaf.getMaxDocument(),
+                weights[weightIndex]);
       }
       case QueryPlan.Sum sum -> bindSum(sum, outerFilter);
       case QueryPlan.Max max ->
@@ -134,6 +143,11 @@ public final class LeafBinder {
       case QueryPlan.Rescored rescored -> bindFunctions(rescored, outerFilter);
       default -> new ConstantScorer(bindMatcher(plan), 0);
     };
+  }
+
+  private Matcher bindPostings(PostingsKey key) {
+    return SetMatcher.matchSet(
+        context.getValue(key).getDocuments(), context.getLeaf().getMaxDocument());
   }
 
   private Scorer bindSum(QueryPlan.Sum sum, Matcher outerFilter) {

@@ -165,7 +165,7 @@ final class ValueQueryCompiler {
   }
 
   static PostingsKey createTermKey(FieldMapping field, String term) {
-    return new PostingsKey.SingleTerm(field.name(), term, field.type() == FieldType.TEXT);
+    return new PostingsKey.SingleTerm(field.name(), term);
   }
 
   static QueryPlan matchPattern(FieldMapping field, TermPattern pattern) {

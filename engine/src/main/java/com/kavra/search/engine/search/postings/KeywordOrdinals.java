@@ -2,16 +2,16 @@ package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.TermIds;
+import com.kavra.search.engine.postings.DocumentSet;
+import com.kavra.search.engine.postings.DocumentSetReader;
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.cache.LeafValue;
+import com.kavra.search.engine.search.match.Scratch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.IOException;
 import java.util.function.IntConsumer;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +43,10 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
   /** The key of a field's ordinals. */
   public record Key(String field) implements LeafKey<KeywordOrdinals> {
     @Override
-    public Loader<KeywordOrdinals> createLoader(LeafContext context) throws IOException {
+    public Loader<KeywordOrdinals> createLoader(LeafContext context) {
       Leaf leaf = context.getLeaf();
-      Terms terms = leaf.getTerms(field);
-      return terms == null ? () -> EMPTY : new Inverter(terms.iterator(), leaf.getMaxDocument());
+      FieldTerms terms = leaf.getTerms(field);
+      return terms == null ? _ -> EMPTY : new Inverter(terms.openIterator(), leaf.getMaxDocument());
     }
 
     @Override
@@ -155,24 +155,26 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
     private static final int POSTINGS_PER_TERM = 32;
     private static final int PACKED_ENTRIES_PER_STEP = 65_536;
 
-    private final TermsEnum termsEnum;
+    private final TermIterator terms;
     private final int[] entries;
     private final BytesRefBuilder termBytes = new BytesRefBuilder();
     private final IntArrayList termStarts = IntArrayList.of(0);
     private final IntArrayList listNodes = new IntArrayList();
-    private @Nullable PostingsEnum postings;
+    private DocumentSetReader postings = new DocumentSetReader(DocumentSet.EMPTY);
     private @Nullable KeywordOrdinals result;
     private int packedCount;
 
-    Inverter(TermsEnum termsEnum, int maxDocument) {
-      this.termsEnum = termsEnum;
+    Inverter(TermIterator terms, int maxDocument) {
+      this.terms = terms;
       this.entries = new int[maxDocument];
     }
 
     @Override
-    public @Nullable KeywordOrdinals advance() throws IOException {
+    public @Nullable KeywordOrdinals advance(Scratch scratch) {
       if (result == null) {
-        result = readPostings() ? createUnfilledResult() : null;
+        int[] documents = scratch.borrowInts();
+        result = readPostings(documents) ? createUnfilledResult() : null;
+        scratch.release(documents);
         return null;
       }
       int end = Math.min(entries.length, packedCount + PACKED_ENTRIES_PER_STEP);
@@ -184,23 +186,25 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
       return end == entries.length ? result : null;
     }
 
-    /** Reads some postings, and returns whether they were the last. */
-    private boolean readPostings() throws IOException {
+    /** Reads some postings through {@code documents}, and returns whether they were the last. */
+    private boolean readPostings(int[] documents) {
       int budget = POSTINGS_PER_STEP;
-      while (budget-- > 0) {
-        int document = postings == null ? DocIdSetIterator.NO_MORE_DOCS : postings.nextDoc();
-        if (document != DocIdSetIterator.NO_MORE_DOCS) {
-          addOrdinal(document, termStarts.size() - 2);
-          continue;
+      while (budget > 0) {
+        if (!postings.hasMore()) {
+          BytesRef term = terms.nextTerm();
+          if (term == null) {
+            return true;
+          }
+          termBytes.append(term);
+          termStarts.add(termBytes.length());
+          postings = new DocumentSetReader(terms.openPostings().getDocuments());
+          budget -= POSTINGS_PER_TERM;
         }
-        BytesRef term = termsEnum.next();
-        if (term == null) {
-          return true;
+        int count = postings.readBatch(documents);
+        for (int i = 0; i < count; i++) {
+          addOrdinal(documents[i], termStarts.size() - 2);
         }
-        termBytes.append(term);
-        termStarts.add(termBytes.length());
-        postings = termsEnum.postings(postings, PostingsEnum.NONE);
-        budget -= POSTINGS_PER_TERM;
+        budget -= count;
       }
       return false;
     }

@@ -46,6 +46,11 @@ public final class PhraseOccurrences {
     }
   }
 
+  /** Returns the positions that were added to {@code slot} since it was cleared. */
+  IntArrayList getPositions(int slot) {
+    return positions[slot];
+  }
+
   /** Returns the emptied list of a slot's positions, for the caller to fill in ascending order. */
   public IntArrayList clearPositions(int slot) {
     positions[slot].clear();

@@ -1,117 +1,159 @@
 package com.kavra.search.engine.search.postings;
 
-import static java.util.Objects.requireNonNull;
-
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.TermPostings;
+import com.kavra.search.engine.search.match.Conjunction;
+import com.kavra.search.engine.search.match.Disjunction;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.search.match.SetMatcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.DocAndFloatFeatureBuffer;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.MultiPhraseQuery.UnionPostingsEnum;
 import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 
-/** Reads the documents that contain a phrase, from the positions of its terms. */
-final class PhraseReader implements PostingsReader {
-  private static final int CANDIDATES_PER_BATCH = 64;
+/**
+ * Reads the documents that contain a phrase: it intersects the documents of the slots, and compares
+ * the positions of the terms in those.
+ */
+final class PhraseReader implements FrequencyReader {
+  private static final float STEP_NANOS = 40_000;
 
-  private final PostingsEnum[] slotPostings;
-  private final PostingsEnum[] rarestFirst;
+  /** The cost of reading one term's positions in one candidate. */
+  private static final float POSITIONS_NANOS = 15;
+
+  private final PostingsKey.Phrase phrase;
+  private final int maxDocument;
+  private final List<PhraseTerm> terms;
+  private final Matcher candidates;
   private final PhraseOccurrences occurrences;
-  private int nextCandidate;
 
-  private PhraseReader(PostingsKey.Phrase phrase, PostingsEnum[] slotPostings) {
-    this.slotPostings = slotPostings;
-    this.rarestFirst = slotPostings.clone();
-    Arrays.sort(rarestFirst, Comparator.comparingLong(PostingsEnum::cost));
+  /** Whether some slot has several terms, whose documents and positions then need sorting. */
+  private final boolean hasAlternatives;
+
+  private final IntArrayList rangeCandidates = new IntArrayList();
+  private int nextDocument;
+
+  private PhraseReader(PostingsKey.Phrase phrase, List<List<TermPostings>> slots, int maxDocument) {
+    this.phrase = phrase;
+    this.maxDocument = maxDocument;
+    this.terms = new ArrayList<>();
+    Matcher[] slotMatchers = new Matcher[slots.size()];
+    for (int slot = 0; slot < slotMatchers.length; slot++) {
+      slotMatchers[slot] = Matcher.NONE;
+      for (TermPostings postings : slots.get(slot)) {
+        terms.add(new PhraseTerm(slot, postings));
+        slotMatchers[slot] =
+            Disjunction.unite(
+                slotMatchers[slot], SetMatcher.matchSet(postings.getDocuments(), maxDocument));
+      }
+    }
+    this.candidates = Conjunction.intersect(slotMatchers);
     this.occurrences = new PhraseOccurrences(phrase.slots(), phrase.slop());
+    this.hasAlternatives = terms.size() > slots.size();
   }
 
-  static PostingsReader open(PostingsKey.Phrase phrase, Terms terms, int maxDocument)
-      throws IOException {
-    TermsEnum termsEnum = terms.iterator();
+  static FrequencyReader open(PostingsKey.Phrase phrase, FieldTerms terms, int maxDocument) {
     int lastIndex = phrase.slots().size() - 1;
-    PostingsEnum[] postings = openSlots(phrase, termsEnum, lastIndex + (phrase.isPrefix() ? 0 : 1));
-    if (postings == null) {
-      return EMPTY;
+    List<List<TermPostings>> slots = new ArrayList<>();
+    for (PhraseSlot slot : phrase.slots().subList(0, lastIndex + (phrase.isPrefix() ? 0 : 1))) {
+      List<TermPostings> alternatives = new ArrayList<>();
+      for (String term : slot.terms()) {
+        TermPostings postings = terms.findPostings(new BytesRef(term));
+        if (postings.getDocuments().getSize() > 0) {
+          alternatives.add(postings);
+        }
+      }
+      if (alternatives.isEmpty()) {
+        return EMPTY;
+      }
+      slots.add(alternatives);
     }
     if (!phrase.isPrefix()) {
-      return new PhraseReader(phrase, postings);
+      return new PhraseReader(phrase, slots, maxDocument);
     }
     return new SummingReader(
         phrase.getSlotPattern(lastIndex).openCursor(terms),
         expansion -> {
-          PostingsEnum[] expanded = requireNonNull(openSlots(phrase, termsEnum, lastIndex));
-          expanded[lastIndex] = expansion.postings(null, PostingsEnum.POSITIONS);
-          return new PhraseReader(phrase, expanded);
+          List<List<TermPostings>> expanded = new ArrayList<>(slots);
+          expanded.add(List.of(expansion));
+          return new PhraseReader(phrase, expanded, maxDocument);
         },
         maxDocument);
   }
 
-  /** Opens the first {@code slotCount} slots, or returns null if one has no term in the leaf. */
-  private static PostingsEnum @Nullable [] openSlots(
-      PostingsKey.Phrase phrase, TermsEnum termsEnum, int slotCount) throws IOException {
-    PostingsEnum[] postings = new PostingsEnum[phrase.slots().size()];
-    for (int i = 0; i < slotCount; i++) {
-      List<PostingsEnum> alternatives = new ArrayList<>();
-      for (String term : phrase.slots().get(i).terms()) {
-        if (termsEnum.seekExact(new BytesRef(term))) {
-          alternatives.add(termsEnum.postings(null, PostingsEnum.POSITIONS));
-        }
-      }
-      if (alternatives.isEmpty()) {
-        return null;
-      }
-      postings[i] =
-          alternatives.size() == 1 ? alternatives.getFirst() : new UnionPostingsEnum(alternatives);
-    }
-    return postings;
-  }
-
   @Override
-  public boolean readBatch(DocAndFloatFeatureBuffer batch) throws IOException {
-    if (nextCandidate == DocIdSetIterator.NO_MORE_DOCS) {
-      return false;
+  public boolean readSome(Consumer consumer, Scratch scratch) {
+    float documentNanos =
+        candidates.getScanNanos()
+            + candidates.getDensity() * POSITIONS_NANOS * (float) terms.size();
+    int from = nextDocument;
+    nextDocument = Matcher.findRangeEnd(from, STEP_NANOS / documentNanos, maxDocument);
+    rangeCandidates.clear();
+    candidates.scan(
+        from,
+        nextDocument,
+        scratch,
+        (documents, count) ->
+            rangeCandidates.addElements(rangeCandidates.size(), documents, 0, count));
+    if (hasAlternatives) {
+      Arrays.sort(rangeCandidates.elements(), 0, rangeCandidates.size());
     }
-    batch.growNoCopy(CANDIDATES_PER_BATCH);
-    batch.size = 0;
-    for (int i = 0;
-        i < CANDIDATES_PER_BATCH && nextCandidate != DocIdSetIterator.NO_MORE_DOCS;
-        i++) {
-      int candidate = advanceTo(rarestFirst[0], nextCandidate);
-      nextCandidate = candidate;
-      for (int j = 1; j < rarestFirst.length && nextCandidate == candidate; j++) {
-        nextCandidate = advanceTo(rarestFirst[j], candidate);
-      }
-      if (nextCandidate == candidate && candidate != DocIdSetIterator.NO_MORE_DOCS) {
-        float frequency = computeFrequency();
-        if (frequency > 0) {
-          batch.docs[batch.size] = candidate;
-          batch.features[batch.size++] = frequency;
-        }
-        nextCandidate++;
-      }
+    int[] documents = scratch.borrowInts();
+    for (int start = 0; start < rangeCandidates.size(); start += Scratch.BATCH_SIZE) {
+      int count = Math.min(rangeCandidates.size() - start, Scratch.BATCH_SIZE);
+      rangeCandidates.getElements(start, documents, 0, count);
+      matchBatch(documents, count, consumer, scratch);
     }
-    return true;
+    scratch.release(documents);
+    return nextDocument < maxDocument;
   }
 
-  private float computeFrequency() throws IOException {
-    for (int slot = 0; slot < slotPostings.length; slot++) {
-      IntArrayList positions = occurrences.clearPositions(slot);
-      for (int remaining = slotPostings[slot].freq(); remaining > 0; remaining--) {
-        positions.add(slotPostings[slot].nextPosition());
+  private void matchBatch(int[] documents, int count, Consumer consumer, Scratch scratch) {
+    for (PhraseTerm term : terms) {
+      term.locateDocuments(documents, count, scratch);
+    }
+    float[] frequencies = scratch.borrowFloats();
+    int matchCount = 0;
+    for (int i = 0; i < count; i++) {
+      documents[matchCount] = documents[i];
+      frequencies[matchCount] = computeFrequency(i);
+      matchCount += frequencies[matchCount] > 0 ? 1 : 0;
+    }
+    consumer.accept(documents, frequencies, matchCount);
+    scratch.release(frequencies);
+  }
+
+  private float computeFrequency(int batchIndex) {
+    if (phrase.slop() == 0 && !hasAlternatives) {
+      // Most documents have each term once, and then the phrase occurs once or not at all.
+      int firstStart = getFirstStart(terms.getFirst(), batchIndex);
+      int difference = 0;
+      boolean hasRepeats = false;
+      for (int i = 0; i < terms.size(); i++) {
+        difference |= getFirstStart(terms.get(i), batchIndex) ^ firstStart;
+        hasRepeats |= terms.get(i).isRepeated(batchIndex);
+      }
+      if (!hasRepeats) {
+        return difference == 0 ? 1 : 0;
+      }
+    }
+    for (int slot = 0; slot < phrase.slots().size(); slot++) {
+      occurrences.clearPositions(slot);
+    }
+    for (PhraseTerm term : terms) {
+      IntArrayList positions = occurrences.getPositions(term.getSlot());
+      boolean needsSorting = !positions.isEmpty();
+      term.appendPositions(batchIndex, positions);
+      if (needsSorting) {
+        positions.sort(null);
       }
     }
     return occurrences.computeFrequency(null);
   }
 
-  private static int advanceTo(PostingsEnum postings, int target) throws IOException {
-    return postings.docID() >= target ? postings.docID() : postings.advance(target);
+  private int getFirstStart(PhraseTerm term, int batchIndex) {
+    return term.getFirstPosition(batchIndex) - phrase.slots().get(term.getSlot()).position();
   }
 }

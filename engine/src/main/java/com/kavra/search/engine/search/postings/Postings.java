@@ -1,40 +1,24 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.postings.Bm25;
+import com.kavra.search.engine.postings.DocumentSet;
+import com.kavra.search.engine.postings.ImpactTiers;
+import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.cache.LeafValue;
-import com.kavra.search.engine.search.match.DocumentSet;
-import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.Scratch;
 
 /**
  * The documents of one leaf that match a term, a phrase or a pattern, live or not, with what BM25
- * needs to score them. Immutable.
- *
- * @param impacts empty for a set without scores
+ * needs to score them. Thread-safe.
  */
-public record Postings(DocumentSet documents, Impacts impacts, ImpactTiers tiers)
-    implements LeafValue {
-  private static final Impacts NO_IMPACTS = new Impacts.Packed(new char[0]);
+public interface Postings extends LeafValue {
+  Postings EMPTY = new IndexedPostings(TermPostings.EMPTY);
 
-  static final Postings EMPTY = withoutScores(DocumentSet.fromSortedArray(new int[0], 0, 1));
+  DocumentSet getDocuments();
 
-  static Postings withoutScores(DocumentSet documents) {
-    return new Postings(documents, NO_IMPACTS, ImpactTiers.NONE);
-  }
+  /** Sets {@code frequencies[i]} to the frequency in {@code members[i]}, which is a member. */
+  void gatherFrequencies(int[] members, int count, float[] frequencies, Scratch scratch);
 
-  /** Returns the documents as a matcher, which is {@link Matcher#NONE} if there are none. */
-  public Matcher getMatcher() {
-    return documents.getSize() == 0 ? Matcher.NONE : documents;
-  }
-
-  @Override
-  public int touch() {
-    return (int) (documents.getMemoryBytes() + impacts.getMemoryBytes())
-        + tiers.maxSaturations().length;
-  }
-
-  @Override
-  public long getMemoryBytes() {
-    return documents.getMemoryBytes()
-        + impacts.getMemoryBytes()
-        + (long) tiers.documents().length * Integer.BYTES;
-  }
+  /** Returns the highest-scoring documents under {@code bm25} or a function near it. */
+  ImpactTiers getTiers(Bm25 bm25);
 }

@@ -1,13 +1,13 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +21,24 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     return Postings.EMPTY;
   }
 
-  /** One term, with scores if the field is a text field. */
-  record SingleTerm(String field, String term, boolean isScored) implements PostingsKey {
+  /** One term. It is read in place in a segment, and decoded in a buffer chunk. */
+  record SingleTerm(String field, String term) implements PostingsKey {
     @Override
-    public Loader<Postings> createLoader(LeafContext context) throws IOException {
-      return TermLoaders.createLoader(this, context);
+    public @Nullable Postings findStoredValue(LeafContext context) {
+      FieldTerms terms = context.getLeaf().getTerms(field);
+      if (!(terms instanceof StoredField)) {
+        return terms == null ? Postings.EMPTY : null;
+      }
+      BytesRef bytes = new BytesRef(term);
+      if (context.isFirstRequest(this)) {
+        StoredField.prefetchTerm(listStoredFields(context.getSnapshot()), bytes);
+      }
+      return new IndexedPostings(terms.findPostings(bytes));
+    }
+
+    @Override
+    public Loader<Postings> createLoader(LeafContext context) {
+      return new BufferedTermLoader(this, context);
     }
 
     @Override
@@ -33,13 +46,14 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
       return false;
     }
 
-    /** Returns the unpositioned postings in {@code leaf}, or null if it lacks the term. */
-    @Nullable PostingsEnum openPostings(Leaf leaf) throws IOException {
-      Terms terms = leaf.getTerms(field);
-      TermsEnum termsEnum = terms == null ? TermsEnum.EMPTY : terms.iterator();
-      return termsEnum.seekExact(new BytesRef(term))
-          ? termsEnum.postings(null, PostingsEnum.FREQS)
-          : null;
+    private List<StoredField> listStoredFields(EngineSnapshot snapshot) {
+      List<StoredField> fields = new ArrayList<>(snapshot.getLeaves().size());
+      for (Leaf leaf : snapshot.getLeaves()) {
+        if (leaf.getTerms(field) instanceof StoredField stored) {
+          fields.add(stored);
+        }
+      }
+      return fields;
     }
 
     @Override
@@ -51,11 +65,11 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   /** The documents that have any term of a pattern, without scores. */
   record TermUnion(String field, TermPattern pattern) implements PostingsKey {
     @Override
-    public Loader<Postings> createLoader(LeafContext context) throws IOException {
+    public Loader<Postings> createLoader(LeafContext context) {
       Leaf leaf = context.getLeaf();
-      Terms terms = leaf.getTerms(field);
+      FieldTerms terms = leaf.getTerms(field);
       return terms == null
-          ? this::getEmptyValue
+          ? _ -> getEmptyValue()
           : new TermUnionLoader(pattern.openCursor(terms), leaf.getMaxDocument());
     }
 
@@ -68,18 +82,18 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   /** The terms of a pattern in a text field, scored as one term: their frequencies are added. */
   record TermSum(String field, TermPattern pattern) implements PostingsKey {
     @Override
-    public Loader<Postings> createLoader(LeafContext context) throws IOException {
+    public Loader<Postings> createLoader(LeafContext context) {
       Leaf leaf = context.getLeaf();
-      Terms terms = leaf.getTerms(field);
+      FieldTerms terms = leaf.getTerms(field);
       if (terms == null) {
-        return this::getEmptyValue;
+        return _ -> getEmptyValue();
       }
-      PostingsReader reader =
+      FrequencyReader reader =
           new SummingReader(
               pattern.openCursor(terms),
-              term -> PostingsReader.forPostings(term.postings(null, PostingsEnum.FREQS)),
+              term -> FrequencyReader.forPostings(new IndexedPostings(term)),
               leaf.getMaxDocument());
-      return new PostingsLoader(reader, 0, context, field, /* isScored= */ true);
+      return new PostingsLoader(reader, context, field);
     }
 
     @Override
@@ -106,17 +120,13 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     }
 
     @Override
-    public Loader<Postings> createLoader(LeafContext context) throws IOException {
+    public Loader<Postings> createLoader(LeafContext context) {
       Leaf leaf = context.getLeaf();
-      Terms terms = leaf.getTerms(field);
+      FieldTerms terms = leaf.getTerms(field);
       return terms == null
-          ? this::getEmptyValue
+          ? _ -> getEmptyValue()
           : new PostingsLoader(
-              PhraseReader.open(this, terms, leaf.getMaxDocument()),
-              0,
-              context,
-              field,
-              /* isScored= */ true);
+              PhraseReader.open(this, terms, leaf.getMaxDocument()), context, field);
     }
 
     @Override

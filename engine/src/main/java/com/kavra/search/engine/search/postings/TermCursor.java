@@ -1,73 +1,66 @@
 package com.kavra.search.engine.search.postings;
 
-import java.io.IOException;
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.TermIterator;
+import com.kavra.search.engine.postings.TermPostings;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
-import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 
 /** Visits the terms of a {@link TermPattern} in order, in bounded steps. Not thread-safe. */
 public abstract class TermCursor {
   /** The terms that one step may reject. */
-  private static final int MAX_TERMS_PER_STEP = 128;
+  static final int MAX_TERMS_PER_STEP = 128;
 
   /** The outcome of a step. */
   enum Step {
-    /** {@link #getTermsEnum} is positioned on a term of the pattern. */
+    /** The cursor is positioned on a term of the pattern. */
     MATCH,
     NO_MATCH_YET,
     END
   }
 
-  private final TermsEnum termsEnum;
+  final TermIterator iterator;
 
-  private TermCursor(TermsEnum termsEnum) {
-    this.termsEnum = termsEnum;
+  TermCursor(FieldTerms terms) {
+    this.iterator = terms.openIterator();
   }
 
-  abstract Step advance() throws IOException;
+  abstract Step advance();
 
-  final TermsEnum getTermsEnum() {
-    return termsEnum;
+  /** Returns the postings of the term that the last step matched. */
+  final TermPostings openPostings() {
+    return iterator.openPostings();
   }
 
-  static TermCursor visitAll(TermsEnum termsEnum) {
-    return new TermCursor(termsEnum) {
+  static TermCursor seekEach(FieldTerms terms, List<BytesRef> sortedTerms) {
+    Iterator<BytesRef> remainingTerms = sortedTerms.iterator();
+    return new TermCursor(terms) {
       @Override
-      Step advance() throws IOException {
-        return termsEnum.next() == null ? Step.END : Step.MATCH;
-      }
-    };
-  }
-
-  static TermCursor seekEach(TermsEnum termsEnum, List<BytesRef> terms) {
-    Iterator<BytesRef> remainingTerms = terms.iterator();
-    return new TermCursor(termsEnum) {
-      @Override
-      Step advance() throws IOException {
+      Step advance() {
         if (!remainingTerms.hasNext()) {
           return Step.END;
         }
-        return termsEnum.seekExact(remainingTerms.next()) ? Step.MATCH : Step.NO_MATCH_YET;
+        return iterator.seekExact(remainingTerms.next()) ? Step.MATCH : Step.NO_MATCH_YET;
       }
     };
   }
 
   /** Tests the terms from {@code first} on, for as long as {@code isInRange} holds. */
   static TermCursor scanFrom(
-      TermsEnum termsEnum,
+      FieldTerms terms,
       BytesRef first,
       Predicate<BytesRef> isInRange,
       Predicate<BytesRef> isMatch) {
-    return new TermCursor(termsEnum) {
+    return new TermCursor(terms) {
       private boolean isPositioned;
 
       @Override
-      Step advance() throws IOException {
+      Step advance() {
         for (int i = 0; i < MAX_TERMS_PER_STEP; i++) {
-          BytesRef term = isPositioned ? termsEnum.next() : seekFirst();
+          BytesRef term = isPositioned ? iterator.nextTerm() : iterator.seekCeiling(first);
+          isPositioned = true;
           if (term == null || !isInRange.test(term)) {
             return Step.END;
           }
@@ -76,11 +69,6 @@ public abstract class TermCursor {
           }
         }
         return Step.NO_MATCH_YET;
-      }
-
-      private @Nullable BytesRef seekFirst() throws IOException {
-        isPositioned = true;
-        return termsEnum.seekCeil(first) == TermsEnum.SeekStatus.END ? null : termsEnum.term();
       }
     };
   }

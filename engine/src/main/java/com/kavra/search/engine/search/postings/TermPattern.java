@@ -2,11 +2,10 @@ package com.kavra.search.engine.search.postings;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import java.io.IOException;
+import com.kavra.search.engine.postings.FieldTerms;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
@@ -19,7 +18,7 @@ public sealed interface TermPattern {
   boolean matchesTerm(BytesRef term);
 
   /** Returns a new cursor over the terms of {@code terms} that are in the set. */
-  TermCursor openCursor(Terms terms) throws IOException;
+  TermCursor openCursor(FieldTerms terms);
 
   /** Returns the approximate heap size. */
   long getMemoryBytes();
@@ -37,8 +36,8 @@ public sealed interface TermPattern {
     }
 
     @Override
-    public TermCursor openCursor(Terms terms) throws IOException {
-      return TermCursor.seekEach(terms.iterator(), sortedTerms);
+    public TermCursor openCursor(FieldTerms terms) {
+      return TermCursor.seekEach(terms, sortedTerms);
     }
 
     @Override
@@ -62,9 +61,9 @@ public sealed interface TermPattern {
     }
 
     @Override
-    public TermCursor openCursor(Terms terms) throws IOException {
+    public TermCursor openCursor(FieldTerms terms) {
       BytesRef first = lower == null ? new BytesRef() : lower;
-      return TermCursor.scanFrom(terms.iterator(), first, this::isBelowUpper, this::matchesTerm);
+      return TermCursor.scanFrom(terms, first, this::isBelowUpper, this::matchesTerm);
     }
 
     @Override
@@ -91,13 +90,10 @@ public sealed interface TermPattern {
     }
 
     @Override
-    public TermCursor openCursor(Terms terms) throws IOException {
+    public TermCursor openCursor(FieldTerms terms) {
       BytesRef prefix = globs.size() == 1 ? globs.getFirst().getLiteralPrefix() : new BytesRef();
       return TermCursor.scanFrom(
-          terms.iterator(),
-          prefix,
-          term -> StringHelper.startsWith(term, prefix),
-          this::matchesTerm);
+          terms, prefix, term -> StringHelper.startsWith(term, prefix), this::matchesTerm);
     }
 
     @Override
@@ -127,8 +123,8 @@ public sealed interface TermPattern {
     }
 
     @Override
-    public TermCursor openCursor(Terms terms) throws IOException {
-      return TermCursor.visitAll(AUTOMATA.get(this).getTermsEnum(terms));
+    public TermCursor openCursor(FieldTerms terms) {
+      return new AutomatonCursor(terms, AUTOMATA.get(this).getByteRunnable());
     }
 
     @Override

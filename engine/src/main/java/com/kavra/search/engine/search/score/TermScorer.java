@@ -1,8 +1,10 @@
 package com.kavra.search.engine.search.score;
 
+import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.postings.Bm25;
+import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.search.match.Scratch;
-import com.kavra.search.engine.search.postings.Bm25;
-import com.kavra.search.engine.search.postings.ImpactTiers;
+import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.postings.Postings;
 import java.nio.IntBuffer;
 import java.util.Arrays;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Scores one term or phrase with BM25. */
 public final class TermScorer extends Scorer {
   private final Postings postings;
+  private final FieldLengths lengths;
   private final ImpactTiers tiers;
   private final float weight;
   private final Bm25 bm25;
@@ -18,10 +21,12 @@ public final class TermScorer extends Scorer {
   private int nextTier;
   private float upperBound;
 
-  public TermScorer(Postings postings, TermWeight termWeight) {
-    super(postings.getMatcher());
+  public TermScorer(
+      Postings postings, FieldLengths lengths, int maxDocument, TermWeight termWeight) {
+    super(SetMatcher.matchSet(postings.getDocuments(), maxDocument));
     this.postings = postings;
-    this.tiers = postings.tiers();
+    this.lengths = lengths;
+    this.tiers = postings.getTiers(termWeight.bm25());
     this.weight = termWeight.weight();
     this.bm25 = termWeight.bm25();
     this.saturationFactor = bm25.getSaturationBoundFactor(tiers.averageLength());
@@ -31,23 +36,25 @@ public final class TermScorer extends Scorer {
   @Override
   public void score(int[] documents, int count, float[] scores, Scratch scratch) {
     int[] batchIndexes = scratch.borrowInts();
-    int[] ranks = scratch.borrowInts();
-    int matchCount = postings.documents().findRanks(documents, count, batchIndexes, ranks);
     int[] matches = scratch.borrowInts();
-    float[] saturations = scratch.borrowFloats();
+    int[] tokenCounts = scratch.borrowInts();
+    float[] frequencies = scratch.borrowFloats();
+    int matchCount = postings.getDocuments().findMembers(documents, count, batchIndexes, matches);
     for (int i = 0; i < matchCount; i++) {
       matches[i] = documents[batchIndexes[i]];
     }
-    postings.impacts().computeSaturations(matches, ranks, matchCount, bm25, saturations);
+    lengths.gather(matches, matchCount, tokenCounts);
+    postings.gatherFrequencies(matches, matchCount, frequencies, scratch);
     if (matchCount < count) {
       Arrays.fill(scores, 0, count, NO_MATCH);
     }
     for (int i = 0; i < matchCount; i++) {
-      scores[batchIndexes[i]] = Bm25.computeScore(weight, saturations[i]);
+      float saturation = bm25.computeSaturation(frequencies[i], Bm25.encodeLength(tokenCounts[i]));
+      scores[batchIndexes[i]] = Bm25.computeScore(weight, saturation);
     }
-    scratch.release(saturations);
+    scratch.release(frequencies);
+    scratch.release(tokenCounts);
     scratch.release(matches);
-    scratch.release(ranks);
     scratch.release(batchIndexes);
   }
 
@@ -68,10 +75,10 @@ public final class TermScorer extends Scorer {
 
   /** Returns the documents of the next tier, which the caller must evaluate. */
   public IntBuffer takeTier() {
-    IntBuffer tier =
-        IntBuffer.wrap(tiers.documents(), tiers.tierStarts()[nextTier], getNextTierSize());
+    int[] tier = new int[getNextTierSize()];
+    tiers.documents().copyTo(tiers.tierStarts()[nextTier], tier, 0, tier.length);
     upperBound = computeBound(++nextTier);
-    return tier;
+    return IntBuffer.wrap(tier);
   }
 
   /** Returns by how much the next tier lowers the bound, for each of its documents. */

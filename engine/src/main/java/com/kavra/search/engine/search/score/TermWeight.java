@@ -1,6 +1,6 @@
 package com.kavra.search.engine.search.score;
 
-import com.kavra.search.engine.search.postings.Bm25;
+import com.kavra.search.engine.postings.Bm25;
 
 /**
  * What scoring needs from the cluster-wide statistics for one term or phrase.

@@ -1,20 +1,26 @@
-package com.kavra.search.engine.segment;
+package com.kavra.search.engine.postings;
 
 /**
  * The new numbers of the live documents of one merge input, as a bit set with ranks. It takes 2
  * bits a document, so the random lookups of a postings merge hit the cache where an int array would
- * not.
+ * not. Immutable.
  */
-final class DocumentMap {
+public final class DocumentMap {
   /** For each 32 documents: the new number of the first selected one, above their bits. */
   private final long[] blocks;
 
-  /** Keeps the entries of {@code newNumbers} that are below {@code liveDocumentLimit}. */
-  DocumentMap(int[] newNumbers, int liveDocumentLimit) {
+  private final int inputCount;
+
+  /**
+   * Keeps the entries of {@code newNumbers} from 0 to {@code liveDocumentLimit - 1}, which are
+   * consecutive numbers in ascending order.
+   */
+  public DocumentMap(int[] newNumbers, int liveDocumentLimit) {
+    inputCount = newNumbers.length;
     blocks = new long[Math.ceilDiv(newNumbers.length, Integer.SIZE)];
     for (int document = 0; document < newNumbers.length; document++) {
       int newNumber = newNumbers[document];
-      if (newNumber != DocumentSelection.SKIPPED && newNumber < liveDocumentLimit) {
+      if (newNumber >= 0 && newNumber < liveDocumentLimit) {
         int block = document / Integer.SIZE;
         if (blocks[block] == 0) {
           blocks[block] = (long) newNumber << Integer.SIZE;
@@ -24,12 +30,15 @@ final class DocumentMap {
     }
   }
 
-  /** Returns the new number of {@code document}, or {@link DocumentSelection#SKIPPED}. */
+  int getInputCount() {
+    return inputCount;
+  }
+
+  /** Returns the new number of {@code document}, or -1. Free of branches. */
   int get(int document) {
     long block = blocks[document >>> 5];
-    int bit = 1 << document;
-    return ((int) block & bit) == 0
-        ? DocumentSelection.SKIPPED
-        : (int) (block >>> Integer.SIZE) + Integer.bitCount((int) block & (bit - 1));
+    int newNumber =
+        (int) (block >>> Integer.SIZE) + Integer.bitCount((int) block & ((1 << document) - 1));
+    return newNumber | (((int) block >>> document & 1) - 1);
   }
 }

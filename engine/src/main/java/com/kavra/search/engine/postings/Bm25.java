@@ -1,4 +1,4 @@
-package com.kavra.search.engine.search.postings;
+package com.kavra.search.engine.postings;
 
 import org.apache.lucene.util.SmallFloat;
 
@@ -51,18 +51,18 @@ public final class Bm25 {
     return Math.max(1, averageLength / otherAverageLength) * 1.00001f;
   }
 
-  static float computeAverageLength(long documentCount, long tokenCount) {
+  public static float computeAverageLength(long documentCount, long tokenCount) {
     return documentCount <= 0 || tokenCount <= 0
         ? 1
         : (float) (tokenCount / (double) documentCount);
   }
 
-  static float computeInverseNorm(int norm, float averageLength) {
+  public static float computeInverseNorm(int norm, float averageLength) {
     return 1f / (K1 * ((1 - B) + B * DECODED_LENGTHS[norm] / averageLength));
   }
 
   /** Returns the one-byte code of a field length. */
-  static int encodeLength(int tokenCount) {
+  public static int encodeLength(int tokenCount) {
     return Byte.toUnsignedInt(
         tokenCount < LENGTH_CODES.length
             ? LENGTH_CODES[tokenCount]

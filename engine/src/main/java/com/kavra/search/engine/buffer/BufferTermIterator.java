@@ -1,0 +1,122 @@
+package com.kavra.search.engine.buffer;
+
+import com.kavra.search.engine.leaf.ByteStringTable;
+import com.kavra.search.engine.leaf.Prefetch;
+import com.kavra.search.engine.postings.PostingsBuffer;
+import com.kavra.search.engine.postings.TermIterator;
+import com.kavra.search.engine.postings.TermPostings;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Visits the terms of a buffer field. An exact seek is a hash lookup, and only the other moves sort
+ * the terms. A term that only later documents have may be returned, with no postings.
+ */
+final class BufferTermIterator implements TermIterator {
+  private static final int[] NOT_SORTED = {};
+  private static final int PREFETCH_DISTANCE = 64;
+
+  private final BufferField field;
+  private final int documentCount;
+  private final BytesRef term = new BytesRef();
+  private final IntsRefBuilder entries = new IntsRefBuilder();
+  private int termId = ByteStringTable.NOT_FOUND;
+  private int[] sortedIds = NOT_SORTED;
+
+  /** The index of the current term in {@link #sortedIds}, unless an exact seek came last. */
+  private int sortedIndex = -1;
+
+  private boolean isAfterExactSeek;
+
+  BufferTermIterator(BufferField field, int documentCount) {
+    this.field = field;
+    this.documentCount = documentCount;
+  }
+
+  @Override
+  public boolean seekExact(BytesRef target) {
+    termId = field.getTerms().find(target.bytes, target.offset, target.length);
+    isAfterExactSeek = termId != ByteStringTable.NOT_FOUND;
+    return isAfterExactSeek;
+  }
+
+  @Override
+  public @Nullable BytesRef seekCeiling(BytesRef target) {
+    sortedIds = sortedIds == NOT_SORTED ? field.getSortedTermIds().getSortedIds() : sortedIds;
+    int index = field.getSortedTermIds().search(sortedIds, 0, target);
+    return moveTo(index >= 0 ? index : -index - 1);
+  }
+
+  @Override
+  public @Nullable BytesRef nextTerm() {
+    if (isAfterExactSeek || sortedIds == NOT_SORTED) {
+      sortedIds = field.getSortedTermIds().getSortedIds();
+    }
+    if (isAfterExactSeek) {
+      seekCeiling(field.getTerms().get(termId, term));
+    }
+    int nextIndex = sortedIndex + 1;
+    if (nextIndex % PREFETCH_DISTANCE == 0) {
+      int limit = Math.min(sortedIds.length, nextIndex + PREFETCH_DISTANCE);
+      Prefetch.consume(field.touchTerms(sortedIds, nextIndex, limit));
+    }
+    return moveTo(nextIndex);
+  }
+
+  @Override
+  public TermPostings openPostings() {
+    PostingsBuffer buffer = new PostingsBuffer(field.hasPositions());
+    readPostings(0, buffer);
+    return buffer.createView(documentCount, field);
+  }
+
+  @Override
+  public void readPostings(int firstDocument, PostingsBuffer target) {
+    field.readOccurrences(termId, documentCount, entries);
+    int[] values = entries.ints();
+    int end = entries.length();
+    int index = firstDocument == 0 ? 0 : findFirstEntry(firstDocument);
+    target.reserveDocuments(end - index);
+    int lastDocument = -1;
+    boolean isSecond = false;
+    while (index < end) {
+      int document = Occurrences.getDocument(values[index]);
+      int position = Occurrences.getPosition(values[index++]);
+      if (position == Occurrences.ESCAPED_POSITION) {
+        position = ~values[index++];
+      }
+      if (document != lastDocument) {
+        target.appendDocument(document, position);
+      } else {
+        target.appendLaterPosition(position, isSecond);
+      }
+      isSecond = document != lastDocument;
+      lastDocument = document;
+    }
+  }
+
+  /** Returns the index of the first entry from {@code firstDocument} on, which is near the end. */
+  private int findFirstEntry(int firstDocument) {
+    int firstIndex = entries.length();
+    for (int index = firstIndex - 1; index >= 0; index--) {
+      int document = Occurrences.getDocument(entries.intAt(index));
+      if (document >= firstDocument) {
+        firstIndex = index;
+      } else if (document >= 0) {
+        break;
+      }
+    }
+    return firstIndex;
+  }
+
+  private @Nullable BytesRef moveTo(int index) {
+    isAfterExactSeek = false;
+    sortedIndex = index;
+    if (index >= sortedIds.length) {
+      return null;
+    }
+    termId = sortedIds[index];
+    return field.getTerms().get(termId, term);
+  }
+}

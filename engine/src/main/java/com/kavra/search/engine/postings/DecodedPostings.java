@@ -1,0 +1,81 @@
+package com.kavra.search.engine.postings;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Postings on the heap, over the arrays that a {@link PostingsBuffer} had when this was created.
+ */
+final class DecodedPostings implements TermPostings {
+  private final DocumentSet documents;
+  private final DocumentSet repeatingDocuments;
+  private final int[] firstPositions;
+  private final int[] laterStarts;
+  private final int[] laterPositions;
+  private final Function<Bm25, ImpactTiers> tiersFactory;
+
+  /** Threads that race to build them store equally valid tiers. */
+  private @Nullable ImpactTiers tiers;
+
+  DecodedPostings(
+      PostingsBuffer buffer,
+      DocumentSet documents,
+      DocumentSet repeatingDocuments,
+      Function<Bm25, ImpactTiers> tiersFactory) {
+    this.documents = documents;
+    this.repeatingDocuments = repeatingDocuments;
+    this.firstPositions = buffer.firstPositions;
+    this.laterStarts = buffer.laterStarts;
+    this.laterPositions = buffer.laterPositions;
+    this.tiersFactory = tiersFactory;
+  }
+
+  @Override
+  public int getDocumentCount() {
+    return documents.getSize();
+  }
+
+  @Override
+  public DocumentSet getDocuments() {
+    return documents;
+  }
+
+  @Override
+  public IntSequence getFirstPositions() {
+    return IntSequence.wrap(firstPositions);
+  }
+
+  @Override
+  public DocumentSet getRepeatingDocuments() {
+    return repeatingDocuments;
+  }
+
+  @Override
+  public IntSequence getLaterStarts() {
+    return IntSequence.wrap(laterStarts);
+  }
+
+  @Override
+  public IntSequence getLaterPositions() {
+    return IntSequence.wrap(laterPositions);
+  }
+
+  @Override
+  public ImpactTiers getTiers(Bm25 bm25) {
+    ImpactTiers current = tiers;
+    if (current == null) {
+      current = tiersFactory.apply(bm25);
+      tiers = current;
+    }
+    return current;
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    // The buffer's documents and the tiers add little more than another copy of the positions.
+    long intCount = 2L * firstPositions.length + 2L * laterStarts.length + laterPositions.length;
+    return documents.getMemoryBytes()
+        + repeatingDocuments.getMemoryBytes()
+        + intCount * Integer.BYTES;
+  }
+}

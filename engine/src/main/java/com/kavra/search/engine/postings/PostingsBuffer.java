@@ -1,0 +1,177 @@
+package com.kavra.search.engine.postings;
+
+import com.kavra.search.engine.FieldLengths;
+import java.util.function.IntUnaryOperator;
+import org.apache.lucene.util.ArrayUtil;
+
+/**
+ * The parts of {@link TermPostings} in growable arrays, into which a buffer chunk decodes a term
+ * and a merge concatenates it. Not thread-safe.
+ */
+public final class PostingsBuffer {
+  private static final int[] NO_INTS = {};
+
+  private final boolean hasPositions;
+  int[] documents = NO_INTS;
+  int[] firstPositions = NO_INTS;
+  int size;
+  int[] repeatingDocuments = NO_INTS;
+
+  /** Has {@link #repeatingCount} + 1 elements, the last of which counts {@link #laterPositions}. */
+  int[] laterStarts = new int[1];
+
+  int[] laterPositions = NO_INTS;
+  int repeatingCount;
+
+  public PostingsBuffer(boolean hasPositions) {
+    this.hasPositions = hasPositions;
+  }
+
+  /** Makes room for {@code count} more documents. */
+  public void reserveDocuments(int count) {
+    documents = ArrayUtil.grow(documents, size + count);
+    firstPositions = ArrayUtil.grow(firstPositions, size + count);
+  }
+
+  /** Appends a document, for which there is room, with the term's lowest position in it. */
+  public void appendDocument(int document, int firstPosition) {
+    documents[size] = document;
+    firstPositions[size++] = firstPosition;
+  }
+
+  /**
+   * Appends another position in the last document, unless the field has no positions.
+   *
+   * @param isSecond whether that document has one position so far
+   */
+  public void appendLaterPosition(int position, boolean isSecond) {
+    if (!hasPositions) {
+      return;
+    }
+    int positionCount = getLaterPositionCount();
+    if (isSecond) {
+      reserveRepeats(1);
+      repeatingDocuments[repeatingCount++] = documents[size - 1];
+    }
+    laterPositions = ArrayUtil.grow(laterPositions, positionCount + 1);
+    laterPositions[positionCount] = position;
+    laterStarts[repeatingCount] = positionCount + 1;
+  }
+
+  /**
+   * Returns the content, after which this buffer must not change.
+   *
+   * @param lengths the lengths of the field, from which the tiers are built when first needed
+   */
+  public TermPostings createView(int maxDocument, FieldLengths lengths) {
+    return new DecodedPostings(
+        this,
+        DocumentSet.fromSortedArray(documents, size, maxDocument),
+        DocumentSet.fromSortedArray(repeatingDocuments, repeatingCount, maxDocument),
+        bm25 -> buildTiers(document -> Bm25.encodeLength(lengths.get(document)), bm25));
+  }
+
+  void clear() {
+    size = 0;
+    repeatingCount = 0;
+  }
+
+  int getLaterPositionCount() {
+    return laterStarts[repeatingCount];
+  }
+
+  /** Appends the documents of {@code postings} from {@code firstDocument} on. */
+  void appendPostings(TermPostings postings, int firstDocument) {
+    DocumentSet source = postings.getDocuments();
+    int firstRank = source.countBelow(firstDocument);
+    int count = source.getSize() - firstRank;
+    reserveDocuments(count);
+    source.copyMembers(firstDocument, documents, size, count);
+    if (hasPositions) {
+      postings.getFirstPositions().copyTo(firstRank, firstPositions, size, count);
+      appendRepeats(postings, firstDocument);
+    }
+    size += count;
+  }
+
+  /**
+   * Gives the documents that were appended since this buffer had {@code oldSize} documents and
+   * {@code oldRepeatingCount} repeating ones their new numbers, and removes those that have none.
+   */
+  void renumberDocuments(int oldSize, int oldRepeatingCount, DocumentMap documentMap) {
+    int keptCount = oldSize;
+    for (int i = oldSize; i < size; i++) {
+      int document = documentMap.get(documents[i]);
+      documents[keptCount] = document;
+      firstPositions[keptCount] = firstPositions[i];
+      keptCount += ~document >>> 31;
+    }
+    size = keptCount;
+    keptCount = oldRepeatingCount;
+    int start = laterStarts[oldRepeatingCount];
+    for (int i = oldRepeatingCount; i < repeatingCount; i++) {
+      int document = documentMap.get(repeatingDocuments[i]);
+      int end = laterStarts[i + 1];
+      if (document >= 0) {
+        int position = laterStarts[keptCount];
+        for (int j = start; j < end; j++) {
+          laterPositions[position++] = laterPositions[j];
+        }
+        repeatingDocuments[keptCount++] = document;
+        laterStarts[keptCount] = position;
+      }
+      start = end;
+    }
+    repeatingCount = keptCount;
+  }
+
+  /** Returns the frequency in the repeating document with {@code repeatRank}. */
+  int getRepeatFrequency(int repeatRank) {
+    return 1 + laterStarts[repeatRank + 1] - laterStarts[repeatRank];
+  }
+
+  /** Returns the tiers of the content, given the length code of each document. */
+  ImpactTiers buildTiers(IntUnaryOperator normByDocument, Bm25 bm25) {
+    float[] saturations = new float[size];
+    for (int rank = 0; rank < size; rank++) {
+      saturations[rank] = bm25.computeSaturation(1, normByDocument.applyAsInt(documents[rank]));
+    }
+    for (int rank = 0, repeatRank = 0; repeatRank < repeatingCount; rank++) {
+      if (documents[rank] == repeatingDocuments[repeatRank]) {
+        saturations[rank] *= (float) getRepeatFrequency(repeatRank++);
+      }
+    }
+    return ImpactTiersBuilder.buildTiers(documents, saturations, size, bm25.getAverageLength());
+  }
+
+  private void appendRepeats(TermPostings postings, int firstDocument) {
+    DocumentSet source = postings.getRepeatingDocuments();
+    int firstRank = source.countBelow(firstDocument);
+    int count = source.getSize() - firstRank;
+    if (count == 0) {
+      return;
+    }
+    reserveRepeats(count);
+    source.copyMembers(firstDocument, repeatingDocuments, repeatingCount, count);
+    int oldPositionCount = getLaterPositionCount();
+    postings.getLaterStarts().copyTo(firstRank, laterStarts, repeatingCount, count + 1);
+    int sourceStart = laterStarts[repeatingCount];
+    for (int i = repeatingCount; i <= repeatingCount + count; i++) {
+      laterStarts[i] += oldPositionCount - sourceStart;
+    }
+    repeatingCount += count;
+    laterPositions = ArrayUtil.grow(laterPositions, getLaterPositionCount());
+    postings
+        .getLaterPositions()
+        .copyTo(
+            sourceStart,
+            laterPositions,
+            oldPositionCount,
+            getLaterPositionCount() - oldPositionCount);
+  }
+
+  private void reserveRepeats(int count) {
+    repeatingDocuments = ArrayUtil.grow(repeatingDocuments, repeatingCount + count);
+    laterStarts = ArrayUtil.grow(laterStarts, repeatingCount + count + 1);
+  }
+}

@@ -1,0 +1,93 @@
+package com.kavra.search.engine.postings;
+
+import com.kavra.search.engine.leaf.FileFormat;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.ByteBuffersDataInput;
+import org.apache.lucene.store.ByteBuffersIndexInput;
+import org.apache.lucene.store.FSDirectory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inverted index of a segment, in two mapped files. Thread-safe.
+ *
+ * <p>The {@code postings} file has each field's lengths and the {@link StoredPostings} of its
+ * terms. The {@code terms} file has each field's {@link TermDictionary}, then the descriptions of
+ * the fields, then the offset of those.
+ */
+public final class SegmentPostings implements Closeable {
+  static final String TERMS_EXTENSION = "terms";
+  static final String POSTINGS_EXTENSION = "postings";
+  static final FileFormat TERMS_FORMAT = new FileFormat("KavraTerms", 1);
+  static final FileFormat POSTINGS_FORMAT = new FileFormat("KavraPostings", 1);
+
+  private final Arena arena;
+  private final int[] fieldOrdinals;
+  private final @Nullable StoredField[] fieldsByOrdinal;
+
+  private SegmentPostings(Arena arena, MemorySegment termsFile, MemorySegment postingsFile) {
+    this.arena = arena;
+    long pointerOffset = termsFile.byteSize() - CodecUtil.footerLength() - Long.BYTES;
+    PostingsInput input = new PostingsInput(termsFile, termsFile.get(Layouts.LONG, pointerOffset));
+    List<StoredField.Description> descriptions = new ArrayList<>();
+    while (input.getOffset() < pointerOffset) {
+      descriptions.add(StoredField.Description.readFrom(input));
+    }
+    fieldOrdinals = descriptions.stream().mapToInt(StoredField.Description::ordinal).toArray();
+    fieldsByOrdinal = new StoredField[Arrays.stream(fieldOrdinals).max().orElse(-1) + 1];
+    for (StoredField.Description description : descriptions) {
+      fieldsByOrdinal[description.ordinal()] =
+          new StoredField(termsFile, postingsFile, description);
+    }
+  }
+
+  /** Maps the files that {@link PostingsWriter} wrote under {@code baseName}. */
+  @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
+  public static SegmentPostings open(FSDirectory directory, String baseName) throws IOException {
+    Arena arena = Arena.ofShared();
+    try {
+      return new SegmentPostings(
+          arena,
+          mapFile(directory, baseName + "." + TERMS_EXTENSION, TERMS_FORMAT, arena),
+          mapFile(directory, baseName + "." + POSTINGS_EXTENSION, POSTINGS_FORMAT, arena));
+    } catch (IOException | RuntimeException e) {
+      arena.close();
+      throw e;
+    }
+  }
+
+  /** Returns the ordinals of the fields. Do not modify the array. */
+  public int[] getFieldOrdinals() {
+    return fieldOrdinals;
+  }
+
+  /** Returns the field with {@code ordinal}, or null if no document has it. */
+  public @Nullable StoredField findField(int ordinal) {
+    return ordinal < fieldsByOrdinal.length ? fieldsByOrdinal[ordinal] : null;
+  }
+
+  /** Unmaps the files. A later read throws {@link IllegalStateException}. */
+  @Override
+  public void close() {
+    arena.close();
+  }
+
+  private static MemorySegment mapFile(
+      FSDirectory directory, String fileName, FileFormat format, Arena arena) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.getDirectory().resolve(fileName))) {
+      MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      ByteBuffer header = file.asSlice(0, CodecUtil.headerLength(format.name())).asByteBuffer();
+      format.checkHeader(
+          new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(header)), fileName));
+      return file;
+    }
+  }
+}

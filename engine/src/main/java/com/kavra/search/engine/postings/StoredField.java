@@ -1,0 +1,168 @@
+package com.kavra.search.engine.postings;
+
+import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.leaf.Prefetch;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** The terms, postings and lengths of one field of a segment, read in place. Thread-safe. */
+public final class StoredField implements FieldTerms, FieldLengths {
+  private final MemorySegment postingsFile;
+  private final FieldLayout layout;
+  private final TermDictionary dictionary;
+
+  /** Each document's token count plus 1. */
+  private final PackedInts lengths;
+
+  /** Locates a field in the two files. */
+  record Description(
+      int ordinal,
+      FieldLayout layout,
+      long lengthsOffset,
+      int lengthBits,
+      TermDictionary.Description dictionary) {
+    void writeTo(PostingsOutput output) throws IOException {
+      output.writeVarLong(ordinal);
+      output.writeVarLong(layout.maxDocument());
+      output.writeByte(layout.hasPositions() ? 1 : 0);
+      output.writeVarLong(Float.floatToIntBits(layout.averageLength()));
+      output.writeVarLong(lengthsOffset);
+      output.writeByte(lengthBits);
+      output.writeVarLong(dictionary.recordsOffset());
+      output.writeVarLong(dictionary.recordsEnd());
+      output.writeVarLong(dictionary.termCount());
+      output.writeVarLong(Integer.toUnsignedLong(dictionary.hashSeed()));
+    }
+
+    static Description readFrom(PostingsInput input) {
+      return new Description(
+          input.readVarInt(),
+          new FieldLayout(
+              input.readVarInt(), input.readByte() != 0, Float.intBitsToFloat(input.readVarInt())),
+          input.readVarLong(),
+          input.readByte(),
+          new TermDictionary.Description(
+              input.readVarLong(), input.readVarLong(), input.readVarInt(), input.readVarInt()));
+    }
+  }
+
+  StoredField(MemorySegment termsFile, MemorySegment postingsFile, Description description) {
+    this.postingsFile = postingsFile;
+    this.layout = description.layout;
+    this.dictionary = new TermDictionary(termsFile, description.dictionary);
+    this.lengths = new PackedInts(postingsFile, description.lengthsOffset, description.lengthBits);
+  }
+
+  /**
+   * Loads what {@link #findPostings} reads in each of {@code fields} into the cache. A lookup is
+   * three dependent cache misses, and this overlaps those of all the fields. See {@link Prefetch}.
+   */
+  public static void prefetchTerm(List<StoredField> fields, BytesRef term) {
+    int[] hashes = new int[fields.size()];
+    long[] offsets = new long[fields.size()];
+    long sum = 0;
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = fields.get(i).dictionary.computeHash(term);
+      sum += fields.get(i).dictionary.touchSlot(hashes[i]);
+    }
+    for (int i = 0; i < hashes.length; i++) {
+      TermDictionary dictionary = fields.get(i).dictionary;
+      offsets[i] = dictionary.guessRecord(hashes[i]);
+      sum += offsets[i] == TermDictionary.NOT_FOUND ? 0 : dictionary.touchRecord(offsets[i]);
+    }
+    for (int i = 0; i < hashes.length; i++) {
+      sum += offsets[i] == TermDictionary.NOT_FOUND ? 0 : fields.get(i).touchPostings(offsets[i]);
+    }
+    Prefetch.consume(sum);
+  }
+
+  @Override
+  public boolean hasPositions() {
+    return layout.hasPositions();
+  }
+
+  @Override
+  public TermIterator openIterator() {
+    return new StoredTermIterator();
+  }
+
+  @Override
+  public int get(int document) {
+    return lengths.get(document) - 1;
+  }
+
+  @Override
+  public void gather(int[] documents, int count, int[] tokenCounts) {
+    for (int i = 0; i < count; i++) {
+      tokenCounts[i] = get(documents[i]);
+    }
+  }
+
+  private long touchPostings(long recordOffset) {
+    PostingsInput record = dictionary.openRecords();
+    record.seek(recordOffset);
+    int termLength = record.readVarInt();
+    record.seek(record.getOffset() + termLength);
+    record.readVarInt();
+    long offset = record.readVarLong();
+    return (long) postingsFile.get(Layouts.BYTE, offset)
+        + postingsFile.get(
+            Layouts.BYTE, Math.min(offset + Prefetch.LINE_BYTES, postingsFile.byteSize() - 1));
+  }
+
+  private final class StoredTermIterator implements TermIterator {
+    /** Positioned on the record after the current one. */
+    private final PostingsInput records = dictionary.openRecords();
+
+    private final BytesRef term = new BytesRef();
+    private int documentCount;
+    private long postingsOffset;
+
+    @Override
+    public boolean seekExact(BytesRef target) {
+      boolean isFound = dictionary.seekExact(target, records);
+      if (isFound) {
+        readRecordEnd();
+      }
+      return isFound;
+    }
+
+    @Override
+    public @Nullable BytesRef seekCeiling(BytesRef target) {
+      dictionary.seekBlock(target, records, term);
+      BytesRef candidate = nextTerm();
+      while (candidate != null && candidate.compareTo(target) < 0) {
+        candidate = nextTerm();
+      }
+      return candidate;
+    }
+
+    @Override
+    public @Nullable BytesRef nextTerm() {
+      if (!dictionary.hasRecordAt(records.getOffset())) {
+        return null;
+      }
+      records.readBytes(term, records.readVarInt());
+      readRecordEnd();
+      return term;
+    }
+
+    @Override
+    public TermPostings openPostings() {
+      return new StoredPostings(postingsFile, postingsOffset, documentCount, layout);
+    }
+
+    @Override
+    public void readPostings(int firstDocument, PostingsBuffer target) {
+      target.appendPostings(openPostings(), firstDocument);
+    }
+
+    private void readRecordEnd() {
+      documentCount = records.readVarInt();
+      postingsOffset = records.readVarLong();
+    }
+  }
+}

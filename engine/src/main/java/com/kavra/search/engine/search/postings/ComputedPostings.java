@@ -1,0 +1,52 @@
+package com.kavra.search.engine.search.postings;
+
+import com.kavra.search.engine.postings.Bm25;
+import com.kavra.search.engine.postings.DocumentSet;
+import com.kavra.search.engine.postings.ImpactTiers;
+import com.kavra.search.engine.search.match.Scratch;
+
+/**
+ * The postings of a phrase or a pattern, which a search computed from those of its terms.
+ *
+ * @param frequencies by rank; empty for a set without scores
+ */
+record ComputedPostings(DocumentSet documents, float[] frequencies, ImpactTiers tiers)
+    implements Postings {
+  static Postings withoutScores(DocumentSet documents) {
+    return new ComputedPostings(documents, new float[0], ImpactTiers.UNBOUNDED);
+  }
+
+  @Override
+  public DocumentSet getDocuments() {
+    return documents;
+  }
+
+  @Override
+  public void gatherFrequencies(int[] members, int count, float[] target, Scratch scratch) {
+    int[] batchIndexes = scratch.borrowInts();
+    int[] ranks = scratch.borrowInts();
+    documents.findRanks(members, count, batchIndexes, ranks);
+    for (int i = 0; i < count; i++) {
+      target[i] = frequencies[ranks[i]];
+    }
+    scratch.release(ranks);
+    scratch.release(batchIndexes);
+  }
+
+  @Override
+  public ImpactTiers getTiers(Bm25 bm25) {
+    return tiers;
+  }
+
+  @Override
+  public int touch() {
+    return documents.getSize() + frequencies.length + tiers.maxSaturations().length;
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return documents.getMemoryBytes()
+        + (long) frequencies.length * Float.BYTES
+        + (long) tiers.getDocumentCount() * Integer.BYTES;
+  }
+}

@@ -1,0 +1,258 @@
+package com.kavra.search.engine.postings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.engine.FieldLengths;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Writes random postings of every encoding, merges them, and compares them with plain maps. */
+class SegmentPostingsTest {
+  private static final int FIELD = 3;
+  private static final int[] TERM_SIZES = {1, 2, 20, 48, 49, 255, 256, 900, 5_000, 12_000, 150_000};
+
+  @TempDir Path path;
+
+  private final List<SegmentPostings> segments = new ArrayList<>();
+
+  /** The positions of each term by document, and each document's length. */
+  private record Model(
+      SortedMap<BytesRef, SortedMap<Integer, List<Integer>>> terms, int[] lengths) {}
+
+  @AfterEach
+  void closeSegments() {
+    segments.forEach(SegmentPostings::close);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 300, 10", "2, 65536, 10", "3, 200000, 100", "4, 600000, 12"})
+  void mergedSegmentEqualsModel(long seed, int documentCount, int averageLength)
+      throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<PostingsWriter.FieldInput> inputs = new ArrayList<>();
+    Model expected = new Model(new TreeMap<>(), new int[2 * documentCount]);
+    int keptCount = 0;
+    for (int input = 0; input < 2; input++) {
+      Model model = generateModel(random, documentCount, averageLength);
+      int[] numbers = IntStream.range(0, documentCount).toArray();
+      FieldLengths lengths = document -> model.lengths[document];
+      StoredField field =
+          writeField(
+              documentCount,
+              List.of(
+                  new PostingsWriter.FieldInput(
+                      new ModelTerms(model.terms),
+                      lengths,
+                      new DocumentMap(numbers, documentCount))));
+      verifyField(field, model, documentCount, random);
+      for (int document = 0; document < documentCount; document++) {
+        numbers[document] = random.nextInt(5) == 0 ? -1 : keptCount++;
+      }
+      addRenumbered(model, numbers, expected);
+      inputs.add(new PostingsWriter.FieldInput(field, field, new DocumentMap(numbers, keptCount)));
+    }
+    verifyField(writeField(keptCount, inputs), expected, keptCount, random);
+  }
+
+  private StoredField writeField(int maxDocument, List<PostingsWriter.FieldInput> inputs)
+      throws IOException {
+    try (FSDirectory directory = FSDirectory.open(path)) {
+      String baseName = "segment" + segments.size();
+      PostingsWriter.write(directory, baseName, maxDocument, Map.of(FIELD, inputs), () -> {});
+      segments.add(SegmentPostings.open(directory, baseName));
+      return segments.getLast().findField(FIELD);
+    }
+  }
+
+  /** Half of the terms are spread evenly, and half lie in one run, which overfills its buckets. */
+  private static Model generateModel(
+      SplittableRandom random, int documentCount, int averageLength) {
+    Model model =
+        new Model(new TreeMap<>(), random.ints(documentCount, 1, 2 * averageLength).toArray());
+    for (int term = 0; term < 4 * TERM_SIZES.length; term++) {
+      int size = Math.min(TERM_SIZES[term % TERM_SIZES.length], documentCount / 2);
+      int span = random.nextBoolean() ? documentCount : 2 * size;
+      int start =
+          random.nextBoolean() ? documentCount - span : random.nextInt(documentCount - span + 1);
+      int maxPosition = 1 << random.nextInt(1, 31);
+      SortedMap<Integer, List<Integer>> postings = new TreeMap<>();
+      while (postings.size() < size) {
+        int frequency = term % 2 == 0 && random.nextInt(4) == 0 ? random.nextInt(2, 5) : 1;
+        postings.put(
+            start + random.nextInt(span),
+            random.ints(frequency, 0, maxPosition).sorted().boxed().toList());
+      }
+      model.terms.put(new BytesRef("t".repeat(random.nextInt(12)) + random.nextInt(8)), postings);
+    }
+    return model;
+  }
+
+  private static void addRenumbered(Model source, int[] numbers, Model target) {
+    for (int document = 0; document < numbers.length; document++) {
+      if (numbers[document] >= 0) {
+        target.lengths[numbers[document]] = source.lengths[document];
+      }
+    }
+    source.terms.forEach(
+        (term, postings) ->
+            postings.forEach(
+                (document, positions) -> {
+                  if (numbers[document] >= 0) {
+                    target
+                        .terms
+                        .computeIfAbsent(term, _ -> new TreeMap<>())
+                        .put(numbers[document], positions);
+                  }
+                }));
+  }
+
+  private static void verifyField(
+      StoredField field, Model model, int maxDocument, SplittableRandom random) {
+    assertThat(IntStream.range(0, maxDocument).map(field::get).toArray())
+        .isEqualTo(Arrays.copyOf(model.lengths, maxDocument));
+    TermIterator iterator = field.openIterator();
+    model.terms.forEach(
+        (term, expected) -> {
+          assertThat(iterator.nextTerm()).isEqualTo(term);
+          BytesRef absent = new BytesRef(term.utf8ToString() + "x");
+          assertThat(field.findPostings(absent).getDocumentCount()).isZero();
+          assertThat(field.openIterator().seekCeiling(term)).isEqualTo(term);
+          assertThat(field.openIterator().seekCeiling(absent))
+              .isEqualTo(model.terms.tailMap(absent).keySet().stream().findFirst().orElse(null));
+          StoredField.prefetchTerm(List.of(field), term);
+          TermPostings postings = field.findPostings(term);
+          assertThat(PositionLists.readPositions(postings)).isEqualTo(expected);
+          int[] members = PositionLists.listMembers(postings.getDocuments());
+          verifySet(postings.getDocuments(), members, maxDocument, random);
+          verifySet(
+              DocumentSet.fromSortedArray(members, members.length, maxDocument),
+              members,
+              maxDocument,
+              random);
+          verifyTiers(postings, expected, model.lengths);
+        });
+    assertThat(iterator.nextTerm()).isNull();
+  }
+
+  /** Probes members, their neighbors, and the documents that share their low 16 bits. */
+  private static void verifySet(
+      DocumentSet set, int[] members, int maxDocument, SplittableRandom random) {
+    int[] offsets = {0, 0, 1, -1, 1 << 16, -(1 << 16), 37};
+    int[] probes = new int[1000];
+    Arrays.setAll(
+        probes,
+        i ->
+            Math.floorMod(
+                members[random.nextInt(members.length)] + offsets[i % offsets.length],
+                maxDocument));
+    int[] batchIndexes = new int[probes.length];
+    int[] ranks = new int[probes.length];
+    int memberCount = set.findRanks(probes, probes.length, batchIndexes, ranks);
+    int member = 0;
+    for (int i = 0; i < probes.length; i++) {
+      int index = Arrays.binarySearch(members, probes[i]);
+      if (index >= 0) {
+        assertThat(batchIndexes[member]).isEqualTo(i);
+        assertThat(ranks[member++]).isEqualTo(index);
+      }
+      int rank = index >= 0 ? index : ~index;
+      assertThat(set.countBelow(probes[i])).isEqualTo(rank);
+      int[] following = new int[Math.min(i % 11, members.length - rank)];
+      set.copyMembers(probes[i], following, 0, following.length);
+      assertThat(following).isEqualTo(Arrays.copyOfRange(members, rank, rank + following.length));
+    }
+    assertThat(memberCount).isEqualTo(member);
+    assertThat(set.countBelow(maxDocument)).isEqualTo(members.length);
+  }
+
+  /** Each bound must hold for all documents in no earlier tier, under another average length. */
+  private static void verifyTiers(
+      TermPostings postings, SortedMap<Integer, List<Integer>> expected, int[] lengths) {
+    Bm25 bm25 = new Bm25(10, 1500);
+    ImpactTiers tiers = postings.getTiers(bm25);
+    Map<Integer, List<Integer>> remaining = new HashMap<>(expected);
+    for (int tier = 0; tier <= tiers.getTierCount(); tier++) {
+      float maxSaturation = 0;
+      for (Map.Entry<Integer, List<Integer>> entry : remaining.entrySet()) {
+        int norm = Bm25.encodeLength(lengths[entry.getKey()]);
+        maxSaturation =
+            Math.max(maxSaturation, bm25.computeSaturation((float) entry.getValue().size(), norm));
+      }
+      assertThat(maxSaturation)
+          .isLessThanOrEqualTo(
+              tiers.maxSaturations()[tier] * bm25.getSaturationBoundFactor(tiers.averageLength()));
+      int end = tiers.tierStarts()[Math.min(tier + 1, tiers.getTierCount())];
+      for (int i = tiers.tierStarts()[tier]; i < end; i++) {
+        assertThat(remaining.remove(tiers.documents().get(i))).isNotNull();
+      }
+    }
+  }
+
+  /** The terms of a model, as far as a writer reads them. */
+  private record ModelTerms(SortedMap<BytesRef, SortedMap<Integer, List<Integer>>> terms)
+      implements FieldTerms {
+    @Override
+    public boolean hasPositions() {
+      return true;
+    }
+
+    @Override
+    public TermIterator openIterator() {
+      Iterator<BytesRef> remaining = terms.keySet().iterator();
+      return new TermIterator() {
+        private BytesRef term;
+
+        @Override
+        public BytesRef nextTerm() {
+          term = remaining.hasNext() ? remaining.next() : null;
+          return term;
+        }
+
+        @Override
+        public void readPostings(int firstDocument, PostingsBuffer target) {
+          target.reserveDocuments(terms.get(term).size());
+          terms
+              .get(term)
+              .forEach(
+                  (document, positions) -> {
+                    target.appendDocument(document, positions.getFirst());
+                    for (int i = 1; i < positions.size(); i++) {
+                      target.appendLaterPosition(positions.get(i), i == 1);
+                    }
+                  });
+        }
+
+        @Override
+        public boolean seekExact(BytesRef target) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public BytesRef seekCeiling(BytesRef target) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public TermPostings openPostings() {
+          throw new UnsupportedOperationException();
+        }
+      };
+    }
+  }
+}
