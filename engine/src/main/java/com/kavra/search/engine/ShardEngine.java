@@ -16,24 +16,16 @@ import org.jspecify.annotations.Nullable;
  * replicas agree. Futures complete on a background thread.
  */
 public interface ShardEngine extends AutoCloseable {
-  /** The most writes whose data stays in the processor's cache until they are applied. */
-  int PREFETCH_COUNT = 64;
 
   /** Uses {@code schema}, an extension of the current one, for later writes. */
   void setSchema(IndexSchema schema);
 
   /**
-   * Applies one write. A conflict or an invalid document is an outcome, not an exception.
+   * Returns the sequence through which {@code operations} are applied. The caller closes it.
    *
    * @param timestampMillis the log entry's time, which a tombstone keeps
    */
-  OperationOutcome apply(PartitionId partition, WriteOperation operation, long timestampMillis);
-
-  /** Hints that {@code operations}, at most {@link #PREFETCH_COUNT}, are applied next. */
-  default void prefetch(List<WriteOperation> operations) {}
-
-  /** Returns the one of {@code partitions} that holds {@code id} or its tombstone, if any does. */
-  @Nullable PartitionId findPartition(String id, Predicate<PartitionId> partitions);
+  WriteSequence startWrites(List<WriteOperation> operations, long timestampMillis);
 
   /** Removes the tombstones of {@code partitions} that were written before {@code limitMillis}. */
   void expireTombstones(Predicate<PartitionId> partitions, long limitMillis);

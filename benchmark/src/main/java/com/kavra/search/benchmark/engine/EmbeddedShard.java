@@ -11,6 +11,7 @@ import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.storage.EngineSettings;
 import com.kavra.search.engine.storage.LuceneEngineFactory;
 import com.kavra.search.model.PartitionId;
@@ -45,6 +46,9 @@ final class EmbeddedShard implements AutoCloseable {
           1,
           MappingParser.parse(Json.MAPPER.readTree(Listing.MAPPINGS_JSON)),
           AnalysisSettings.EMPTY);
+
+  /** The writes in a log entry of a shard that takes 50,000 a second. */
+  private static final int ENTRY_WRITE_COUNT = 256;
 
   private static final PartitionId PARTITION = new PartitionId(0, 0);
 
@@ -106,10 +110,10 @@ final class EmbeddedShard implements AutoCloseable {
   WriteCost applyUpdates(int count, Supplier<Update> updates) {
     long applyNanos = 0;
     long indexingNanos = 0;
-    for (int start = 0; start < count; start += ShardEngine.PREFETCH_COUNT) {
+    for (int start = 0; start < count; start += ENTRY_WRITE_COUNT) {
       List<byte[]> batch =
           Stream.generate(updates)
-              .limit(Math.min(ShardEngine.PREFETCH_COUNT, count - start))
+              .limit(Math.min(ENTRY_WRITE_COUNT, count - start))
               .map(update -> WriteOperation.CODEC.encode(createOperation(update)))
               .toList();
       long startNanos = getThreadCpuNanos();
@@ -146,10 +150,11 @@ final class EmbeddedShard implements AutoCloseable {
 
   private void applyBatch(List<byte[]> batch) {
     List<WriteOperation> operations = batch.stream().map(WriteOperation.CODEC::decode).toList();
-    engine.prefetch(operations);
-    for (WriteOperation operation : operations) {
-      if (engine.apply(PARTITION, operation, 0) instanceof OperationOutcome.Failure failure) {
-        throw failure.error();
+    try (WriteSequence sequence = engine.startWrites(operations, 0)) {
+      for (int index = 0; index < operations.size(); index++) {
+        if (sequence.apply(index, PARTITION) instanceof OperationOutcome.Failure failure) {
+          throw failure.error();
+        }
       }
     }
     engine.createSnapshot().release();

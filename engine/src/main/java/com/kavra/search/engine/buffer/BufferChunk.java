@@ -9,7 +9,6 @@ import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.postings.FieldTerms;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -21,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One chunk of the write buffer. It has two parts with one writer each: {@link #addDocument} adds a
- * document's id and source, and {@link #startFieldValue} and {@link #finishFields} add its tokens.
- * Any thread may read the documents for which both parts are complete.
+ * document's id and source, and {@link #addTokens} adds its tokens. Any thread may read the
+ * documents for which both parts are complete.
  *
  * <p>A checkpoint stores the chunk in analysed form, so that recovery neither repeats the analysis
  * nor depends on the mapping at that time.
@@ -43,8 +42,7 @@ public final class BufferChunk implements LeafContent {
   private final int maxTailTokenCount;
   private final BufferedDocuments documents = new BufferedDocuments();
   private final SlicePool pool = new SlicePool();
-  private final TokenBatch batch = new TokenBatch();
-  private final List<BufferField> startedFields = new ArrayList<>();
+
   private volatile @Nullable BufferField[] fieldsByOrdinal = new BufferField[0];
   private volatile int[] fieldOrdinals = new int[0];
 
@@ -73,24 +71,15 @@ public final class BufferChunk implements LeafContent {
     return chunk;
   }
 
-  /** Returns the field that takes the tokens of the next value, until its {@code finishValue}. */
-  public BufferField startFieldValue(int document, int fieldOrdinal, boolean hasPositions) {
-    BufferField field = getField(fieldOrdinal);
-    if (field == null) {
-      field = addField(fieldOrdinal, hasPositions);
+  /** Adds the tokens of a document. Documents get their tokens in increasing order. */
+  public void addTokens(int document, DocumentTokens tokens) {
+    for (DocumentTokens.Field range : tokens.getFields()) {
+      BufferField field = getField(range.ordinal());
+      if (field == null) {
+        field = addField(range.ordinal(), range.hasPositions());
+      }
+      field.addTokens(document, tokens, range);
     }
-    if (field.startDocument(document)) {
-      startedFields.add(field);
-    }
-    return field;
-  }
-
-  /** Completes the tokens of a document. Documents get their tokens in increasing order. */
-  public void finishFields() {
-    for (BufferField field : startedFields) {
-      field.finishDocument();
-    }
-    startedFields.clear();
   }
 
   /** Adds the next document. */
@@ -102,7 +91,7 @@ public final class BufferChunk implements LeafContent {
   public void freeze() {
     for (BufferField field : fieldsByOrdinal) {
       if (field != null && maxTailTokenCount != UNLIMITED_TAIL) {
-        field.invertTail(0);
+        field.invertTail(getDocumentCount(), 0);
       }
     }
   }
@@ -253,7 +242,7 @@ public final class BufferChunk implements LeafContent {
   }
 
   private BufferField addField(int fieldOrdinal, boolean hasPositions) {
-    BufferField field = new BufferField(hasPositions, maxTailTokenCount, pool, batch);
+    BufferField field = new BufferField(hasPositions, maxTailTokenCount, pool);
     @Nullable BufferField[] fields =
         Arrays.copyOf(fieldsByOrdinal, Math.max(fieldsByOrdinal.length, fieldOrdinal + 1));
     fields[fieldOrdinal] = field;

@@ -2,11 +2,9 @@ package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.TermIds;
-import com.kavra.search.engine.analysis.TokenSink;
 import com.kavra.search.engine.leaf.ByteStringTable;
 import java.io.IOException;
 import java.util.Arrays;
-import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
@@ -22,48 +20,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One thread at a time adds tokens, and any thread may read.
  */
-public final class BufferField implements FieldLengths, TokenSink {
+public final class BufferField implements FieldLengths {
   private final boolean hasPositions;
   private final int maxTailTokenCount;
   private final ByteStringTable terms = new ByteStringTable();
   private final SortedTermIds sortedTermIds = new SortedTermIds(terms);
   private final BufferTermIds keywordIds = new BufferTermIds(terms);
   private final PostingsLists lists;
-  private final TokenBatch batch;
+
   private volatile UnindexedTail tail = new UnindexedTail(0, 0);
 
   /** Each document's token count plus 1, and 0 if it lacks the field. */
   private volatile char[] lengths = new char[0];
 
-  private int currentDocument = -1;
-  private int position;
-  private int tokenCount;
-
-  BufferField(boolean hasPositions, int maxTailTokenCount, SlicePool pool, TokenBatch batch) {
-    this.batch = batch;
+  BufferField(boolean hasPositions, int maxTailTokenCount, SlicePool pool) {
     this.hasPositions = hasPositions;
     this.maxTailTokenCount = maxTailTokenCount;
     this.lists = new PostingsLists(pool);
-  }
-
-  @Override
-  public void addToken(byte[] utf8, int offset, int length, int positionIncrement) {
-    position += positionIncrement;
-    if (length > IndexWriter.MAX_TERM_LENGTH) {
-      return;
-    }
-    batch.positions()[batch.terms().add(utf8, offset, length)] =
-        hasPositions ? Math.max(0, position) : 0;
-    tokenCount += positionIncrement > 0 ? 1 : 0;
-    if (batch.terms().isFull()) {
-      appendBatch();
-    }
-  }
-
-  /** Ends a value, and leaves {@code positionGap} positions unused before the next one. */
-  public void finishValue(int positionGap) {
-    appendBatch();
-    position += positionGap;
   }
 
   @Override
@@ -77,29 +50,34 @@ public final class BufferField implements FieldLengths, TokenSink {
     return hasPositions || keywordIds.isMultiValued() ? null : keywordIds;
   }
 
-  /** Starts {@code document} and returns true, unless it is already the current one. */
-  boolean startDocument(int document) {
-    if (document == currentDocument) {
-      return false;
+  /**
+   * Adds the tokens that {@code document} has in this field. Documents come in increasing order.
+   */
+  void addTokens(int document, DocumentTokens tokens, DocumentTokens.Field range) {
+    terms.addRange(tokens.getTerms(), range.start(), range.end());
+    UnindexedTail currentTail = tail;
+    for (int i = range.start(); i < range.end(); i++) {
+      int termId = tokens.getTerms().getId(i);
+      int position = hasPositions ? tokens.getPosition(i) : 0;
+      currentTail.append(termId, Occurrences.createEntry(document, position));
+      if (position >= Occurrences.ESCAPED_POSITION) {
+        currentTail.append(termId, ~position);
+      }
+      if (!hasPositions) {
+        keywordIds.addTerm(document, termId);
+      }
     }
-    currentDocument = document;
-    position = -1;
-    tokenCount = 0;
-    return true;
+    setLength(document, range.length());
+    currentTail.publish();
+    if (currentTail.getTokenCount() >= maxTailTokenCount) {
+      invertTail(document + 1, maxTailTokenCount + maxTailTokenCount / 2);
+    }
   }
 
-  void finishDocument() {
-    setLength(currentDocument, Math.min(tokenCount, MAX_LENGTH));
-    tail.publish();
-    if (tail.getTokenCount() >= maxTailTokenCount) {
-      invertTail(maxTailTokenCount + maxTailTokenCount / 2);
-    }
-  }
-
-  /** Gives the tail's tokens postings, and starts a tail with room for {@code newCapacity}. */
-  void invertTail(int newCapacity) {
+  /** Gives the tail's tokens postings, and starts an empty tail at {@code nextDocument}. */
+  void invertTail(int nextDocument, int newCapacity) {
     tail.invertInto(lists);
-    tail = new UnindexedTail(currentDocument + 1, newCapacity);
+    tail = new UnindexedTail(nextDocument, newCapacity);
   }
 
   /** Loads what reading a range of {@code termIds} will need, with the cache misses overlapped. */
@@ -185,23 +163,6 @@ public final class BufferField implements FieldLengths, TokenSink {
       }
     }
     tail = new UnindexedTail(documentCount, 0);
-  }
-
-  private void appendBatch() {
-    terms.addAll(batch.terms());
-    UnindexedTail currentTail = tail;
-    for (int i = 0; i < batch.terms().getCount(); i++) {
-      int termId = batch.terms().getId(i);
-      int tokenPosition = batch.positions()[i];
-      currentTail.append(termId, Occurrences.createEntry(currentDocument, tokenPosition));
-      if (tokenPosition >= Occurrences.ESCAPED_POSITION) {
-        currentTail.append(termId, ~tokenPosition);
-      }
-      if (!hasPositions) {
-        keywordIds.addTerm(currentDocument, termId);
-      }
-    }
-    batch.terms().clear();
   }
 
   private void setLength(int document, int length) {

@@ -27,6 +27,9 @@ final class PostingsLists {
   private final SlicePool pool;
   private volatile int[] headers = new int[0];
 
+  /** Scratch space of the appending thread. */
+  private final int[] writeAddresses = new int[PREFETCH_DISTANCE];
+
   PostingsLists(SlicePool pool) {
     this.pool = pool;
   }
@@ -35,8 +38,8 @@ final class PostingsLists {
   void appendAll(int[] tokens, int length) {
     for (int start = 0; start < length; start += 2 * PREFETCH_DISTANCE) {
       int end = Math.min(length, start + 2 * PREFETCH_DISTANCE);
-      Prefetch.consume(touchHeaders(tokens, start, end, 2));
-      Prefetch.consume(touchSlices(tokens, start, end, 2, WRITE_ADDRESS));
+      int count = readAddresses(tokens, start, end, 2, WRITE_ADDRESS, writeAddresses);
+      Prefetch.consume(pool.touchAll(writeAddresses, count));
       for (int i = start; i < end; i += 2) {
         append(tokens[i], tokens[i + 1]);
       }
@@ -45,7 +48,8 @@ final class PostingsLists {
 
   /** Loads the start of the lists of a range of {@code termIds}. The result has no meaning. */
   int touchLists(int[] termIds, int from, int to) {
-    return touchHeaders(termIds, from, to, 1) + touchSlices(termIds, from, to, 1, FIRST_ADDRESS);
+    int[] addresses = new int[to - from];
+    return pool.touchAll(addresses, readAddresses(termIds, from, to, 1, FIRST_ADDRESS, addresses));
   }
 
   void append(int termId, int entry) {
@@ -89,24 +93,16 @@ final class PostingsLists {
     return (long) headers.length * Integer.BYTES;
   }
 
-  private int touchHeaders(int[] termIds, int from, int to, int stride) {
+  /** Copies one header field of a range of terms to {@code addresses}, and returns their number. */
+  private int readAddresses(
+      int[] termIds, int from, int to, int stride, int addressField, int[] addresses) {
     int[] current = headers;
-    int sum = 0;
+    int count = 0;
     for (int i = from; i < to; i += stride) {
-      int header = termIds[i] * HEADER_LENGTH;
-      sum += header < current.length ? current[header] : 0;
+      int index = termIds[i] * HEADER_LENGTH + addressField;
+      addresses[count++] = index < current.length ? current[index] : 0;
     }
-    return sum;
-  }
-
-  private int touchSlices(int[] termIds, int from, int to, int stride, int addressField) {
-    int[] current = headers;
-    int sum = 0;
-    for (int i = from; i < to; i += stride) {
-      int header = termIds[i] * HEADER_LENGTH;
-      sum += header < current.length ? pool.peek(current[header + addressField]) : 0;
-    }
-    return sum;
+    return count;
   }
 
   private int addSlice(int[] current, int header, int entryCount) {

@@ -3,24 +3,27 @@ package com.kavra.search.engine.buffer;
 import java.util.Arrays;
 
 /**
- * Pages of ints that the postings lists of one chunk are allocated from. A slice never spans pages
- * and never moves. One thread allocates, and any thread may read.
+ * Pages of ints that the postings lists of one chunk are allocated from. A slice never spans pages,
+ * and keeps its address. One thread allocates, and any thread may read.
+ *
+ * <p>Pages are large because each access also loads the length of its page, which with many small
+ * pages is a second cache miss. The first page starts small and is replaced by longer copies.
  */
 final class SlicePool {
-  private static final int PAGE_SHIFT = 13;
+  private static final int PAGE_SHIFT = 17;
   private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
+  private static final int INITIAL_SIZE = 1 << 10;
 
-  private volatile int[][] pages = new int[8][];
-  private int pageCount;
+  /** Replaced as a whole, before any address in the new room is published. */
+  private volatile int[][] pages = {new int[INITIAL_SIZE]};
+
+  private int capacity = INITIAL_SIZE;
   private int nextAddress;
 
-  /** Returns the address of {@code length} unused ints. */
+  /** Returns the address of {@code length} unused ints, at most {@link #INITIAL_SIZE}. */
   int allocate(int length) {
-    if (nextAddress + length > pageCount << PAGE_SHIFT) {
-      int[][] current = pageCount < pages.length ? pages : Arrays.copyOf(pages, pageCount * 2);
-      current[pageCount] = new int[PAGE_SIZE];
-      pages = current;
-      nextAddress = Math.multiplyExact(pageCount++, PAGE_SIZE);
+    if (nextAddress + length > capacity) {
+      grow();
     }
     int address = nextAddress;
     nextAddress += length;
@@ -31,11 +34,18 @@ final class SlicePool {
     return pages[address >>> PAGE_SHIFT][address & (PAGE_SIZE - 1)];
   }
 
-  /** Like {@link #get}, but returns 0 for an address whose page this thread does not see yet. */
-  int peek(int address) {
+  /**
+   * Loads the first {@code count} of {@code addresses} into the cache, except those that this
+   * thread does not see yet. The result has no meaning.
+   */
+  int touchAll(int[] addresses, int count) {
     int[][] current = pages;
-    int[] page = current[(address >>> PAGE_SHIFT) & (current.length - 1)];
-    return page == null ? 0 : page[address & (PAGE_SIZE - 1)];
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int[] page = current[Math.min(addresses[i] >>> PAGE_SHIFT, current.length - 1)];
+      sum += page[addresses[i] & (page.length - 1)];
+    }
+    return sum;
   }
 
   void set(int address, int value) {
@@ -49,6 +59,20 @@ final class SlicePool {
   }
 
   long getMemoryBytes() {
-    return (long) pageCount * PAGE_SIZE * Integer.BYTES;
+    return (long) capacity * Integer.BYTES;
+  }
+
+  private void grow() {
+    int[][] current = pages;
+    if (capacity < PAGE_SIZE) {
+      capacity *= 2;
+      pages = new int[][] {Arrays.copyOf(current[0], capacity)};
+      return;
+    }
+    int[][] grown = Arrays.copyOf(current, current.length + 1);
+    grown[current.length] = new int[PAGE_SIZE];
+    pages = grown;
+    nextAddress = capacity;
+    capacity = Math.addExact(capacity, PAGE_SIZE);
   }
 }

@@ -20,9 +20,17 @@ public final class VersionedBits {
     return (words.get(document >>> 6, version) >>> document & 1) != 0;
   }
 
-  /** Loads a document's bit into the processor's cache. The result has no meaning. */
-  public long touch(int document) {
-    return words.get(document >>> 6);
+  /**
+   * Copies those of {@code documents} that are members now to {@code members}, and returns their
+   * number. A negative document is no member. No branch depends on a bit, so cache misses overlap.
+   */
+  public int selectLatest(int[] documents, int[] members) {
+    int count = 0;
+    for (int document : documents) {
+      members[count] = document;
+      count += (int) (words.get(document >>> 6) >>> document) & 1;
+    }
+    return count;
   }
 
   /** Returns the first member at or after {@code document} and below {@code limit}, else -1. */

@@ -28,7 +28,8 @@ public final class ByteStringTable {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int ID_BITS = 28;
-  private static final long ID_MASK = (1L << ID_BITS) - 1;
+  private static final int TAG_LENGTH_MASK = 0xF;
+  static final long ID_MASK = (1L << ID_BITS) - 1;
 
   /** Random, so that a document cannot be written to collide. They affect no result. */
   private static final long HEAD_SEED = ThreadLocalRandom.current().nextLong();
@@ -66,22 +67,34 @@ public final class ByteStringTable {
 
   /** Sets the ids of {@code batch}, which are {@link #NOT_FOUND} for unknown strings. */
   public void findAll(ByteStringBatch batch) {
-    prefetch(batch);
-    for (int i = 0; i < batch.count; i++) {
+    prefetch(batch, 0, batch.getCount());
+    for (int i = 0; i < batch.getCount(); i++) {
       batch.ids[i] = find(batch, i);
     }
   }
 
   /** Sets the ids of {@code batch}, and adds its new strings. */
   public void addAll(ByteStringBatch batch) {
-    prefetch(batch);
-    for (int i = 0; i < batch.count; i++) {
-      int id = find(batch, i);
-      batch.ids[i] =
-          id != NOT_FOUND
-              ? id
-              : addNew(
-                  batch.heads[i], batch.tags[i], batch.bytes, batch.offsets[i], batch.lengths[i]);
+    addRange(batch, 0, batch.getCount());
+  }
+
+  /** Like {@link #addAll}, for the strings from index {@code from} to {@code to}, exclusive. */
+  public void addRange(ByteStringBatch batch, int from, int to) {
+    for (int start = from; start < to; start += ByteStringBatch.CAPACITY) {
+      int end = Math.min(to, start + ByteStringBatch.CAPACITY);
+      prefetch(batch, start, end);
+      for (int i = start; i < end; i++) {
+        int id = find(batch, i);
+        batch.ids[i] =
+            id != NOT_FOUND
+                ? id
+                : addNew(
+                    batch.getHead(i),
+                    batch.getTag(i),
+                    batch.longBytes.bytes(),
+                    batch.getLongOffset(i),
+                    batch.getLength(i));
+      }
     }
   }
 
@@ -105,23 +118,30 @@ public final class ByteStringTable {
     return (long) slots.length * Long.BYTES + bytes.length + (long) offsets.length * Integer.BYTES;
   }
 
-  private void prefetch(ByteStringBatch batch) {
+  /** Leaves the hash of each string in the ids of {@code batch}. */
+  private void prefetch(ByteStringBatch batch, int from, int to) {
+    int[] hashes = batch.ids;
+    for (int i = from; i < to; i++) {
+      hashes[i] = computeHash(batch.getHead(i), batch.getTag(i));
+    }
     long[] table = slots;
     long sum = 0;
-    for (int i = 0; i < batch.count; i++) {
-      sum += table[getFirstIndex(batch.hashes[i], table) + 1];
+    for (int i = from; i < to; i++) {
+      sum += table[getFirstIndex(hashes[i], table) + 1];
     }
     Prefetch.consume(sum);
   }
 
   private int find(ByteStringBatch batch, int i) {
+    long tag = batch.getTag(i);
+    boolean isLong = getTagLength(tag) > MAX_INLINE_LENGTH;
     return find(
-        batch.heads[i],
-        batch.tags[i],
-        batch.hashes[i],
-        batch.bytes,
-        batch.offsets[i],
-        batch.lengths[i]);
+        batch.getHead(i),
+        tag,
+        batch.ids[i],
+        batch.longBytes.bytes(),
+        isLong ? batch.getLongOffset(i) : 0,
+        isLong ? batch.getLength(i) : 0);
   }
 
   /** Reads {@code source} only for a string that does not fit a slot. */
@@ -204,7 +224,12 @@ public final class ByteStringTable {
     return hash << Integer.SIZE | (MAX_INLINE_LENGTH + 1L) << ID_BITS;
   }
 
-  static int computeHash(long head, long tag) {
+  /** Returns the length of the string with {@code tag}, or more than fits a slot. */
+  static int getTagLength(long tag) {
+    return (int) (tag >>> ID_BITS) & TAG_LENGTH_MASK;
+  }
+
+  private static int computeHash(long head, long tag) {
     return (int) mix(mix(head ^ HEAD_SEED) ^ tag);
   }
 

@@ -6,10 +6,14 @@ import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.model.mapping.Mapping;
 
-/** The live document or the tombstone of an id. Valid on the writer thread until the next write. */
+/** The live document or the tombstone of an id. The next write may make it dead. */
 record CurrentDocument(OpenLeaf leaf, int document) {
   boolean isLive() {
     return leaf.getColumns().getStatus(document, LATEST) == DocumentStatus.LIVE;
+  }
+
+  boolean isDead() {
+    return leaf.getColumns().getStatus(document, LATEST) == DocumentStatus.DEAD;
   }
 
   long getVersion() {
@@ -24,8 +28,11 @@ record CurrentDocument(OpenLeaf leaf, int document) {
     return leaf.getContent().getPartitionOrdinal(document);
   }
 
-  byte[] readSource(Mapping mapping) {
+  byte[] readSource(Mapping mapping) { return readSource(mapping, LATEST); }
+
+/** Returns the JSON as of undo log position {@code version}. Thread-safe. */
+byte[] readSource(Mapping mapping, long version) {
     return SourceRecords.decode(
-        leaf.getContent().readSourceRecord(document), mapping, leaf.getColumns(), document, LATEST);
+        leaf.getContent().readSourceRecord(document), mapping, leaf.getColumns(), document, version);
   }
 }

@@ -8,6 +8,7 @@ import com.kavra.search.engine.ColumnValue;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.buffer.BufferChunk;
+import com.kavra.search.engine.buffer.DocumentTokens;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.MutableColumn;
@@ -16,7 +17,6 @@ import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.source.SourceDifference;
 import com.kavra.search.model.document.DocumentParser;
-import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
@@ -39,37 +39,42 @@ final class DocumentStore {
     EQUAL_LITERALS
   }
 
-  private final AnalysisQueue analysisQueue;
+  private final TokenQueue tokenQueue;
   private final LeafSet leaves;
   private final PartitionTotals totals;
   private final Runnable freezeListener;
-  private Mapping mapping;
-  private DocumentIndexer indexer;
+  private DocumentPreparer preparer;
   private long textChangeCount;
 
   DocumentStore(
-      AnalysisQueue analysisQueue,
+      TokenQueue tokenQueue,
       LeafSet leaves,
       PartitionTotals totals,
       IndexSchema schema,
       long textChangeCount,
       Runnable freezeListener) {
-    this.analysisQueue = analysisQueue;
+    this.tokenQueue = tokenQueue;
     this.leaves = leaves;
     this.totals = totals;
     this.freezeListener = freezeListener;
-    this.mapping = schema.mapping();
-    this.indexer = new DocumentIndexer(schema);
+    this.preparer = new DocumentPreparer(schema);
     this.textChangeCount = textChangeCount;
   }
 
   void setSchema(IndexSchema schema) {
-    indexer = new DocumentIndexer(schema);
-    mapping = schema.mapping();
+    preparer = new DocumentPreparer(schema);
   }
 
   Mapping getMapping() {
-    return mapping;
+    return preparer.getMapping();
+  }
+
+  DocumentPreparer getPreparer() {
+    return preparer;
+  }
+
+  PartitionCounters getCounters(int partitionOrdinal) {
+    return totals.getOrCreate(partitionOrdinal);
   }
 
   long getTextChangeCount() {
@@ -77,19 +82,25 @@ final class DocumentStore {
   }
 
   @Nullable CurrentDocument find(DocumentKey key, int partitionOrdinal) {
-    return leaves.find(key, ordinal -> ordinal == partitionOrdinal);
+    return leaves.find(key, ordinal -> ordinal == partitionOrdinal, 0);
+  }
+
+  /** See {@link LeafSet#find}. */
+  @Nullable CurrentDocument find(
+      DocumentKey key, IntPredicate partitionFilter, int firstLeafIndex) {
+    return leaves.find(key, partitionFilter, firstLeafIndex);
   }
 
   /** Adds a document for an id that has neither a document nor a tombstone in the partition. */
   void addDocument(
-      DocumentKey key, int partitionOrdinal, ParsedDocument parsed, long version, long seqNo) {
+      DocumentKey key, int partitionOrdinal, PreparedDocument prepared, long version, long seqNo) {
     OpenLeaf leaf = leaves.getGrowingLeaf();
     BufferChunk chunk = (BufferChunk) leaf.getContent();
     int document = chunk.getDocumentCount();
-    byte[] sourceRecord = indexer.addColumnValues(parsed, leaf.getColumns(), document);
-    chunk.addDocument(key, partitionOrdinal, sourceRecord);
-    DocumentIndexer currentIndexer = indexer;
-    analysisQueue.submit(() -> currentIndexer.addTokens(parsed, chunk, document));
+    prepared.addColumnValues(leaf.getColumns(), document);
+    chunk.addDocument(key, partitionOrdinal, prepared.sourceRecord());
+    DocumentTokens tokens = prepared.tokens();
+    tokenQueue.submit(() -> chunk.addTokens(document, tokens));
     totals.addDocument(chunk, document, 1);
     activate(leaf, document, DocumentStatus.LIVE, version, seqNo);
   }
@@ -171,7 +182,7 @@ final class DocumentStore {
       addDocument(
           key,
           partitionOrdinal,
-          DocumentParser.parseStored(mapping, source),
+          preparer.prepareStored(source),
           state.version(),
           state.sequenceNumber());
     }
@@ -194,11 +205,11 @@ final class DocumentStore {
   }
 
   private boolean tryUpdateColumns(CurrentDocument current, byte[] source, DocumentState state) {
-    byte[] patch = SourceDifference.findValuePatch(current.readSource(mapping), source);
+    byte[] patch = SourceDifference.findValuePatch(current.readSource(getMapping()), source);
     List<ColumnValue> values =
         patch == null
             ? List.of()
-            : WriteOperation.extractColumnValues(DocumentParser.parseStored(mapping, patch));
+            : WriteOperation.extractColumnValues(DocumentParser.parseStored(getMapping(), patch));
     if (values.isEmpty() || compareColumns(current, values) == ColumnComparison.NOT_UPDATABLE) {
       return false;
     }

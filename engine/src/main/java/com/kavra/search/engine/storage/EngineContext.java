@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * What the parts of one engine share.
  *
+ * @param helperExecutor runs the helpers of the writer
  * @param indexingExecutor runs flushes and merges, and may be paused
  * @param backgroundExecutor runs checkpoints, exports, imports and file deletion
  */
@@ -16,8 +17,9 @@ record EngineContext(
     EngineSettings settings,
     WorkingDirectory workingDirectory,
     UndoLog undoLog,
-    AnalysisQueue analysisQueue,
+    TokenQueue tokenQueue,
     Executor writerExecutor,
+    Executor helperExecutor,
     Executor indexingExecutor,
     Executor backgroundExecutor,
     AtomicBoolean closed) {

@@ -1,16 +1,9 @@
 package com.kavra.search.engine.storage;
 
-import static com.kavra.search.engine.column.VersionedArray.LATEST;
-
-import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.buffer.BufferChunk;
-import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
-import com.kavra.search.engine.leaf.LeafContent;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,9 +28,6 @@ final class LeafSet {
   private final EngineContext context;
   private final List<OpenLeaf> leaves = new ArrayList<>();
 
-  /** By id hash, the leaf to try first. It is only a guess, but always one of {@link #leaves}. */
-  private final Long2ObjectMap<OpenLeaf> likelyLeaves = new Long2ObjectOpenHashMap<>();
-
   private @Nullable OpenLeaf growingLeaf;
   private long uncheckedBytes;
   private long growingBytes;
@@ -55,19 +45,16 @@ final class LeafSet {
     return leaf == growingLeaf;
   }
 
-  /** Loads what {@code operations} will read, and remembers the leaves of their ids. */
-  void prefetch(List<WriteOperation> operations) {
-    likelyLeaves.clear();
-    WritePrefetcher.prefetch(leaves, operations, likelyLeaves);
-  }
-
-  /** Returns the document or tombstone with {@code key} in an accepted partition. */
-  @Nullable CurrentDocument find(DocumentKey key, IntPredicate partitionFilter) {
-    OpenLeaf likelyLeaf = likelyLeaves.get(key.hash());
-    CurrentDocument found = likelyLeaf == null ? null : findIn(likelyLeaf, key, partitionFilter);
+  /**
+   * Returns the document or tombstone with {@code key} in an accepted partition, among the leaves
+   * from {@code firstLeafIndex} on.
+   */
+  @Nullable CurrentDocument find(
+      DocumentKey key, IntPredicate partitionFilter, int firstLeafIndex) {
+    CurrentDocument found = null;
     // Newest first: small tables stay in the cache, and the ids that change most are in them.
-    for (int i = leaves.size() - 1; i >= 0 && found == null; i--) {
-      found = findIn(leaves.get(i), key, partitionFilter);
+    for (int i = leaves.size() - 1; i >= firstLeafIndex && found == null; i--) {
+      found = leaves.get(i).findCurrent(key, partitionFilter);
     }
     return found;
   }
@@ -116,7 +103,7 @@ final class LeafSet {
     if (chunk.getDocumentCount() < documentLimit && growingBytes < scale * settings.chunkBytes()) {
       return false;
     }
-    context.analysisQueue().finishTasks();
+    context.tokenQueue().finishTasks();
     chunk.freeze();
     growingLeaf.markFrozen();
     growingLeaf = null;
@@ -147,9 +134,9 @@ final class LeafSet {
 
   /** Removes and releases a leaf. */
   void remove(OpenLeaf leaf) {
-    context.analysisQueue().finishTasks();
+    context.tokenQueue().finishTasks();
     leaves.remove(leaf);
-    likelyLeaves.clear();
+
     if (leaf == growingLeaf) {
       growingLeaf = null;
     }
@@ -163,18 +150,5 @@ final class LeafSet {
     for (OpenLeaf leaf : leaves) {
       frozenBytes += leaf.isBuffered() && leaf != growingLeaf ? leaf.getMemoryBytes() : 0;
     }
-  }
-
-  private static @Nullable CurrentDocument findIn(
-      OpenLeaf leaf, DocumentKey key, IntPredicate partitionFilter) {
-    LeafContent content = leaf.getContent();
-    int document =
-        content.findDocument(
-            key,
-            Integer.MAX_VALUE,
-            candidate ->
-                leaf.getColumns().getStatus(candidate, LATEST) != DocumentStatus.DEAD
-                    && partitionFilter.test(content.getPartitionOrdinal(candidate)));
-    return document == LeafContent.NOT_FOUND ? null : new CurrentDocument(leaf, document);
   }
 }

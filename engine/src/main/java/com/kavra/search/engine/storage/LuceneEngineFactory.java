@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens a node's engines, which share its executors and its buffer limit. Thread-safe. */
 public final class LuceneEngineFactory implements EngineFactory {
-  private final Executor analysisExecutor;
+  private final Executor helperExecutor;
   private final Executor indexingExecutor;
   private final Executor backgroundExecutor;
   private final EngineSettings settings;
@@ -25,17 +25,17 @@ public final class LuceneEngineFactory implements EngineFactory {
   /**
    * Creates a factory.
    *
-   * @param analysisExecutor helps writers with large batches, so its threads need their priority.
-   *     It gets at most one task at a time from each engine, and may run it late or inline.
+   * @param helperExecutor helps writers with large log entries, so its threads need their priority.
+   *     It gets a few tasks at a time from each engine, and may run them late or inline.
    * @param indexingExecutor runs flushes and merges. Holding its tasks back pauses indexing.
    * @param backgroundExecutor runs checkpoints, exports, imports and file deletion
    */
   public LuceneEngineFactory(
-      Executor analysisExecutor,
+      Executor helperExecutor,
       Executor indexingExecutor,
       Executor backgroundExecutor,
       EngineSettings settings) {
-    this.analysisExecutor = analysisExecutor;
+    this.helperExecutor = helperExecutor;
     this.indexingExecutor = indexingExecutor;
     this.backgroundExecutor = backgroundExecutor;
     this.settings = settings;
@@ -60,8 +60,9 @@ public final class LuceneEngineFactory implements EngineFactory {
             settings,
             new WorkingDirectory(workingDirectory),
             new UndoLog(),
-            new AnalysisQueue(analysisExecutor),
+            new TokenQueue(helperExecutor),
             writerExecutor,
+            helperExecutor,
             indexingExecutor,
             backgroundExecutor,
             new AtomicBoolean());

@@ -2,11 +2,11 @@ package com.kavra.search.engine.storage;
 
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineStatistics;
-import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.engine.storage.CheckpointReader.LoadedContent;
@@ -32,9 +32,6 @@ final class LuceneShardEngine implements ShardEngine {
   /** Enough to know when a snapshot is closed, without keeping its leaves reachable. */
   private record OpenVersion(long version, ReferenceCount references) {}
 
-  /** Fewer writes have too few cache misses to overlap. */
-  private static final int MIN_PREFETCH_COUNT = 4;
-
   private final EngineContext context;
   private final LeafSet leaves;
   private final PartitionTotals totals;
@@ -56,10 +53,10 @@ final class LuceneShardEngine implements ShardEngine {
       Runnable layoutListener) {
     this.context = context;
     leaves = new LeafSet(context);
-    totals = new PartitionTotals(context.analysisQueue());
+    totals = new PartitionTotals(context.tokenQueue());
     store =
         new DocumentStore(
-            context.analysisQueue(),
+            context.tokenQueue(),
             leaves,
             totals,
             schema,
@@ -86,25 +83,15 @@ final class LuceneShardEngine implements ShardEngine {
   }
 
   @Override
-  public OperationOutcome apply(
-      PartitionId partition, WriteOperation operation, long timestampMillis) {
-    PartitionCounters counters = totals.getOrCreate(partition.toOrdinal());
-    return OperationApplier.apply(store, counters, operation, timestampMillis);
-  }
-
-  @Override
-  public void prefetch(List<WriteOperation> operations) {
-    if (operations.size() >= MIN_PREFETCH_COUNT) {
-      leaves.prefetch(operations);
-    }
-  }
-
-  @Override
-  public @Nullable PartitionId findPartition(String id, Predicate<PartitionId> partitions) {
-    CurrentDocument current =
-        leaves.find(
-            DocumentKey.of(id), ordinal -> partitions.test(PartitionId.fromOrdinal(ordinal)));
-    return current == null ? null : PartitionId.fromOrdinal(current.getPartitionOrdinal());
+  public WriteSequence startWrites(List<WriteOperation> operations, long timestampMillis) {
+    List<OpenLeaf> retainedLeaves = List.copyOf(leaves.getLeaves());
+    retainedLeaves.forEach(OpenLeaf::retain);
+    ReferenceCount references = new ReferenceCount(() -> retainedLeaves.forEach(OpenLeaf::release));
+    long version = context.undoLog().getPosition();
+    keepVersion(version, references);
+    WritePreparer preparer = new WritePreparer(retainedLeaves, version, store.getPreparer());
+    return new PreparedWriteSequence(
+        context, store, preparer, references, operations, timestampMillis);
   }
 
   @Override
@@ -121,7 +108,7 @@ final class LuceneShardEngine implements ShardEngine {
       mergeScheduler.startDueTasks();
     }
     mergeScheduler.handleFailedTasks();
-    context.analysisQueue().finishTasks();
+    context.tokenQueue().finishTasks();
     long version = context.undoLog().getPosition();
     List<LeafView> views = new ArrayList<>(leaves.getLeaves().size());
     for (OpenLeaf leaf : leaves.getLeaves()) {
@@ -134,11 +121,7 @@ final class LuceneShardEngine implements ShardEngine {
             version,
             totals.publishShardTotals(),
             store.getTextChangeCount());
-    openVersions.addLast(new OpenVersion(version, snapshot.getReferences()));
-    while (openVersions.getFirst().references.isClosed()) {
-      openVersions.removeFirst();
-    }
-    context.undoLog().truncate(openVersions.getFirst().version);
+    keepVersion(version, snapshot.getReferences());
     meter.measure();
     return snapshot;
   }
@@ -247,6 +230,18 @@ final class LuceneShardEngine implements ShardEngine {
     context.closed().set(true);
     List.copyOf(leaves.getLeaves()).forEach(leaves::remove);
     meter.measure();
+  }
+
+  /**
+   * Keeps the undo log from {@code version} on while {@code references} is open, and frees the
+   * rest.
+   */
+  private void keepVersion(long version, ReferenceCount references) {
+    openVersions.addLast(new OpenVersion(version, references));
+    while (openVersions.getFirst().references.isClosed()) {
+      openVersions.removeFirst();
+    }
+    context.undoLog().truncate(openVersions.getFirst().version);
   }
 
   private void onLayoutChange() {

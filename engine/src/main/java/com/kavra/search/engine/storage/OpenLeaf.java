@@ -1,10 +1,13 @@
 package com.kavra.search.engine.storage;
 
+import static com.kavra.search.engine.column.VersionedArray.LATEST;
+
 import com.google.common.collect.ImmutableSet;
 import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.model.PartitionId;
@@ -16,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +64,18 @@ final class OpenLeaf implements CacheScope {
 
   LeafColumns getColumns() {
     return columns;
+  }
+
+  /** Returns the document or tombstone with {@code key} in an accepted partition. Thread-safe. */
+  @Nullable CurrentDocument findCurrent(DocumentKey key, IntPredicate partitionFilter) {
+    int document =
+        content.findDocument(
+            key,
+            Integer.MAX_VALUE,
+            candidate ->
+                columns.getStatus(candidate, LATEST) != DocumentStatus.DEAD
+                    && partitionFilter.test(content.getPartitionOrdinal(candidate)));
+    return document == LeafContent.NOT_FOUND ? null : new CurrentDocument(this, document);
   }
 
   boolean isBuffered() {

@@ -2,13 +2,10 @@ package com.kavra.search.engine.storage;
 
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteOperation;
-import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.source.SourceMerger;
 import com.kavra.search.engine.storage.DocumentStore.ColumnComparison;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.document.DocumentParser;
-import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
@@ -22,30 +19,37 @@ final class OperationApplier {
   private final DocumentStore store;
   private final PartitionCounters partition;
   private final WriteOperation operation;
-  private final DocumentKey key;
+  private final PreparedWrite write;
   private final @Nullable CurrentDocument current;
   private final boolean isLive;
 
   private OperationApplier(
-      DocumentStore store, PartitionCounters partition, WriteOperation operation) {
+      DocumentStore store,
+      int partitionOrdinal,
+      PreparedWrite write,
+      @Nullable CurrentDocument current) {
     this.store = store;
-    this.partition = partition;
-    this.operation = operation;
-    this.key = DocumentKey.of(operation.id());
-    this.current = store.find(key, partition.getPartitionOrdinal());
+    this.partition = store.getCounters(partitionOrdinal);
+    this.operation = write.operation;
+    this.write = write;
+    this.current = current;
     this.isLive = current != null && current.isLive();
   }
 
+  /**
+   * Applies {@code write}, whose id has the document or tombstone {@code current} in the partition.
+   */
   static OperationOutcome apply(
       DocumentStore store,
-      PartitionCounters partition,
-      WriteOperation operation,
+      int partitionOrdinal,
+      PreparedWrite write,
+      @Nullable CurrentDocument current,
       long timestampMillis) {
-    OperationApplier applier = new OperationApplier(store, partition, operation);
+    OperationApplier applier = new OperationApplier(store, partitionOrdinal, write, current);
     try {
-      return switch (operation.action()) {
+      return switch (write.operation.action()) {
         case WriteAction.Update update -> applier.applyUpdate(update);
-        case WriteAction.Index index -> applier.applyIndex(index.source());
+        case WriteAction.Index index -> applier.applyIndex(index.source(), write.document);
         case WriteAction.Create create -> applier.applyCreate(create.source());
         case WriteAction.Delete _ -> applier.applyDelete(timestampMillis);
       };
@@ -54,8 +58,10 @@ final class OperationApplier {
     }
   }
 
-  private OperationOutcome applyIndex(byte[] source) {
-    return replaceDocument(source, computeNextVersion());
+  private OperationOutcome applyIndex(byte[] source, @Nullable PreparedDocument prepared) {
+    long version = computeNextVersion();
+    return replaceDocument(
+        prepared == null ? store.getPreparer().prepare(source) : prepared, version);
   }
 
   private OperationOutcome applyCreate(byte[] source) {
@@ -63,7 +69,7 @@ final class OperationApplier {
       throw createConflict(
           "document already exists (current version [" + current.getVersion() + "])");
     }
-    return applyIndex(source);
+    return applyIndex(source, write.document);
   }
 
   /** Deleting a missing document leaves a tombstone too, which external versions rely on. */
@@ -71,7 +77,7 @@ final class OperationApplier {
     long version = computeNextVersion();
     long seqNo = partition.takeSequenceNumber();
     store.remove(current);
-    store.addTombstone(key, partition.getPartitionOrdinal(), timestampMillis, version, seqNo);
+    store.addTombstone(write.key, partition.getPartitionOrdinal(), timestampMillis, version, seqNo);
     return new OperationOutcome.Success(
         isLive ? WriteResult.DELETED : WriteResult.NOT_FOUND, version, seqNo);
   }
@@ -81,7 +87,7 @@ final class OperationApplier {
       if (update.upsert() == null) {
         throw ErrorType.DOCUMENT_MISSING.createException("[%s]: document missing", operation.id());
       }
-      return applyIndex(update.upsert());
+      return applyIndex(update.upsert(), null);
     }
     long version = computeNextVersion();
     ColumnComparison comparison =
@@ -89,10 +95,7 @@ final class OperationApplier {
             ? ColumnComparison.NOT_UPDATABLE
             : store.compareColumns(current, operation.columnValues());
     if (comparison == ColumnComparison.NOT_UPDATABLE) {
-      SourceMerger.Result merged = mergePatch(current, update);
-      return update.detectNoop() && !merged.isChanged()
-          ? createNoop(current)
-          : replaceDocument(merged.json(), version);
+      return rewriteDocument(current, update, version);
     }
     if (update.detectNoop()
         && comparison != ColumnComparison.DIFFERENT
@@ -105,6 +108,18 @@ final class OperationApplier {
     return new OperationOutcome.Success(WriteResult.UPDATED, version, seqNo);
   }
 
+  private OperationOutcome rewriteDocument(
+      CurrentDocument document, WriteAction.Update update, long version) {
+    PreparedDocument patched = write.findPatchedDocument(document);
+    if (patched != null) {
+      return replaceDocument(patched, version);
+    }
+    SourceMerger.Result merged = mergePatch(document, update);
+    return update.detectNoop() && !merged.isChanged()
+        ? createNoop(document)
+        : replaceDocument(store.getPreparer().prepare(merged.json()), version);
+  }
+
   private SourceMerger.Result mergePatch(CurrentDocument document, WriteAction.Update update) {
     return SourceMerger.merge(document.readSource(store.getMapping()), update.patch());
   }
@@ -114,11 +129,10 @@ final class OperationApplier {
         WriteResult.NOOP, document.getVersion(), document.getSequenceNumber());
   }
 
-  private OperationOutcome replaceDocument(byte[] source, long version) {
-    ParsedDocument parsed = DocumentParser.parse(store.getMapping(), source);
+  private OperationOutcome replaceDocument(PreparedDocument document, long version) {
     long seqNo = partition.takeSequenceNumber();
     store.remove(current);
-    store.addDocument(key, partition.getPartitionOrdinal(), parsed, version, seqNo);
+    store.addDocument(write.key, partition.getPartitionOrdinal(), document, version, seqNo);
     return new OperationOutcome.Success(
         isLive ? WriteResult.UPDATED : WriteResult.CREATED, version, seqNo);
   }

@@ -9,16 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The counters of every partition, and their field totals over the whole shard. Confined to the
- * writer thread, except that field totals are changed by tasks of the {@link AnalysisQueue}.
+ * writer thread, except that field totals are changed by tasks of the {@link TokenQueue}.
  */
 final class PartitionTotals {
   private final Int2ObjectMap<PartitionCounters> countersByOrdinal = new Int2ObjectOpenHashMap<>();
   private final FieldTotals shardTotals = new FieldTotals();
-  private final AnalysisQueue analysisQueue;
+  private final TokenQueue tokenQueue;
   private @Nullable FieldTotals publishedTotals;
 
-  PartitionTotals(AnalysisQueue analysisQueue) {
-    this.analysisQueue = analysisQueue;
+  PartitionTotals(TokenQueue tokenQueue) {
+    this.tokenQueue = tokenQueue;
   }
 
   @Nullable PartitionCounters find(int partitionOrdinal) {
@@ -40,14 +40,14 @@ final class PartitionTotals {
 
   /** Adds a partition that is not present. */
   void add(PartitionCounters counters) {
-    analysisQueue.finishTasks();
+    tokenQueue.finishTasks();
     countersByOrdinal.put(counters.getPartitionOrdinal(), counters);
     shardTotals.addAll(counters.getFieldTotals(), 1);
     publishedTotals = null;
   }
 
   void remove(int partitionOrdinal) {
-    analysisQueue.finishTasks();
+    tokenQueue.finishTasks();
     PartitionCounters counters = countersByOrdinal.remove(partitionOrdinal);
     if (counters != null) {
       shardTotals.addAll(counters.getFieldTotals(), -1);
@@ -59,7 +59,7 @@ final class PartitionTotals {
   void addDocument(LeafContent content, int document, int sign) {
     PartitionCounters counters = getOrCreate(content.getPartitionOrdinal(document));
     counters.addDocument(content.getSourceRecordLength(document), sign);
-    analysisQueue.submit(() -> addTokenCounts(content, document, sign, counters.getFieldTotals()));
+    tokenQueue.submit(() -> addTokenCounts(content, document, sign, counters.getFieldTotals()));
     publishedTotals = null;
   }
 

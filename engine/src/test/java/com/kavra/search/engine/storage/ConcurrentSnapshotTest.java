@@ -7,11 +7,13 @@ import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.postings.DocumentSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -35,6 +37,7 @@ final class ConcurrentSnapshotTest {
 
   private final Queue<Runnable> writerTasks = new ConcurrentLinkedQueue<>();
   private final long[] stocks = new long[DOCUMENT_COUNT];
+  private final List<WriteOperation> pendingOperations = new ArrayList<>();
   private volatile EngineSnapshot published;
   private volatile boolean isFinished;
 
@@ -45,9 +48,9 @@ final class ConcurrentSnapshotTest {
             new LuceneEngineFactory(threads, threads, threads, EngineHarness.createSettings(500))
                 .open(directory, null, EngineHarness.SCHEMA, writerTasks::add, () -> {})) {
       for (int number = 0; number < DOCUMENT_COUNT; number++) {
-        addStock(engine, number, INITIAL_STOCK, /* isRewritten= */ true);
+        addStock(number, INITIAL_STOCK, /* isRewritten= */ true);
       }
-      published = engine.createSnapshot();
+      published = applyPendingOperations(engine);
       Callable<Integer> reader = this::readUntilFinished;
       List<Future<Integer>> readers = List.of(threads.submit(reader), threads.submit(reader));
       try {
@@ -66,23 +69,23 @@ final class ConcurrentSnapshotTest {
 
   private void transferStock(ShardEngine engine) {
     SplittableRandom random = new SplittableRandom(1);
-    // Batches are in turn single transfers, and large enough for the analysis thread to help.
+    // Batches are in turn single transfers, and large enough for helper threads.
     for (int i = 0; i < TRANSFER_COUNT; i++) {
       // Late amounts exceed an int, which widens the columns under the readers.
       long amount = random.nextLong(1, i < TRANSFER_COUNT / 2 ? 100 : 1L << 33);
-      addStock(engine, random.nextInt(DOCUMENT_COUNT), amount, random.nextInt(10) == 0);
-      addStock(engine, random.nextInt(50), -amount, /* isRewritten= */ false);
+      addStock(random.nextInt(DOCUMENT_COUNT), amount, random.nextInt(10) == 0);
+      addStock(random.nextInt(50), -amount, /* isRewritten= */ false);
       if (random.nextInt(i % 10_000 < 5_000 ? 1 : 500) != 0) {
         continue;
       }
       EngineHarness.runTask(writerTasks);
       EngineSnapshot previous = published;
-      published = engine.createSnapshot();
+      published = applyPendingOperations(engine);
       previous.release();
     }
   }
 
-  private void addStock(ShardEngine engine, int number, long amount, boolean isRewritten) {
+  private void addStock(int number, long amount, boolean isRewritten) {
     stocks[number] += amount;
     String id = Integer.toString(number);
     WriteOperation operation =
@@ -90,7 +93,17 @@ final class ConcurrentSnapshotTest {
             ? EngineHarness.createIndex(id, formatSource(id, stocks[number]))
             : EngineHarness.createUpdate(
                 EngineHarness.SCHEMA, id, "{\"stock\":" + stocks[number] + "}");
-    engine.apply(EngineHarness.PARTITION, operation, 0);
+    pendingOperations.add(operation);
+  }
+
+  private EngineSnapshot applyPendingOperations(ShardEngine engine) {
+    try (WriteSequence sequence = engine.startWrites(List.copyOf(pendingOperations), 0)) {
+      for (int index = 0; index < pendingOperations.size(); index++) {
+        sequence.apply(index, EngineHarness.PARTITION);
+      }
+    }
+    pendingOperations.clear();
+    return engine.createSnapshot();
   }
 
   private int readUntilFinished() throws IOException {

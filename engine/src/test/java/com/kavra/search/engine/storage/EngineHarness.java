@@ -7,6 +7,7 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
@@ -18,7 +19,7 @@ import com.kavra.search.model.mapping.MappingParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,7 +44,6 @@ public final class EngineHarness implements AutoCloseable {
   private IndexSchema schema = SCHEMA;
   private ShardEngine engine;
   private int directoryCount;
-  private int appliedCount;
 
   public EngineHarness(Path directory, EngineSettings settings) throws IOException {
     this.directory = directory;
@@ -102,11 +102,9 @@ public final class EngineHarness implements AutoCloseable {
   public OperationOutcome apply(
       PartitionId partition, WriteOperation operation, long timestampMillis) {
     WriteOperation decoded = WriteOperation.CODEC.decode(WriteOperation.CODEC.encode(operation));
-    // Hints outlive their batch, so prefetching for every other write also tests stale ones.
-    if (appliedCount++ % 2 == 0) {
-      engine.prefetch(Collections.nCopies(4, decoded));
+    try (WriteSequence sequence = engine.startWrites(List.of(decoded), timestampMillis)) {
+      return sequence.apply(0, partition);
     }
-    return engine.apply(partition, decoded, timestampMillis);
   }
 
   OperationOutcome apply(WriteOperation operation) {

@@ -64,10 +64,10 @@ final class NodeInstance implements Closeable {
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("kavra-file-", 0).daemon().factory());
     closer.register(fileExecutor::shutdown);
-    ExecutorService analysisExecutor =
+    ExecutorService writeHelperExecutor =
         Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("kavra-analysis-", 0).daemon().factory());
-    closer.register(analysisExecutor::shutdown);
+            Thread.ofPlatform().name("kavra-write-helper-", 0).daemon().factory());
+    closer.register(writeHelperExecutor::shutdown);
     ThreadExecutorFactory executors = new ThreadExecutorFactory();
     closer.register(executors::close);
     IdleMemoryReleaser.startIfEnabled(executors);
@@ -90,7 +90,7 @@ final class NodeInstance implements Closeable {
             scheduler,
             config.logLibrary().createLogFactory(transport, executors, fileExecutor, random),
             new LuceneEngineFactory(
-                analysisExecutor,
+                writeHelperExecutor,
                 scheduler.getIndexingExecutor(),
                 scheduler.getBackgroundExecutor(),
                 EngineSettings.createDefault()),

@@ -8,6 +8,7 @@ import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
@@ -57,7 +58,24 @@ final class MemoryEngine implements ShardEngine {
   public void setSchema(IndexSchema schema) {}
 
   @Override
-  public OperationOutcome apply(
+  public WriteSequence startWrites(List<WriteOperation> operations, long timestampMillis) {
+    return new WriteSequence() {
+      @Override
+      public PartitionId findPartition(int index, Predicate<PartitionId> isSelected) {
+        return findHolder(operations.get(index).id(), isSelected);
+      }
+
+      @Override
+      public OperationOutcome apply(int index, PartitionId partition) {
+        return applyWrite(partition, operations.get(index), timestampMillis);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private OperationOutcome applyWrite(
       PartitionId partition, WriteOperation operation, long timestampMillis) {
     DocumentState previous = getDocumentState(partition, operation.id());
     boolean isLive = previous != null && !previous.isTombstone();
@@ -95,8 +113,7 @@ final class MemoryEngine implements ShardEngine {
     return new OperationOutcome.Success(result, state.version(), state.sequenceNumber());
   }
 
-  @Override
-  public PartitionId findPartition(String id, Predicate<PartitionId> isSelected) {
+  private PartitionId findHolder(String id, Predicate<PartitionId> isSelected) {
     return partitions.values().stream()
         .filter(partition -> partition.states().containsKey(id) && isSelected.test(partition.id()))
         .map(MemoryPartition::id)

@@ -3,8 +3,13 @@ package com.kavra.search.simulation.scenario;
 import static com.kavra.search.simulation.scenario.Scenario.PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
@@ -137,12 +142,12 @@ final class GenerationScenarioTest {
   }
 
   private PartitionId findHolder(ShardId shard, String id) {
-    return scenario
-        .cluster
-        .findNewestReplica(shard)
-        .orElseThrow()
-        .getStateMachine()
-        .getEngine()
-        .findPartition(id, _ -> true);
+    ShardEngine engine =
+        scenario.cluster.findNewestReplica(shard).orElseThrow().getStateMachine().getEngine();
+    WriteOperation unapplied =
+        WriteOperation.create(id, new WriteAction.Delete(), WriteCondition.NONE);
+    try (WriteSequence sequence = engine.startWrites(List.of(unapplied), 0)) {
+      return sequence.findPartition(0, _ -> true);
+    }
   }
 }

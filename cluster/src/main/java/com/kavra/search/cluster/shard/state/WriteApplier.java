@@ -14,6 +14,7 @@ import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
@@ -28,6 +29,13 @@ import java.util.function.Predicate;
  * tombstone, else the oldest unsealed one of the slot. Confined to the writer thread.
  */
 final class WriteApplier {
+  /** The writes of all batches of one entry, in order. */
+  private record DecodedWrites(
+      List<PartitionId> firstPartitions,
+      List<WriteOperation> operations,
+      WriteSequence sequence,
+      boolean isBufferFull) {}
+
   private final ShardMetadata metadata;
   private final ShardEngine engine;
   private final Predicate<PartitionId> isOwned;
@@ -39,47 +47,53 @@ final class WriteApplier {
   }
 
   EntryResult.Writes applyEntry(long logIndex, ShardEntry.Writes entry) {
-    List<BatchResult> results = new ArrayList<>(entry.batches().size());
+    List<PartitionId> firstPartitions = new ArrayList<>();
+    List<WriteOperation> operations = new ArrayList<>();
     for (WriteBatch batch : entry.batches()) {
-      results.add(
-          metadata.getSessions().applyOnce(logIndex, batch, () -> applyBatch(entry, batch)));
+      BinaryReader reader = new BinaryReader(batch.encodedWrites());
+      for (int i = 0; i < batch.writeCount(); i++) {
+        firstPartitions.add(PartitionId.fromOrdinal(reader.readVarInt()));
+        operations.add(WriteOperation.CODEC.read(reader));
+      }
+    }
+    List<BatchResult> results = new ArrayList<>(entry.batches().size());
+    try (WriteSequence sequence = engine.startWrites(operations, entry.timestampMillis())) {
+      DecodedWrites writes =
+          new DecodedWrites(firstPartitions, operations, sequence, entry.isBufferFull());
+      int nextIndex = 0;
+      for (WriteBatch batch : entry.batches()) {
+        int firstIndex = nextIndex;
+        results.add(
+            metadata
+                .getSessions()
+                .applyOnce(logIndex, batch, () -> applyBatch(batch, writes, firstIndex)));
+        nextIndex += batch.writeCount();
+      }
     }
     return new EntryResult.Writes(results);
   }
 
-  private BatchResult applyBatch(ShardEntry.Writes entry, WriteBatch batch) {
+  private BatchResult applyBatch(WriteBatch batch, DecodedWrites writes, int firstIndex) {
     if (metadata.isIndexDeleted() || batch.schemaEpoch() != metadata.getSchema().epoch()) {
       return BatchResult.of(BatchResult.Status.SCHEMA_MISMATCH);
     }
-    BinaryReader writes = new BinaryReader(batch.encodedWrites());
+
     BinaryWriter results = new BinaryWriter(batch.writeCount() * 12);
-    for (int start = 0; start < batch.writeCount(); start += ShardEngine.PREFETCH_COUNT) {
-      int count = Math.min(ShardEngine.PREFETCH_COUNT, batch.writeCount() - start);
-      List<PartitionId> firstPartitions = new ArrayList<>(count);
-      List<WriteOperation> operations = new ArrayList<>(count);
-      for (int i = 0; i < count; i++) {
-        firstPartitions.add(PartitionId.fromOrdinal(writes.readVarInt()));
-        operations.add(WriteOperation.CODEC.read(writes));
-      }
-      engine.prefetch(operations);
-      for (int i = 0; i < count; i++) {
-        ItemResult.CODEC.write(
-            results, routeWrite(entry, firstPartitions.get(i), operations.get(i)));
-      }
+    for (int index = firstIndex; index < firstIndex + batch.writeCount(); index++) {
+      ItemResult.CODEC.write(results, routeWrite(writes, index));
     }
     return new BatchResult(BatchResult.Status.APPLIED, results.toByteArray());
   }
 
-  private ItemResult routeWrite(
-      ShardEntry.Writes entry, PartitionId firstPartition, WriteOperation operation) {
+  private ItemResult routeWrite(DecodedWrites writes, int index) {
     PartitionTable table = metadata.getPartitions();
-    PartitionId partition = firstPartition;
+    PartitionId partition = writes.firstPartitions.get(index);
     PartitionState state = table.getState(partition);
     if (state.isSealed()) {
       // An id lives in one partition, so one lookup replaces a probe of each generation.
-      PartitionId holder = engine.findPartition(operation.id(), isOwned);
+      PartitionId holder = writes.sequence.findPartition(index, isOwned);
       if (holder != null) {
-        return applyWrite(entry, holder, table.getState(holder), operation);
+        return applyWrite(writes, index, holder, table.getState(holder));
       }
     }
     ShardLocation nextGeneration = null;
@@ -90,27 +104,25 @@ final class WriteApplier {
       state = table.getState(partition);
     }
     if (state.phase().isOwned()) {
-      return applyWrite(entry, partition, state, operation);
+      return applyWrite(writes, index, partition, state);
     }
     return new ItemResult.Redirected(
         partition.generation(), state.successor() != null ? state.successor() : nextGeneration);
   }
 
   private ItemResult applyWrite(
-      ShardEntry.Writes entry,
-      PartitionId partition,
-      PartitionState state,
-      WriteOperation operation) {
-    if (entry.isBufferFull() && !operation.isColumnUpdate()) {
+      DecodedWrites writes, int index, PartitionId partition, PartitionState state) {
+    WriteOperation operation = writes.operations.get(index);
+    if (writes.isBufferFull && !operation.isColumnUpdate()) {
       return new ItemResult.Finished(
           new OperationOutcome.Failure(
               new KavraException(ErrorType.BUSY, ShardEntry.Writes.BUFFER_FULL_MESSAGE)));
     }
     if (state.phase() == PartitionPhase.ACTIVE) {
-      return new ItemResult.Finished(engine.apply(partition, operation, entry.timestampMillis()));
+      return new ItemResult.Finished(writes.sequence.apply(index, partition));
     }
     long sequenceNumber = engine.getNextSequenceNumber(partition);
-    OperationOutcome outcome = engine.apply(partition, operation, entry.timestampMillis());
+    OperationOutcome outcome = writes.sequence.apply(index, partition);
     if (engine.getNextSequenceNumber(partition) != sequenceNumber) {
       requireNonNull(metadata.findOutgoingMove(partition))
           .recordChange(operation.id(), sequenceNumber);

@@ -1,4 +1,6 @@
 package com.kavra.search.replication.raft.storage;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.log.LogCheckpoint;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * the member. No method blocks, except {@link #open} and {@link #readFromDisk}.
  */
 public final class LogStore {
-  private static final long MAX_UNSYNCED_BYTES = 64L << 20;
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+private static final long MAX_UNSYNCED_BYTES = 64L << 20;
 
   /** Told about the disk's progress, with the lock held. */
   public interface Listener {
@@ -159,7 +162,7 @@ public final class LogStore {
   public void discardBefore(long index) {
     if (index - 1 > outline.getBaseIndex()) {
       outline.discardBefore(index);
-      enqueueOperation(() -> files.discardBefore(index));
+      enqueueOperation(() -> { if (files.discardBefore(index)) { diskExecutor.execute(this::deleteDiscardedFiles); } });
     }
   }
 
@@ -246,7 +249,11 @@ public final class LogStore {
     }
   }
 
-  private synchronized void recordFailure(Throwable cause) {
+  private void deleteDiscardedFiles() {
+try { files.deleteDiscardedFiles(); } catch (IOException e) { LOGGER.warn("Could not delete discarded log files; the next truncation tries again", e); }
+}
+
+private synchronized void recordFailure(Throwable cause) {
     boolean wasClosed = isClosed;
     isClosed = true;
     queuedOperations.clear();

@@ -1,4 +1,5 @@
 package com.kavra.search.replication.raft.storage;
+import java.nio.file.StandardCopyOption;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -182,7 +183,13 @@ final class Segment implements Closeable {
     return entries;
   }
 
-  void delete() throws IOException {
+  /** Appends {@code suffix} to the file's name, so that it is no longer part of the log. */
+void closeAndRename(String suffix) throws IOException {
+close();
+Files.move(file, file.resolveSibling(file.getFileName() + suffix), StandardCopyOption.REPLACE_EXISTING);
+}
+
+void delete() throws IOException {
     close();
     Files.deleteIfExists(file);
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * and the caller then uses the JSON parser. So this class never decides that a line is wrong.
  */
 final class CompactLineScanner {
+  private static final int MAX_NUMBER_DIGITS = 3;
   private static final WriteKind[] KINDS = WriteKind.values();
   private static final byte[][] ACTION_PREFIXES =
       Arrays.stream(KINDS)
@@ -34,8 +35,8 @@ final class CompactLineScanner {
   }
 
   /**
-   * Reads an action with no whitespace, and with some of {@code _index}, {@code _id} and a
-   * one-digit {@code retry_on_conflict}, whose strings are ASCII without escapes.
+   * Reads an action with no whitespace, and with some of {@code _index}, {@code _id} and a short
+   * {@code retry_on_conflict}, whose strings are ASCII without escapes.
    */
   @Nullable WriteBuilder scanAction(String defaultIndex) {
     WriteKind kind = scanKind();
@@ -56,7 +57,7 @@ final class CompactLineScanner {
         if (index == null) {
           return null;
         }
-      } else if (!hasRetryCount && skip(RETRY_KEY) && skipDigit()) {
+      } else if (!hasRetryCount && skip(RETRY_KEY) && skipSmallNumber()) {
         hasRetryCount = true;
       } else {
         return null;
@@ -116,6 +117,18 @@ final class CompactLineScanner {
       position += bytes[position] == '\\' ? 2 : 1;
     }
     position++;
+  }
+
+  /** Skips a number of a few digits. JSON allows no digit after a leading zero. */
+  private boolean skipSmallNumber() {
+    if (skip('0')) {
+      return true;
+    }
+    int digitCount = 0;
+    while (digitCount < MAX_NUMBER_DIGITS && skipDigit()) {
+      digitCount++;
+    }
+    return digitCount > 0;
   }
 
   private boolean skipDigit() {

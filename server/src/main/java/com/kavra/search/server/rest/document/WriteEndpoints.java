@@ -1,4 +1,5 @@
 package com.kavra.search.server.rest.document;
+import com.google.common.collect.Comparators;
 
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.document.WriteOutcome;
@@ -27,7 +28,10 @@ public final class WriteEndpoints {
    * @param forcedRefresh whether the client asked for a refresh, which the response then confirms
    */
   private record Options(Duration timeout, boolean forcedRefresh) {
-    static final Options DEFAULT = new Options(WriteCoordinator.DEFAULT_TIMEOUT, false);
+    /** Clients send {@code 0s} to mean "do not wait for a shard", and still expect the write. */
+private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+
+static final Options DEFAULT = new Options(WriteCoordinator.DEFAULT_TIMEOUT, false);
 
     static Options read(RestRequest request) {
       if (!request.hasParameters()) {
@@ -37,7 +41,7 @@ public final class WriteEndpoints {
       Parameters.checkChoice(request, "wait_for_active_shards", "1");
       Parameters.checkChoice(request, "require_alias", "false");
       return new Options(
-          request.getDuration("timeout", WriteCoordinator.DEFAULT_TIMEOUT),
+          Comparators.max(MIN_TIMEOUT, request.getDuration("timeout", WriteCoordinator.DEFAULT_TIMEOUT)),
           !"wait_for".equals(request.findParameter("refresh"))
               && request.getBoolean("refresh", false));
     }

@@ -1,0 +1,23 @@
+package com.kavra.search.engine;
+
+import com.kavra.search.model.PartitionId;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes of one log entry, which the engine knows in advance so that it can prepare them in
+ * bulk. They are visited by increasing index, and any may be left out. Confined to the writer
+ * thread, which changes the engine in no other way until it has closed this sequence.
+ */
+public interface WriteSequence extends AutoCloseable {
+  /**
+   * Returns the one of {@code partitions} that holds a write's id or its tombstone, if any does.
+   */
+  @Nullable PartitionId findPartition(int index, Predicate<PartitionId> partitions);
+
+  /** Applies one write. A conflict or an invalid document is an outcome, not an exception. */
+  OperationOutcome apply(int index, PartitionId partition);
+
+  @Override
+  void close();
+}
