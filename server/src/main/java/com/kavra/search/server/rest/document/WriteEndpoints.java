@@ -1,6 +1,6 @@
 package com.kavra.search.server.rest.document;
-import com.google.common.collect.Comparators;
 
+import com.google.common.collect.Comparators;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
@@ -29,9 +29,9 @@ public final class WriteEndpoints {
    */
   private record Options(Duration timeout, boolean forcedRefresh) {
     /** Clients send {@code 0s} to mean "do not wait for a shard", and still expect the write. */
-private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
 
-static final Options DEFAULT = new Options(WriteCoordinator.DEFAULT_TIMEOUT, false);
+    static final Options DEFAULT = new Options(WriteCoordinator.DEFAULT_TIMEOUT, false);
 
     static Options read(RestRequest request) {
       if (!request.hasParameters()) {
@@ -41,7 +41,8 @@ static final Options DEFAULT = new Options(WriteCoordinator.DEFAULT_TIMEOUT, fal
       Parameters.checkChoice(request, "wait_for_active_shards", "1");
       Parameters.checkChoice(request, "require_alias", "false");
       return new Options(
-          Comparators.max(MIN_TIMEOUT, request.getDuration("timeout", WriteCoordinator.DEFAULT_TIMEOUT)),
+          Comparators.max(
+              MIN_TIMEOUT, request.getDuration("timeout", WriteCoordinator.DEFAULT_TIMEOUT)),
           !"wait_for".equals(request.findParameter("refresh"))
               && request.getBoolean("refresh", false));
     }
