@@ -28,11 +28,17 @@ record CurrentDocument(OpenLeaf leaf, int document) {
     return leaf.getContent().getPartitionOrdinal(document);
   }
 
-  byte[] readSource(Mapping mapping) { return readSource(mapping, LATEST); }
+  byte[] readSource(Mapping mapping) {
+    return readSource(mapping, LATEST);
+  }
 
-/** Returns the JSON as of undo log position {@code version}. Thread-safe. */
-byte[] readSource(Mapping mapping, long version) {
+  /** Returns the JSON as of undo log position {@code version}. Thread-safe. */
+  byte[] readSource(Mapping mapping, long version) {
     return SourceRecords.decode(
-        leaf.getContent().readSourceRecord(document), mapping, leaf.getColumns(), document, version);
+        leaf.getContent().readSourceRecord(document),
+        mapping,
+        leaf.getColumns(),
+        document,
+        version);
   }
 }

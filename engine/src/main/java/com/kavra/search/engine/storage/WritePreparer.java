@@ -8,7 +8,6 @@ import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.Prefetch;
 import com.kavra.search.engine.source.SourceMerger;
-import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.WriteAction;
 import java.util.Arrays;
@@ -134,7 +133,8 @@ record WritePreparer(List<OpenLeaf> leaves, long version, DocumentPreparer docum
     if (write.patchedSequenceNumber != columns.getSequenceNumber(document, LATEST)) {
       return null;
     }
-    SourceMerger.Result merged = SourceMerger.merge(write.located.readSource(documentPreparer.getMapping(), version), patch);
+    SourceMerger.Result merged =
+        SourceMerger.merge(write.located.readSource(documentPreparer.getMapping(), version), patch);
     return merged.isChanged() ? merged.json() : null;
   }
 }

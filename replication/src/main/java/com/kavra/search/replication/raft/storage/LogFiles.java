@@ -25,7 +25,7 @@ import java.util.List;
 final class LogFiles implements Closeable {
   private static final String VOTE_FILE_NAME = "vote";
   private static final String DISCARDED_SUFFIX = ".discarded";
-private static final int VOTE_MAGIC = 0x544F564B; // "KVOT"
+  private static final int VOTE_MAGIC = 0x544F564B; // "KVOT"
   private static final int PREALLOCATIONS_PER_SEGMENT = 16;
 
   private final Path directory;
@@ -45,8 +45,10 @@ private static final int VOTE_MAGIC = 0x544F564B; // "KVOT"
       throws IOException {
     for (Path file : DurableFiles.listDirectory(directory)) {
       if (file.toString().endsWith(Segment.FILE_SUFFIX)) {
-        recoverSegment(file, outline, checkpoint); } }
-deleteDiscardedFiles();
+        recoverSegment(file, outline, checkpoint);
+      }
+    }
+    deleteDiscardedFiles();
     Path voteFile = directory.resolve(VOTE_FILE_NAME);
     if (!Files.exists(voteFile)) {
       if (outline.getLastIndex() > 0 || checkpoint.index() > 0) {
@@ -102,24 +104,26 @@ deleteDiscardedFiles();
     segments.getLast().truncateFrom(index);
   }
 
-/** Removes the segments that end before {@code index}, and returns whether there were any. */
-synchronized boolean discardBefore(long index) throws IOException {
-int oldCount = segments.size();
-while (segments.size() > 1 && segments.get(1).getFirstIndex() <= index) {
-segments.removeFirst().closeAndRename(DISCARDED_SUFFIX);
-}
-return segments.size() < oldCount;
-}
+  /** Removes the segments that end before {@code index}, and returns whether there were any. */
+  synchronized boolean discardBefore(long index) throws IOException {
+    int oldCount = segments.size();
+    while (segments.size() > 1 && segments.get(1).getFirstIndex() <= index) {
+      segments.removeFirst().closeAndRename(DISCARDED_SUFFIX);
+    }
+    return segments.size() < oldCount;
+  }
 
-/**
- * Frees the space of what {@link #discardBefore} removed. That takes about 10 ms a file, so it holds
- * no lock that an append needs.
- */
-void deleteDiscardedFiles() throws IOException {
-for (Path file : DurableFiles.listDirectory(directory)) {
-if (file.toString().endsWith(DISCARDED_SUFFIX)) { Files.deleteIfExists(file); }
-}
-}
+  /**
+   * Frees the space of what {@link #discardBefore} removed. That takes about 10 ms a file, so it
+   * holds no lock that an append needs.
+   */
+  void deleteDiscardedFiles() throws IOException {
+    for (Path file : DurableFiles.listDirectory(directory)) {
+      if (file.toString().endsWith(DISCARDED_SUFFIX)) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
 
   /** Replaces the log with an empty one that follows {@code checkpoint}. */
   synchronized void reset(LogCheckpoint checkpoint) throws IOException {
@@ -131,7 +135,9 @@ if (file.toString().endsWith(DISCARDED_SUFFIX)) { Files.deleteIfExists(file); }
       }
     }
     segments.add(Segment.create(directory, firstIndex, checkpoint.term()));
-    discardBefore(firstIndex); deleteDiscardedFiles(); }
+    discardBefore(firstIndex);
+    deleteDiscardedFiles();
+  }
 
   /** Returns entries from {@code firstIndex}, or none if that one has been discarded. */
   synchronized List<LogEntry> read(long firstIndex, long lastIndex, int maxBytes)

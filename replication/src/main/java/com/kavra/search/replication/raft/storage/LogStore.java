@@ -1,6 +1,4 @@
 package com.kavra.search.replication.raft.storage;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.log.LogCheckpoint;
@@ -15,6 +13,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A member's entries and vote. A change takes effect in memory at once, and reaches the disk in
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
-private static final long MAX_UNSYNCED_BYTES = 64L << 20;
+  private static final long MAX_UNSYNCED_BYTES = 64L << 20;
 
   /** Told about the disk's progress, with the lock held. */
   public interface Listener {
@@ -162,7 +162,12 @@ private static final long MAX_UNSYNCED_BYTES = 64L << 20;
   public void discardBefore(long index) {
     if (index - 1 > outline.getBaseIndex()) {
       outline.discardBefore(index);
-      enqueueOperation(() -> { if (files.discardBefore(index)) { diskExecutor.execute(this::deleteDiscardedFiles); } });
+      enqueueOperation(
+          () -> {
+            if (files.discardBefore(index)) {
+              diskExecutor.execute(this::deleteDiscardedFiles);
+            }
+          });
     }
   }
 
@@ -250,10 +255,14 @@ private static final long MAX_UNSYNCED_BYTES = 64L << 20;
   }
 
   private void deleteDiscardedFiles() {
-try { files.deleteDiscardedFiles(); } catch (IOException e) { LOGGER.warn("Could not delete discarded log files; the next truncation tries again", e); }
-}
+    try {
+      files.deleteDiscardedFiles();
+    } catch (IOException e) {
+      LOGGER.warn("Could not delete discarded log files; the next truncation tries again", e);
+    }
+  }
 
-private synchronized void recordFailure(Throwable cause) {
+  private synchronized void recordFailure(Throwable cause) {
     boolean wasClosed = isClosed;
     isClosed = true;
     queuedOperations.clear();

@@ -1,5 +1,4 @@
 package com.kavra.search.replication.raft.storage;
-import java.nio.file.StandardCopyOption;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -16,6 +15,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -184,12 +184,15 @@ final class Segment implements Closeable {
   }
 
   /** Appends {@code suffix} to the file's name, so that it is no longer part of the log. */
-void closeAndRename(String suffix) throws IOException {
-close();
-Files.move(file, file.resolveSibling(file.getFileName() + suffix), StandardCopyOption.REPLACE_EXISTING);
-}
+  void closeAndRename(String suffix) throws IOException {
+    close();
+    Files.move(
+        file,
+        file.resolveSibling(file.getFileName() + suffix),
+        StandardCopyOption.REPLACE_EXISTING);
+  }
 
-void delete() throws IOException {
+  void delete() throws IOException {
     close();
     Files.deleteIfExists(file);
   }
