@@ -4,6 +4,7 @@ import com.kavra.search.cli.client.CommandException;
 import com.kavra.search.cli.local.LocalCluster;
 import com.kavra.search.cli.local.LocalClusterSettings;
 import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.server.node.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -78,6 +79,7 @@ final class ClusterCommand {
           "the cluster in %s has base port %d, got --base-port %d"
               .formatted(directory.path, previous.basePort(), settings.basePort()));
     }
+    checkNodeProperties(settings.nodeProperties());
     int defaultNodeCount =
         existing.map(cluster -> cluster.getNodes().size()).orElse(DEFAULT_NODE_COUNT);
     LocalCluster cluster = LocalCluster.configure(directory.path, settings);
@@ -134,6 +136,14 @@ final class ClusterCommand {
   void stopCluster(@Mixin DirectoryOption directory) throws IOException {
     directory.openCluster().stop();
     System.out.println("Stopped the cluster in " + directory.path);
+  }
+
+  /** Rejects a wrong {@code --set} before it is stored, which would fail every later start too. */
+  private static void checkNodeProperties(Map<String, String> nodeProperties) {
+    Map<String, String> properties =
+        new HashMap<>(Map.of("node.name", "node", "data.directory", "data"));
+    properties.putAll(nodeProperties);
+    NodeConfig.parse(properties, /* bootstrap= */ false);
   }
 
   private static LocalNode findNode(LocalCluster cluster, String name) {

@@ -1,5 +1,6 @@
 package com.kavra.search.cli;
 
+import com.google.common.base.Stopwatch;
 import com.kavra.search.cli.client.CommandException;
 import com.kavra.search.cli.importer.DecimalSeparator;
 import com.kavra.search.cli.importer.ImportOptions;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -32,6 +34,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "import", description = "Imports JSON, JSON Lines or CSV files, gzipped or zipped.")
 final class ImportCommand implements Callable<Integer> {
   private static final int PROGRESS_BAR_WIDTH = 80;
+  private static final int LINE_INTERVAL_MILLIS = 5000;
   private static final boolean IS_TERMINAL =
       Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
   private static final String ERASE_LINE = "\r\033[K";
@@ -94,18 +97,25 @@ final class ImportCommand implements Callable<Integer> {
     spec.commandLine().getErr().println(IS_TERMINAL ? ERASE_LINE + note : note);
   }
 
-  /** On a terminal the bar redraws itself. Elsewhere it is a line every few seconds. */
+  /** On a terminal the bar redraws itself. Elsewhere a long import prints it every few seconds. */
   private static ProgressBar createProgressBar(long totalBytes) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    Consumer<String> printLine =
+        line -> {
+          if (stopwatch.elapsed().toMillis() >= LINE_INTERVAL_MILLIS) {
+            System.err.println(line);
+          }
+        };
     return new ProgressBarBuilder()
         .setTaskName("Importing")
         .setInitialMax(totalBytes)
         .setUnit(" KB", 1000)
         .setStyle(ProgressBarStyle.ASCII)
-        .setUpdateIntervalMillis(IS_TERMINAL ? 200 : 5000)
+        .setUpdateIntervalMillis(IS_TERMINAL ? 200 : LINE_INTERVAL_MILLIS)
         .setConsumer(
             IS_TERMINAL
                 ? new ConsoleProgressBarConsumer(System.err, PROGRESS_BAR_WIDTH)
-                : new DelegatingProgressBarConsumer(System.err::println, PROGRESS_BAR_WIDTH))
+                : new DelegatingProgressBarConsumer(printLine, PROGRESS_BAR_WIDTH))
         .build();
   }
 }

@@ -1,9 +1,13 @@
 package com.kavra.search.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Maps;
+import com.kavra.search.cli.client.CommandException;
 import com.kavra.search.server.node.KavraNode;
 import com.kavra.search.server.node.NodeConfig;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Callable;
+import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -41,7 +46,11 @@ final class NodeCommand implements Callable<Integer> {
   private Map<String, String> readProperties() throws IOException {
     Properties properties = new Properties();
     if (configFile != null) {
-      try (Reader reader = Files.newBufferedReader(configFile)) {
+      if (!Files.exists(configFile)) {
+        throw new CommandException("--config " + configFile + " does not exist");
+      }
+      try (Reader reader =
+          new InputStreamReader(BOMInputStream.builder().setPath(configFile).get(), UTF_8)) {
         properties.load(reader);
       }
     }

@@ -127,7 +127,8 @@ final class ImportCommandTest {
     assertThat(runImport(file)).isOne();
     assertThat(server.getDocuments()).containsOnlyKeys("1", "5");
     assertThat(messages.toString())
-        .contains("line 4: [b]", "line 5: --id-field", "line 6: status 400")
+        .contains(
+            "line 4: [b]", "line 5: the row has no value for --id-field", "line 6: status 400")
         .contains("Stored 2 rows in listings, rejected 3");
   }
 
@@ -136,6 +137,47 @@ final class ImportCommandTest {
     assertThat(runImport(writeFile("rows.jsonl", JSON_LINES + "{\"id\":3,}\n"))).isOne();
     assertThat(messages.toString()).contains("rows.jsonl, line 3: invalid JSON");
     assertThat(server.getDocuments()).isEqualTo(EXPECTED);
+  }
+
+  @Test
+  void writesIntegersAsFractionsInAnUnmappedFieldThatHasBoth() throws IOException {
+    server.setMapping("{\"properties\":{\"weight\":{\"type\":\"double\"}}}");
+    String rows =
+        """
+        {"id":1,"offer":{"prices":[5]},"weight":2,"stock":3}
+        {"id":2,"offer":{"prices":[5.99]},"weight":2.5,"stock":4}
+        """;
+
+    assertThat(runImport(writeFile("rows.jsonl", rows))).isZero();
+    assertThat(server.getDocuments())
+        .containsEntry("1", "{\"id\":1,\"offer\":{\"prices\":[5.0]},\"weight\":2,\"stock\":3}");
+  }
+
+  @Test
+  void namesAnIntegerFieldThatReceivesFractions() throws IOException {
+    server.setMapping("{\"properties\":{\"price\":{\"type\":\"long\"}}}");
+
+    runImport(writeFile("rows.csv", CSV), writeFile("rows.jsonl", JSON_LINES).toString());
+
+    assertThat(messages.toString())
+        .contains("rows.csv: [price] has fractions", "rows.jsonl: [price] has fractions");
+  }
+
+  @Test
+  void refusesTheBodyOfABulkRequest() throws IOException {
+    Path file = writeFile("bulk.ndjson", "{\"index\":{\"_id\":\"1\"}}\n" + FIRST_JSON + "\n");
+
+    assertThat(runImport(file)).isOne();
+    assertThat(messages.toString()).contains("bulk.ndjson, line 1", "/_bulk");
+    assertThat(server.getDocuments()).isEmpty();
+  }
+
+  @Test
+  void namesTheMemberThatWrapsTheRows() throws IOException {
+    Path file = writeFile("page.json", "{\"products\":[" + FIRST_JSON + "," + SECOND_JSON + "]}");
+
+    assertThat(runImport(file)).isOne();
+    assertThat(messages.toString()).contains("the 2 objects in [products]");
   }
 
   @Test

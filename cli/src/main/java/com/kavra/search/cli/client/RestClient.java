@@ -3,6 +3,7 @@ package com.kavra.search.cli.client;
 import com.google.common.net.UrlEscapers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -75,6 +76,9 @@ public record RestClient(
     try {
       HttpResponse<String> response = httpClient.send(request.build(), BodyHandlers.ofString());
       return new RestResponse(response.statusCode(), response.body());
+    } catch (ConnectException e) {
+      throw new UncheckedIOException(
+          "cannot connect to " + baseUrl + "; is a node running there?", e);
     } catch (IOException e) {
       throw new UncheckedIOException("no response from " + baseUrl + ": " + e, e);
     } catch (InterruptedException e) {

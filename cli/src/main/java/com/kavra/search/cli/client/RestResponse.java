@@ -1,6 +1,7 @@
 package com.kavra.search.cli.client;
 
 import com.kavra.search.model.codec.Json;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** The status and body of an HTTP response. */
@@ -21,8 +22,17 @@ public record RestResponse(int status, String body) {
   /** Returns the parsed body, or throws {@link CommandException} if the status is not 2xx. */
   public JsonNode requireSuccess() {
     if (!isSuccess()) {
-      throw new CommandException("the server answered " + status + ": " + body);
+      throw new CommandException("the server answered " + status + ": " + getErrorReason());
     }
     return parseJson();
+  }
+
+  /** Returns the reason in an error body, or the whole body if it has another form. */
+  private String getErrorReason() {
+    try {
+      return parseJson().at("/error/reason").asString(body);
+    } catch (JacksonException _) {
+      return body;
+    }
   }
 }

@@ -104,8 +104,13 @@ final class CsvColumn {
     if (number == null) {
       return StringNode.valueOf(cell);
     }
-    int minScale = hasFraction.getOrDefault(separator, false) ? 1 : 0;
+    int minScale = hasFractions() ? 1 : 0;
     return DecimalNode.valueOf(number.setScale(Math.max(minScale, number.scale())));
+  }
+
+  /** Returns whether the column is numeric and some cell has decimal places. */
+  boolean hasFractions() {
+    return isNumeric() && hasFraction.getOrDefault(possibleSeparators.iterator().next(), false);
   }
 
   private boolean isNumeric() {

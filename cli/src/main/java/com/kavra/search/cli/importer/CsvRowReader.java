@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads a CSV input twice: to find the type of each column, then to convert the rows. */
@@ -18,14 +17,15 @@ final class CsvRowReader {
 
   private final CsvTable table;
   private final String inputName;
+  private final IndexMapping mapping;
   private final RowSink sink;
   private final List<CsvColumn> columns = new ArrayList<>();
 
-  /** {@code mapping} is the index's mapping as JSON, or a missing node. */
-  CsvRowReader(Input input, ImportOptions options, JsonNode mapping, RowSink sink)
+  CsvRowReader(Input input, ImportOptions options, IndexMapping mapping, RowSink sink)
       throws IOException {
     this.table = CsvTable.locate(input);
     this.inputName = input.name();
+    this.mapping = mapping;
     this.sink = sink;
     List<String> names = table.header().cells();
     if (options.idField() != null && !names.contains(options.idField())) {
@@ -49,7 +49,12 @@ final class CsvRowReader {
       sink.printNote(getLocation(table.header()) + " is the header; earlier lines are skipped");
     }
     table.forEachLine(_ -> {}, this::observeLine);
-    columns.forEach(column -> column.checkType(sink));
+    for (CsvColumn column : columns) {
+      column.checkType(sink);
+      if (column.hasFractions()) {
+        mapping.checkAcceptsFractions(inputName, column.getName(), sink);
+      }
+    }
     table.forEachLine(progress, this::convertLine);
   }
 
@@ -94,12 +99,8 @@ final class CsvRowReader {
     return Row.formatLocation(inputName, line.number());
   }
 
-  private static Declaration findDeclaration(JsonNode mapping, String columnName) {
-    JsonNode field = mapping;
-    for (String name : columnName.split("\\.", -1)) {
-      field = field.path("properties").path(name);
-    }
-    return switch (field.path("type").asString("")) {
+  private static Declaration findDeclaration(IndexMapping mapping, String columnName) {
+    return switch (mapping.getType(columnName)) {
       case "", "boolean" -> Declaration.NONE;
       case "text", "keyword", "date" -> Declaration.STRING;
       default -> Declaration.NUMBER;

@@ -4,7 +4,6 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import com.kavra.search.cli.client.CommandException;
 import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
 import com.kavra.search.cli.importer.ImportOptions.Format;
 import com.kavra.search.model.KavraException;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 
 /** Writes the rows of files to an index, and accounts for every row that it reads. */
 public final class Importer {
@@ -74,10 +72,11 @@ public final class Importer {
 
   private void readInput(Input input, LongConsumer progress) throws IOException {
     Format format = options.format() != null ? options.format() : input.inferFormat();
+    IndexMapping mapping = IndexMapping.fetchMapping(client, options.index());
     try {
       switch (format) {
-        case JSON -> JsonRowReader.readRows(input, progress, sink);
-        case CSV -> new CsvRowReader(input, options, fetchMapping(), sink).readRows(progress);
+        case JSON -> new JsonRowReader(input, mapping, sink).readRows(progress);
+        case CSV -> new CsvRowReader(input, options, mapping, sink).readRows(progress);
       }
     } catch (CharacterCodingException e) {
       throw new CommandException(
@@ -88,14 +87,6 @@ public final class Importer {
     } catch (IOException e) {
       throw new CommandException(input.name() + " cannot be read: " + e, e);
     }
-  }
-
-  private JsonNode fetchMapping() {
-    RestResponse response =
-        client.get("/" + RestClient.escapePathSegment(options.index()) + "/_mapping");
-    return response.status() == 404
-        ? MissingNode.getInstance()
-        : response.requireSuccess().findPath("mappings");
   }
 
   /** Sends rows with the same id to the same sender. */
@@ -112,7 +103,11 @@ public final class Importer {
       // A document may not contain _id, so a field of that name serves only as the id.
       JsonNode id =
           idField.equals("_id") ? row.document().remove("_id") : row.document().get(idField);
-      if (id == null || !(id.isString() || id.isIntegralNumber()) || id.asString().isEmpty()) {
+      if (id == null) {
+        rejectRow(row.getLocation(), "the row has no value for --id-field [%s]".formatted(idField));
+        return;
+      }
+      if (!(id.isString() || id.isIntegralNumber()) || id.asString().isEmpty()) {
         rejectRow(
             row.getLocation(),
             "--id-field [%s] must be a string or an integer, got [%s]".formatted(idField, id));

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.function.LongConsumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.FilenameUtils;
@@ -57,7 +58,8 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
       case "csv", "tsv" -> Format.CSV;
       default ->
           throw new CommandException(
-              name + ": expected a .json, .jsonl, .ndjson, .csv or .tsv name, or --format");
+              name
+                  + ": expected a .json, .jsonl, .ndjson, .csv or .tsv name, or --format; save a spreadsheet as CSV first");
     };
   }
 
@@ -96,6 +98,8 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
                 encoding,
                 progress -> track(zip.getInputStream(entry), compressionRatio, progress)));
       }
+    } catch (ZipException e) {
+      throw new CommandException(file + " is not a valid zip file: " + e.getMessage(), e);
     }
   }
 
