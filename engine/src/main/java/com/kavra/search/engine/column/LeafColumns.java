@@ -1,7 +1,7 @@
 package com.kavra.search.engine.column;
 
-import static com.kavra.search.engine.column.VersionedArray.ABSENT;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.Arrays;
@@ -25,19 +25,19 @@ public final class LeafColumns {
   private final VersionedArray revisions;
 
   private volatile @Nullable MutableColumn[] columnsByOrdinal = new MutableColumn[0];
-  private final int columnCapacity;
+
   private int liveCount;
   private int tombstoneCount;
 
   /** Creates empty columns that grow as documents are added. */
   public LeafColumns(UndoLog undoLog) {
-    this(undoLog, 0, 0);
+    this(undoLog, 0);
   }
 
-  /** Creates empty columns for {@code documentCount} documents, of which the first have values. */
-  public LeafColumns(UndoLog undoLog, int documentCount, int liveDocumentLimit) {
+  /** Creates empty columns with room for the revisions of {@code documentCount} documents. */
+  LeafColumns(UndoLog undoLog, int documentCount) {
     this.undoLog = undoLog;
-    this.columnCapacity = liveDocumentLimit;
+
     liveDocuments = new VersionedBits(undoLog);
     tombstones = new VersionedBits(undoLog);
     revisions = new VersionedArray(undoLog, MutableColumn.BLOCK_SHIFT, 0);
@@ -118,7 +118,7 @@ public final class LeafColumns {
   }
 
   /** Returns one more than the highest field ordinal that has a column. */
-  public int getOrdinalLimit() {
+  int getOrdinalLimit() {
     return columnsByOrdinal.length;
   }
 
@@ -127,40 +127,24 @@ public final class LeafColumns {
     return fieldOrdinal < columns.length ? columns[fieldOrdinal] : null;
   }
 
+  /** Returns the column of a field in a buffer chunk. */
   public MutableColumn getOrCreateColumn(int fieldOrdinal) {
     MutableColumn column = getColumn(fieldOrdinal);
     if (column == null) {
-      column = new MutableColumn(undoLog);
-      column.ensureCapacity(columnCapacity);
-      @Nullable MutableColumn[] columns =
-          Arrays.copyOf(columnsByOrdinal, Math.max(getOrdinalLimit(), fieldOrdinal + 1));
-      columns[fieldOrdinal] = column;
-      columnsByOrdinal = columns;
+      column = MutableColumn.createDense(undoLog, 0);
+      addColumn(fieldOrdinal, column);
     }
     return column;
   }
 
-  /**
-   * Adds documents of {@code source} as of {@code version} to these unpublished columns.
-   *
-   * @param documentMap the new number of each document, or -1. New numbers of live documents
-   *     increase, and are above those of earlier calls.
-   */
-  public void addDocuments(LeafColumns source, long version, int[] documentMap) {
-    for (int document = 0; document < documentMap.length; document++) {
-      if (documentMap[document] >= 0) {
-        copyStatusAndRevision(source, version, document, documentMap[document]);
-      }
-    }
-    for (int ordinal = 0; ordinal < source.getOrdinalLimit(); ordinal++) {
-      MutableColumn sourceColumn = source.getColumn(ordinal);
-      if (sourceColumn != null) {
-        addValues(ordinal, sourceColumn, version, documentMap);
-      }
-    }
+  void addColumn(int fieldOrdinal, MutableColumn column) {
+    @Nullable MutableColumn[] columns =
+        Arrays.copyOf(columnsByOrdinal, Math.max(getOrdinalLimit(), fieldOrdinal + 1));
+    columns[fieldOrdinal] = column;
+    columnsByOrdinal = columns;
   }
 
-  /** Copies the latest state of a document that {@link #addDocuments} added earlier. */
+  /** Copies the latest state of a document that {@link ColumnMerger} copied earlier. */
   public void refreshDocument(LeafColumns source, int sourceDocument, int document) {
     copyStatusAndRevision(source, LATEST, sourceDocument, document);
     for (int ordinal = 0; ordinal < source.getOrdinalLimit(); ordinal++) {
@@ -169,7 +153,7 @@ public final class LeafColumns {
         int literalFormat = sourceColumn.getLiteralFormat(sourceDocument, LATEST);
         if (literalFormat != MutableColumn.UNCHANGED) {
           long value = sourceColumn.getFlatValue(sourceDocument, LATEST);
-          getOrCreateColumn(ordinal).overwrite(document, value, literalFormat);
+          requireNonNull(getColumn(ordinal)).overwrite(document, value, literalFormat);
         }
       }
     }
@@ -208,7 +192,7 @@ public final class LeafColumns {
     columns.tombstoneCount = columns.tombstones.readFrom(input, documentCount);
     VersionedArrayCodec.read(input, columns.revisions);
     for (int ordinal = input.readZInt(); ordinal != END_OF_COLUMNS; ordinal = input.readZInt()) {
-      columns.getOrCreateColumn(ordinal).readFrom(input, documentCount);
+      columns.addColumn(ordinal, MutableColumn.readFrom(input, undoLog, documentCount));
     }
     return columns;
   }
@@ -229,32 +213,11 @@ public final class LeafColumns {
             - (previous == DocumentStatus.TOMBSTONE ? 1 : 0);
   }
 
-  private void copyStatusAndRevision(
-      LeafColumns source, long version, int sourceDocument, int document) {
+  void copyStatusAndRevision(LeafColumns source, long version, int sourceDocument, int document) {
     initializeStatus(document, source.getStatus(sourceDocument, version));
     initializeRevision(
         document,
         source.getDocumentVersion(sourceDocument, version),
         source.getSequenceNumber(sourceDocument, version));
-  }
-
-  private void addValues(int ordinal, MutableColumn source, long version, int[] documentMap) {
-    NumericColumn values = source.openReader(version, documentMap.length);
-    for (int document = 0; document < documentMap.length; document++) {
-      int newDocument = documentMap[document];
-      if (newDocument < 0) {
-        continue;
-      }
-      long value = values.get(document);
-      if (value != ABSENT) {
-        MutableColumn column = getOrCreateColumn(ordinal);
-        column.addFlatValue(newDocument, value);
-        column.initializeLiteralFormat(newDocument, source.getLiteralFormat(document, version));
-      } else if (values.hasValue(document)) {
-        long[] overflowValues = values.getValues(document);
-        getOrCreateColumn(ordinal)
-            .addOverflowValues(newDocument, overflowValues, overflowValues.length);
-      }
-    }
   }
 }

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * values (those in JSON arrays, and {@code Long.MIN_VALUE}) are immutable overflow values. Block
  * bounds only widen, so they hold for every snapshot.
  *
+ * <p>In a segment where few documents have the field, the arrays have entries only for those, and
+ * one pair of bounds covers them all. Whether an update is applied in place does not depend on
+ * that.
+ *
  * <p>An updated value also has a 4-bit literal format, which says how to write it into the source.
  */
 public final class MutableColumn {
@@ -31,6 +35,9 @@ public final class MutableColumn {
   private static final int FORMATS_PER_WORD = Long.SIZE / FORMAT_BITS;
   private static final int FORMAT_BLOCK_SHIFT = 4;
 
+  /** Null if the entry of each document is its number. */
+  private final @Nullable SparseDocuments sparseDocuments;
+
   private final VersionedArray flatValues;
   private final VersionedArray literalFormats;
   private volatile OverflowValues overflow = OverflowValues.EMPTY;
@@ -44,14 +51,21 @@ public final class MutableColumn {
   /** Created when a search first asks for it. */
   private final AtomicReference<@Nullable ValueIndex> valueIndex = new AtomicReference<>();
 
-  public MutableColumn(UndoLog undoLog) {
+  private MutableColumn(UndoLog undoLog, @Nullable SparseDocuments sparseDocuments, int capacity) {
+    this.sparseDocuments = sparseDocuments;
     flatValues = new VersionedArray(undoLog, BLOCK_SHIFT, ABSENT);
     literalFormats = new VersionedArray(undoLog, FORMAT_BLOCK_SHIFT, 0);
+    flatValues.ensureCapacity(capacity);
   }
 
-  /** Allocates the flat array for {@code documentCount} documents. */
-  public void ensureCapacity(int documentCount) {
-    flatValues.ensureCapacity(documentCount);
+  /** Returns an empty column with room for {@code capacity} documents, which grows for more. */
+  static MutableColumn createDense(UndoLog undoLog, int capacity) {
+    return new MutableColumn(undoLog, null, capacity);
+  }
+
+  /** Returns an empty column in which only {@code documents} can have values. */
+  static MutableColumn createSparse(UndoLog undoLog, SparseDocuments documents) {
+    return new MutableColumn(undoLog, documents, documents.documents().length);
   }
 
   /** Adds the only value of a new document. Documents are added in increasing order. */
@@ -61,7 +75,7 @@ public final class MutableColumn {
       return;
     }
     widenBounds(document, value);
-    flatValues.initialize(document, value);
+    flatValues.initialize(findEntry(document), value);
     extendDensePrefix(document);
   }
 
@@ -84,17 +98,21 @@ public final class MutableColumn {
    * Returns the value in the flat array as of {@code version}, or {@link VersionedArray#ABSENT}.
    */
   public long getFlatValue(int document, long version) {
-    return flatValues.get(document, version);
+    return flatValues.get(findEntry(document), version);
   }
 
   /** Returns the literal format as of {@code version}. */
   public int getLiteralFormat(int document, long version) {
-    long word = literalFormats.get(document / FORMATS_PER_WORD, version);
-    return (int) (word >>> (document * FORMAT_BITS)) & FORMAT_MASK;
+    int entry = findEntry(document);
+    long word = literalFormats.get(entry / FORMATS_PER_WORD, version);
+    return (int) (word >>> (entry * FORMAT_BITS)) & FORMAT_MASK;
   }
 
   /** Loads what {@link #update} reads into the processor's cache. The result has no meaning. */
   public long touch(int document) {
+    if (sparseDocuments != null) {
+      return 0;
+    }
     long[] currentBounds = bounds;
     int index = (document >>> BLOCK_SHIFT) * 2;
     return flatValues.touch(document)
@@ -104,14 +122,15 @@ public final class MutableColumn {
 
   /** Loads the literal format into the processor's cache. The result has no meaning. */
   long touchLiteralFormat(int document) {
-    return literalFormats.touch(document / FORMATS_PER_WORD);
+    return sparseDocuments != null ? 0 : literalFormats.touch(document / FORMATS_PER_WORD);
   }
 
   /** Replaces the flat value of a document that has one. */
   public void update(int document, long value, int literalFormat) {
     widenBounds(document, value);
-    flatValues.set(document, value);
-    literalFormats.set(document / FORMATS_PER_WORD, computeFormatWord(document, literalFormat));
+    int entry = findEntry(document);
+    flatValues.set(entry, value);
+    literalFormats.set(entry / FORMATS_PER_WORD, computeFormatWord(entry, literalFormat));
     // Either this thread sees a new index, or the thread that builds it sees this value.
     VarHandle.fullFence();
     ValueIndex index = valueIndex.get();
@@ -123,15 +142,15 @@ public final class MutableColumn {
   /** Like {@link #update}, for a column that no snapshot reads yet. */
   void overwrite(int document, long value, int literalFormat) {
     widenBounds(document, value);
-    flatValues.initialize(document, value);
+    flatValues.initialize(findEntry(document), value);
     initializeLiteralFormat(document, literalFormat);
   }
 
   /** Sets a literal format in a column that no snapshot reads yet. */
   void initializeLiteralFormat(int document, int literalFormat) {
     if (literalFormat != UNCHANGED) {
-      literalFormats.initialize(
-          document / FORMATS_PER_WORD, computeFormatWord(document, literalFormat));
+      int entry = findEntry(document);
+      literalFormats.initialize(entry / FORMATS_PER_WORD, computeFormatWord(entry, literalFormat));
     }
   }
 
@@ -145,9 +164,15 @@ public final class MutableColumn {
         this,
         version,
         flatValues.openReader(version),
+        sparseDocuments,
         overflow,
         bounds,
         densePrefixLength >= liveDocumentLimit);
+  }
+
+  /** Returns a document from {@code document} on, before which none has a value. Thread-safe. */
+  int findNextCandidate(int document) {
+    return sparseDocuments == null ? document : sparseDocuments.findNextDocument(document);
   }
 
   /** Implements {@link NumericColumn#findValueIndex}. Thread-safe. */
@@ -167,11 +192,16 @@ public final class MutableColumn {
         + flatValues.getMemoryBytes()
         + literalFormats.getMemoryBytes()
         + overflow.getMemoryBytes()
+        + (sparseDocuments == null ? 0 : (long) sparseDocuments.documents().length * Integer.BYTES)
         + (long) bounds.length * Long.BYTES;
   }
 
   /** Writes the first {@code documentCount} documents as of log position {@code version}. */
   void writeTo(DataOutput output, int documentCount, long version) throws IOException {
+    output.writeByte((byte) (sparseDocuments == null ? 0 : 1));
+    if (sparseDocuments != null) {
+      sparseDocuments.writeTo(output);
+    }
     output.writeVInt(Math.min(densePrefixLength, documentCount));
     VersionedArrayCodec.write(output, flatValues, documentCount, version);
     VersionedArrayCodec.write(
@@ -179,16 +209,29 @@ public final class MutableColumn {
     overflow.writeTo(output, documentCount);
   }
 
-  /** Fills this empty column from the output of {@link #writeTo}. */
-  void readFrom(DataInput input, int documentCount) throws IOException {
+  /** Inverts {@link #writeTo}. */
+  static MutableColumn readFrom(DataInput input, UndoLog undoLog, int documentCount)
+      throws IOException {
+    MutableColumn column =
+        input.readByte() == 0
+            ? createDense(undoLog, 0)
+            : createSparse(undoLog, SparseDocuments.readFrom(input));
+    column.readValues(input, documentCount);
+    return column;
+  }
+
+  private void readValues(DataInput input, int documentCount) throws IOException {
     densePrefixLength = input.readVInt();
     VersionedArrayCodec.read(input, flatValues);
     VersionedArrayCodec.read(input, literalFormats);
     OverflowValues storedOverflow = OverflowValues.readFrom(input);
     overflow = storedOverflow;
-    for (int document = 0; document < documentCount; document++) {
-      if (flatValues.get(document) != ABSENT) {
-        widenBounds(document, flatValues.get(document));
+    for (int document = findNextCandidate(0);
+        document < documentCount;
+        document = findNextCandidate(document + 1)) {
+      long value = flatValues.get(findEntry(document));
+      if (value != ABSENT) {
+        widenBounds(document, value);
       }
     }
     for (int i = 0; i < storedOverflow.count(); i++) {
@@ -196,9 +239,13 @@ public final class MutableColumn {
     }
   }
 
-  private long computeFormatWord(int document, int literalFormat) {
-    int shift = document * FORMAT_BITS;
-    long word = literalFormats.get(document / FORMATS_PER_WORD);
+  private int findEntry(int document) {
+    return sparseDocuments == null ? document : sparseDocuments.findEntry(document);
+  }
+
+  private long computeFormatWord(int entry, int literalFormat) {
+    int shift = entry * FORMAT_BITS;
+    long word = literalFormats.get(entry / FORMATS_PER_WORD);
     return (word & ~((long) FORMAT_MASK << shift)) | (long) literalFormat << shift;
   }
 
@@ -209,7 +256,7 @@ public final class MutableColumn {
   }
 
   private void widenBounds(int document, long value) {
-    int index = (document >>> BLOCK_SHIFT) * 2;
+    int index = sparseDocuments == null ? (document >>> BLOCK_SHIFT) * 2 : 0;
     long[] current = bounds;
     if (index >= current.length) {
       current = growBounds(current, index + 2);

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.column;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class NumericColumn {
   private final MutableColumn column;
   private final long version;
   private final VersionedArray.Reader flatValues;
+  private final @Nullable SparseDocuments sparseDocuments;
   private final OverflowValues overflow;
   private final long[] bounds;
   private final boolean isDense;
@@ -31,12 +33,14 @@ public final class NumericColumn {
       MutableColumn column,
       long version,
       VersionedArray.Reader flatValues,
+      @Nullable SparseDocuments sparseDocuments,
       OverflowValues overflow,
       long[] bounds,
       boolean isDense) {
     this.column = column;
     this.version = version;
     this.flatValues = flatValues;
+    this.sparseDocuments = sparseDocuments;
     this.overflow = overflow;
     this.bounds = bounds;
     this.isDense = isDense;
@@ -54,17 +58,33 @@ public final class NumericColumn {
 
   /** Returns the only value of {@code document}, or {@link #ABSENT}. */
   public long get(int document) {
-    return flatValues.get(document);
+    return flatValues.get(sparseDocuments == null ? document : sparseDocuments.findEntry(document));
   }
 
   /** Sets {@code values[i] = get(documents[i])} for i below {@code count}. */
   public void gather(int[] documents, int count, long[] values) {
-    flatValues.gather(documents, count, values);
+    if (sparseDocuments == null) {
+      flatValues.gather(documents, count, values);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      values[i] = get(documents[i]);
+    }
   }
 
   /** Sets {@code values[i] = get(block * 64 + i)} for i below 64. */
   public void readBlock(int block, long[] values) {
-    flatValues.readBlock(block, values);
+    if (sparseDocuments == null) {
+      flatValues.readBlock(block, values);
+      return;
+    }
+    Arrays.fill(values, 0, BLOCK_SIZE, ABSENT);
+    int[] documents = sparseDocuments.documents();
+    for (int entry = sparseDocuments.findFirstEntry(block * BLOCK_SIZE);
+        entry < documents.length && documents[entry] / BLOCK_SIZE == block;
+        entry++) {
+      values[documents[entry] % BLOCK_SIZE] = flatValues.get(entry);
+    }
   }
 
   public boolean hasValue(int document) {
@@ -73,7 +93,7 @@ public final class NumericColumn {
 
   /** Returns the number of values of {@code document}, duplicates included. */
   public int getValueCount(int document) {
-    if (flatValues.get(document) != ABSENT) {
+    if (get(document) != ABSENT) {
       return 1;
     }
     locateOverflow(document);
@@ -82,7 +102,7 @@ public final class NumericColumn {
 
   /** Returns a value of {@code document}. Values ascend with {@code valueIndex}. */
   public long getValue(int document, int valueIndex) {
-    long value = flatValues.get(document);
+    long value = get(document);
     if (value != ABSENT) {
       return value;
     }
@@ -101,12 +121,14 @@ public final class NumericColumn {
 
   /** Returns a lower bound of the values in {@code block}, or Long.MAX_VALUE if it has none. */
   public long getBlockMinimum(int block) {
-    return block * 2 < bounds.length ? bounds[block * 2] : Long.MAX_VALUE;
+    int index = findBoundsIndex(block);
+    return index < bounds.length ? bounds[index] : Long.MAX_VALUE;
   }
 
   /** Returns an upper bound of the values in {@code block}, or Long.MIN_VALUE if it has none. */
   public long getBlockMaximum(int block) {
-    return block * 2 < bounds.length ? bounds[block * 2 + 1] : Long.MIN_VALUE;
+    int index = findBoundsIndex(block);
+    return index < bounds.length ? bounds[index + 1] : Long.MIN_VALUE;
   }
 
   /**
@@ -116,7 +138,19 @@ public final class NumericColumn {
    * @param buildBudget how many documents the call may visit in order to build the index
    */
   public @Nullable ValueIndex findValueIndex(int documentCount, int buildBudget) {
-    return isMultiValued() ? null : column.findValueIndex(version, documentCount, buildBudget);
+    return isMultiValued() || sparseDocuments != null
+        ? null
+        : column.findValueIndex(version, documentCount, buildBudget);
+  }
+
+  /** Returns where the bounds of {@code block} start, or an index past all if it has no value. */
+  private int findBoundsIndex(int block) {
+    if (sparseDocuments == null) {
+      return block * 2;
+    }
+    return sparseDocuments.findNextDocument(block * BLOCK_SIZE) / BLOCK_SIZE == block
+        ? 0
+        : bounds.length;
   }
 
   private void locateOverflow(int document) {

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.segment;
 
+import com.kavra.search.engine.column.ColumnMerger;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.UndoLog;
@@ -62,11 +63,12 @@ public final class DocumentSelection {
 
   /** Returns the columns of the new segment as of {@code version}. */
   public LeafColumns copyColumns(UndoLog undoLog, long version) {
-    LeafColumns columns = new LeafColumns(undoLog, documentCount, liveDocumentLimit);
-    for (Input input : inputs) {
-      columns.addDocuments(input.columns, version, input.documentMap);
-    }
-    return columns;
+    List<ColumnMerger.Input> columnInputs =
+        inputs.stream()
+            .map(input -> new ColumnMerger.Input(input.columns, input.documentMap))
+            .toList();
+    return new ColumnMerger(columnInputs, version, undoLog)
+        .mergeColumns(documentCount, liveDocumentLimit);
   }
 
   int getLiveDocumentLimit() {

@@ -19,7 +19,7 @@ record Manifest(
     List<PartitionCounters> partitions,
     long textChangeCount,
     byte[] state) {
-  static final FileFormat COLUMNS_FORMAT = new FileFormat("KavraLeafColumns", 1);
+  static final FileFormat COLUMNS_FORMAT = new FileFormat("KavraLeafColumns", 2);
 
   private static final FileFormat FORMAT = new FileFormat("KavraManifest", 1);
   private static final String FILE_NAME = "manifest";

@@ -21,7 +21,7 @@ class ValueIndexTest {
   void usableIndexListsEveryDocumentUnderItsSnapshotValue(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     UndoLog undoLog = new UndoLog();
-    MutableColumn column = new MutableColumn(undoLog);
+    MutableColumn column = MutableColumn.createDense(undoLog, 0);
     for (int document = 0; document < DOCUMENT_COUNT; document++) {
       column.addFlatValue(document, random.nextLong(-1000, 1000));
     }
