@@ -37,6 +37,15 @@ public interface ShardEngine extends AutoCloseable {
    */
   EngineSnapshot createSnapshot();
 
+  /**
+   * Continues to verify the files, and repeats a flush or merge that failed. Called about once a
+   * second.
+   *
+   * @param nowNanos the value of {@link System#nanoTime}
+   * @throws java.io.UncheckedIOException if a file was found to be damaged
+   */
+  default void runPeriodicChecks(long nowNanos) {}
+
   PartitionStatistics getPartitionStatistics(PartitionId partition);
 
   /** Returns the resource use as of the last snapshot. Thread-safe. */

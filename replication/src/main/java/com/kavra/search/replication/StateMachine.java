@@ -55,6 +55,9 @@ public interface StateMachine<R> {
    */
   CompletableFuture<byte[]> installCheckpoint(Path directory);
 
+  /** Called about once a second, with the monotonic time. An exception stops the replica. */
+  default void onTick(long nowNanos) {}
+
   /** Returns whether a new checkpoint would free much disk space, even with no new command. */
   default boolean isCheckpointWasteful() {
     return false;

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -39,9 +40,14 @@ final class LargeWriteDirectory extends MMapDirectory {
     return new OutputStreamIndexOutput(path.toString(), name, stream, CHECKSUM_BUFFER_BYTES);
   }
 
-  /** Ignores {@code flush}, which would break the alignment. */
+  /**
+   * Ignores {@code flush}, which would break the alignment. Confined to the thread that creates it.
+   */
   private static final class BlockStream extends OutputStream {
     private final FileChannel channel;
+    private final Arena arena = Arena.ofConfined();
+
+    /** Outside the heap once it is large, which saves the channel a copy. */
     private ByteBuffer block = ByteBuffer.allocate(CHECKSUM_BUFFER_BYTES);
 
     BlockStream(FileChannel channel) {
@@ -57,7 +63,7 @@ final class LargeWriteDirectory extends MMapDirectory {
     public void write(byte[] bytes, int offset, int length) throws IOException {
       for (int copiedCount = 0; copiedCount < length; ) {
         if (!block.hasRemaining() && block.capacity() < BLOCK_BYTES) {
-          block = ByteBuffer.allocate(BLOCK_BYTES).put(block.flip());
+          block = arena.allocate(BLOCK_BYTES).asByteBuffer().put(block.flip());
         } else if (!block.hasRemaining()) {
           writeBlock();
           if (channel.position() % SYNC_INTERVAL_BYTES == 0) {
@@ -72,7 +78,8 @@ final class LargeWriteDirectory extends MMapDirectory {
 
     @Override
     public void close() throws IOException {
-      try (channel) {
+      try (channel;
+          arena) {
         writeBlock();
       }
     }

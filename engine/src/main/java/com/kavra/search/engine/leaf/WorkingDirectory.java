@@ -42,6 +42,11 @@ public final class WorkingDirectory {
     return directory;
   }
 
+  /** Returns the free space of this directory's file system, or 0 if it is unknown. */
+  public long readFreeBytes() {
+    return path.toFile().getUsableSpace();
+  }
+
   /** Returns a base name that no file has. */
   public String createBaseName() {
     return namePrefix + nextLeafNumber.getAndIncrement();

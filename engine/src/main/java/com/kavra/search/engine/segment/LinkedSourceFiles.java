@@ -18,7 +18,7 @@ final class LinkedSourceFiles {
   static final int WRITTEN_FILE_NUMBER = 0;
 
   /** Below the share of dead documents that starts a merge, so that such a merge frees space. */
-  private static final double MAX_UNREFERENCED_SHARE = 0.2;
+  static final double MAX_UNREFERENCED_SHARE = 0.2;
 
   private static final int MAX_FILE_COUNT = 4_096;
 

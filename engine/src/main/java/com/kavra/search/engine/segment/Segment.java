@@ -92,9 +92,23 @@ public final class Segment implements LeafContent {
     return fileSizes;
   }
 
-  /** Returns the share of the disk bytes that belongs to documents of this segment, from 0 to 1. */
-  public double getReferencedShare() {
-    return 1 - (double) metadata.unreferencedSourceBytes() / diskBytes;
+  /** Returns the share of the disk bytes that {@code currentCount} of the documents need. */
+  public double estimateUsedShare(int currentCount) {
+    return (1 - (double) metadata.unreferencedSourceBytes() / diskBytes)
+        * currentCount
+        / getDocumentCount();
+  }
+
+  /** Returns the bytes that a merge writes for {@code currentCount} of the documents. */
+  public long estimateMergeBytes(int currentCount) {
+    double usedShare = estimateUsedShare(currentCount);
+    long linkedBytes = 0;
+    if (1 - usedShare < LinkedSourceFiles.MAX_UNREFERENCED_SHARE) {
+      for (int fileNumber = 0; fileNumber < rows.getSourceFileCount(); fileNumber++) {
+        linkedBytes += rows.getSourceFileBytes(fileNumber);
+      }
+    }
+    return (long) (usedShare * (diskBytes - linkedBytes));
   }
 
   @Override

@@ -38,6 +38,7 @@ final class LuceneShardEngine implements ShardEngine {
   private final DocumentStore store;
   private final MergeScheduler mergeScheduler;
   private final ResourceMeter meter;
+  private final SegmentVerifier verifier;
 
   /** The snapshots that may still be open, oldest first. */
   private final Deque<OpenVersion> openVersions = new ArrayDeque<>();
@@ -63,11 +64,13 @@ final class LuceneShardEngine implements ShardEngine {
             content.textChangeCount(),
             this::onLayoutChange);
     meter = new ResourceMeter(context, leaves, nodeBacklogBytes);
+    verifier = new SegmentVerifier(context, leaves);
     mergeScheduler =
         new MergeScheduler(
             context,
             leaves,
             totals,
+            verifier,
             () -> {
               onLayoutChange();
               layoutListener.run();
@@ -107,7 +110,7 @@ final class LuceneShardEngine implements ShardEngine {
       hasStartedTasks = true;
       mergeScheduler.startDueTasks();
     }
-    mergeScheduler.handleFailedTasks();
+    verifier.checkUndamaged();
     context.tokenQueue().finishTasks();
     long version = context.undoLog().getPosition();
     List<LeafView> views = new ArrayList<>(leaves.getLeaves().size());
@@ -124,6 +127,13 @@ final class LuceneShardEngine implements ShardEngine {
     keepVersion(version, snapshot.getReferences());
     meter.measure();
     return snapshot;
+  }
+
+  @Override
+  public void runPeriodicChecks(long nowNanos) {
+    verifier.checkUndamaged();
+    verifier.startDueVerification(nowNanos);
+    mergeScheduler.retryFailedTasks();
   }
 
   @Override

@@ -33,8 +33,11 @@ final class MergePolicy {
     this.settings = settings;
   }
 
-  /** Returns a merge of segments that are not being merged, or null if none is due. */
-  @Nullable Merge findMerge(List<OpenLeaf> leaves, PartitionTotals totals) {
+  /**
+   * Returns a merge of segments that are not being merged, or null if none is due. A merge may fill
+   * half of {@code freeDiskBytes}; the rest is for the log, flushes and another merge.
+   */
+  @Nullable Merge findMerge(List<OpenLeaf> leaves, PartitionTotals totals, long freeDiskBytes) {
     boolean hasSeveralPartitions = totals.getAll().size() > 1;
     Map<Integer, List<OpenLeaf>> groups = new TreeMap<>();
     long unavailableCount = 0;
@@ -52,7 +55,7 @@ final class MergePolicy {
       return extraction;
     }
     for (List<OpenLeaf> group : groups.values()) {
-      List<OpenLeaf> selected = selectSegments(group);
+      List<OpenLeaf> selected = selectSegments(group, freeDiskBytes / 2);
       if (!selected.isEmpty()) {
         return new Merge(selected, null);
       }
@@ -88,7 +91,7 @@ final class MergePolicy {
   }
 
   /** Returns the largest segment that is due, with all smaller ones. */
-  private List<OpenLeaf> selectSegments(List<OpenLeaf> group) {
+  private List<OpenLeaf> selectSegments(List<OpenLeaf> group, long maxWrittenBytes) {
     group.sort(Comparator.comparingInt(OpenLeaf::getCurrentCount).reversed());
     long smallerCount = group.stream().mapToLong(OpenLeaf::getCurrentCount).sum();
     for (int i = 0; i < group.size(); i++) {
@@ -98,20 +101,22 @@ final class MergePolicy {
       smallerCount -= currentCount;
       // Half a segment of slack, because segments of one tier differ by their dead documents.
       boolean isOutgrown = 2 * smallerCount >= currentCount * (2L * settings.mergeFactor() - 3);
-      boolean isWasteful = estimateUsedShare(segment) < MIN_USED_SHARE;
+      boolean isWasteful =
+          ((Segment) segment.getContent()).estimateUsedShare(segment.getCurrentCount())
+              < MIN_USED_SHARE;
       boolean isCrowded = group.size() - i > 3 * settings.mergeFactor();
-      if (isOutgrown || isWasteful) {
-        return List.copyOf(group.subList(i, group.size()));
-      }
-      if (isCrowded) {
-        return List.copyOf(group.subList(group.size() - settings.mergeFactor(), group.size()));
+      int firstIndex = isOutgrown || isWasteful ? i : group.size() - settings.mergeFactor();
+      if ((isOutgrown || isWasteful || isCrowded)
+          && estimateWrittenBytes(group.subList(firstIndex, group.size())) <= maxWrittenBytes) {
+        return List.copyOf(group.subList(firstIndex, group.size()));
       }
     }
     return List.of();
   }
 
-  private static double estimateUsedShare(OpenLeaf leaf) {
-    Segment segment = (Segment) leaf.getContent();
-    return segment.getReferencedShare() * leaf.getCurrentCount() / segment.getDocumentCount();
+  private static long estimateWrittenBytes(List<OpenLeaf> segments) {
+    return segments.stream()
+        .mapToLong(leaf -> ((Segment) leaf.getContent()).estimateMergeBytes(leaf.getCurrentCount()))
+        .sum();
   }
 }

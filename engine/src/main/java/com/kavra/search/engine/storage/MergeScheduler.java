@@ -3,7 +3,6 @@ package com.kavra.search.engine.storage;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -33,19 +32,27 @@ final class MergeScheduler {
   private final EngineContext context;
   private final LeafSet leaves;
   private final PartitionTotals totals;
+  private final SegmentVerifier verifier;
   private final MergePolicy policy;
   private final Runnable installListener;
   private int flushCount;
   private int mergeCount;
   private boolean isRetryPending;
   private long failureNanos;
-  private @Nullable CorruptIndexException corruption;
+
+  /** Measured after each task, because the writer thread does no file I/O. */
+  private volatile long freeDiskBytes = Long.MAX_VALUE;
 
   MergeScheduler(
-      EngineContext context, LeafSet leaves, PartitionTotals totals, Runnable installListener) {
+      EngineContext context,
+      LeafSet leaves,
+      PartitionTotals totals,
+      SegmentVerifier verifier,
+      Runnable installListener) {
     this.context = context;
     this.leaves = leaves;
     this.totals = totals;
+    this.verifier = verifier;
     this.policy = new MergePolicy(context.settings());
     this.installListener = installListener;
   }
@@ -66,15 +73,8 @@ final class MergeScheduler {
     }
   }
 
-  /**
-   * Starts the task that failed again, if its delay has passed.
-   *
-   * @throws UncheckedIOException if a merge found a damaged segment, so that the replica stops
-   */
-  void handleFailedTasks() {
-    if (corruption != null) {
-      throw new UncheckedIOException("a segment is damaged", corruption);
-    }
+  /** Starts the task that failed again, if its delay has passed. */
+  void retryFailedTasks() {
     if (isRetryPending) {
       startDueTasks();
     }
@@ -115,7 +115,7 @@ final class MergeScheduler {
                 < MAX_DEFERRED_SEGMENT_COUNT;
     return isDeferred || mergeCount == MAX_MERGE_COUNT
         ? null
-        : policy.findMerge(leaves.getLeaves(), totals);
+        : policy.findMerge(leaves.getLeaves(), totals, freeDiskBytes);
   }
 
   private void start(MergePolicy.Merge merge) {
@@ -136,9 +136,13 @@ final class MergeScheduler {
     }
   }
 
-  private static @Nullable Exception tryBuildSegment(MergeTask task) {
+  private @Nullable Exception tryBuildSegment(MergeTask task) {
     try {
-      task.buildSegment();
+      try {
+        task.buildSegment();
+      } finally {
+        freeDiskBytes = context.workingDirectory().readFreeBytes();
+      }
       return null;
     } catch (IOException | RuntimeException e) {
       return e;
@@ -151,7 +155,7 @@ final class MergeScheduler {
       return;
     }
     if (failure instanceof CorruptIndexException damage) {
-      corruption = damage;
+      verifier.recordDamage(damage);
       task.release();
       return;
     }

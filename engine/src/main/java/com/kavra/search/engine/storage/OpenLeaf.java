@@ -46,6 +46,7 @@ final class OpenLeaf implements CacheScope {
 
   private volatile boolean isRemoved;
   private long frozenNanos = System.nanoTime();
+  private long verifiedNanos = System.nanoTime();
 
   /** Not null while a flush or merge copies this leaf. */
   private @Nullable ChangedDocuments changedDocuments;
@@ -139,6 +140,13 @@ final class OpenLeaf implements CacheScope {
   /** Records that this buffer chunk now waits for a flush. */
   void markFrozen() {
     frozenNanos = System.nanoTime();
+  }
+
+  /** Records a verification and returns true, if the last one was {@code intervalNanos} ago. */
+  boolean startVerificationIfDue(long nowNanos, long intervalNanos) {
+    boolean isDue = nowNanos - verifiedNanos >= intervalNanos;
+    verifiedNanos = isDue ? nowNanos : verifiedNanos;
+    return isDue;
   }
 
   void markDead(int document) {

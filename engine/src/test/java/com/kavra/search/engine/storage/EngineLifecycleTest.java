@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.lucene.store.Directory;
 import org.junit.jupiter.api.Test;
@@ -186,10 +187,7 @@ final class EngineLifecycleTest {
     try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(10))) {
       indexDocuments(harness, EngineHarness.PARTITION, 0, 10);
       harness.runAllTasks();
-      Path sourceFile = harness.writeCheckpoint().resolve("0.source0");
-      try (FileChannel channel = FileChannel.open(sourceFile, StandardOpenOption.WRITE)) {
-        channel.write(ByteBuffer.wrap(new byte[] {-1, -2, -3}), channel.size() / 2);
-      }
+      damageSourceFile(harness);
 
       for (int firstNumber = 10; firstNumber < 30; firstNumber += 10) {
         indexDocuments(harness, EngineHarness.PARTITION, firstNumber, 10);
@@ -197,6 +195,22 @@ final class EngineLifecycleTest {
       }
 
       assertThatThrownBy(harness.getEngine()::createSnapshot).hasMessage("a segment is damaged");
+    }
+  }
+
+  @Test
+  void damageToAnIdleSegmentIsFound() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(10))) {
+      indexDocuments(harness, EngineHarness.PARTITION, 0, 10);
+      harness.runAllTasks();
+      damageSourceFile(harness);
+      long laterNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+
+      harness.getEngine().runPeriodicChecks(laterNanos);
+      harness.runAllTasks();
+
+      assertThatThrownBy(() -> harness.getEngine().runPeriodicChecks(laterNanos))
+          .hasMessage("a segment is damaged");
     }
   }
 
@@ -209,6 +223,13 @@ final class EngineLifecycleTest {
       assertThatThrownBy(() -> harness.reopen(directory.resolve("checkpoint")))
           .isInstanceOf(IllegalStateException.class)
           .hasMessageContaining("not version 1 of format KavraManifest");
+    }
+  }
+
+  private static void damageSourceFile(EngineHarness harness) throws IOException {
+    Path sourceFile = harness.writeCheckpoint().resolve("0.source0");
+    try (FileChannel channel = FileChannel.open(sourceFile, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {-1, -2, -3}), channel.size() / 2);
     }
   }
 

@@ -339,6 +339,12 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     if (!isRunning()) {
       return;
     }
+    try {
+      stateMachine.onTick(context.getMonotonicNanos());
+    } catch (RuntimeException e) {
+      stopAfterFailure(e);
+      return;
+    }
     context.executor().schedule(TICK_INTERVAL, this::runTick);
     reportProgress();
     tracker.expireReports(context.getMonotonicNanos());

@@ -185,6 +185,11 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   }
 
   @Override
+  public void onTick(long nowNanos) {
+    getEngine().runPeriodicChecks(nowNanos);
+  }
+
+  @Override
   public boolean isCheckpointWasteful() {
     return getEngine().isCheckpointWasteful();
   }
