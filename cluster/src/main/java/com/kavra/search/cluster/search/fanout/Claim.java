@@ -27,6 +27,7 @@ final class Claim {
   private final List<PeerState> failedPeers = new ArrayList<>(0);
   private List<NodeId> replicas;
   private boolean settled;
+  private boolean isStragglerHedged;
 
   /**
    * Creates a claim.
@@ -86,6 +87,15 @@ final class Claim {
       }
     }
     return !settled;
+  }
+
+  /** Returns true, at most once, if the claim's only request is a straggler. */
+  boolean tryBeginStragglerHedge() {
+    if (isStragglerHedged || outstandingRequests.size() != 1) {
+      return false;
+    }
+    isStragglerHedged = outstandingRequests.getFirst().isStraggling();
+    return isStragglerHedged;
   }
 
   /** Returns whether {@code peer} is worth asking. A hedge to a suspected node is not. */

@@ -115,20 +115,19 @@ final class FanOut<Q, R> {
     long nowNanos = dispatcher.getNowNanos();
     Map<PeerState, List<Claim>> claimsByPeer = new LinkedHashMap<>();
     for (Claim claim : claims) {
-      if (!claim.needsRequest()) {
+      boolean isRequired = claim.needsRequest();
+      if (!isRequired && !claim.tryBeginStragglerHedge()) {
         continue;
       }
       PeerState peer =
           claim.getRedirectCount() > MAX_REDIRECT_COUNT
               ? null
               : dispatcher.getSelector().selectPeer(claim, claimsByPeer, map, nowNanos);
-      if (peer == null) {
-        startBackoff();
-      } else if (!peer.isOverloaded(nowNanos)) {
+      if (peer != null && !peer.isOverloaded(nowNanos)) {
         claimsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(claim);
-      } else if (claim.getOutstandingRequests().isEmpty()) {
+      } else if (peer != null && claim.getOutstandingRequests().isEmpty()) {
         throw createOverloadedException();
-      } else {
+      } else if (isRequired) {
         startBackoff();
       }
     }
@@ -141,7 +140,9 @@ final class FanOut<Q, R> {
 
   @GuardedBy("this")
   private Outgoing createRequest(PeerState peer, List<Claim> assignedClaims) {
-    SubRequest request = scope.addRequest(peer, dispatcher.createRequestId(), this::advance);
+    SubRequest request =
+        scope.addRequest(
+            peer, dispatcher.createRequestId(), /* isFollowUp= */ false, this::advance);
     claimsByRequest.put(request, assignedClaims);
     List<ShardTarget> targets = new ArrayList<>(assignedClaims.size());
     boolean hedge = false;

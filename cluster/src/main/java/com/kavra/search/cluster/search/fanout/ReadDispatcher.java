@@ -109,7 +109,8 @@ public final class ReadDispatcher {
     executor.schedule(delay, task);
   }
 
-  long createRequestId() {
+  /** Returns an id that no other sub-request of this node has. */
+  public long createRequestId() {
     return nextRequestId.getAndIncrement();
   }
 

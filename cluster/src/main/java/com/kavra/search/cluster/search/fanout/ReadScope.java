@@ -48,12 +48,15 @@ public final class ReadScope {
    * Sends the last message of a read to the node that pinned snapshots for {@code pinning}. The
    * node releases them when it has answered.
    *
-   * @param stallListener called if the node stops responding; its reply may still arrive
+   * @param stallListener called if the node stops responding or straggles; its reply may still
+   *     arrive
    */
   public <Q, R> CompletableFuture<R> sendFollowUp(
       SubRequest pinning, MessageType<Q, R> type, Q message, Runnable stallListener) {
     pinning.markEnded();
-    SubRequest request = addRequest(pinning.getPeer(), pinning.getRequestId(), stallListener);
+    SubRequest request =
+        addRequest(
+            pinning.getPeer(), pinning.getRequestId(), /* isFollowUp= */ true, stallListener);
     return send(request, type, message).whenComplete((_, _) -> request.tryFinish(false));
   }
 
@@ -95,8 +98,9 @@ public final class ReadScope {
     return expensive;
   }
 
-  synchronized SubRequest addRequest(PeerState peer, long requestId, Runnable stallListener) {
-    SubRequest request = new SubRequest(peer, requestId, stallListener);
+  synchronized SubRequest addRequest(
+      PeerState peer, long requestId, boolean isFollowUp, Runnable stallListener) {
+    SubRequest request = new SubRequest(peer, requestId, isFollowUp, stallListener);
     requests.add(request);
     return request;
   }
@@ -149,6 +153,10 @@ public final class ReadScope {
       requests.clear();
     }
     released.forEach(this::releaseRequest);
+  }
+
+  synchronized int getRequestCount() {
+    return requests.size();
   }
 
   synchronized List<SubRequest> getRequestsInFlight() {

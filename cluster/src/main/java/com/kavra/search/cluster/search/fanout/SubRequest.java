@@ -22,15 +22,18 @@ public final class SubRequest {
 
   private final PeerState peer;
   private final long requestId;
+  private final boolean isFollowUp;
   private final Runnable stallListener;
   private final AtomicReference<State> state = new AtomicReference<>(State.IN_FLIGHT);
   private volatile boolean stalled;
   private volatile boolean lost;
+  private volatile boolean straggling;
 
   /** The watchdog's notes, confined to its executor. */
   final Watchdog.Watch watch = new Watchdog.Watch();
 
-  SubRequest(PeerState peer, long requestId, Runnable stallListener) {
+  SubRequest(PeerState peer, long requestId, boolean isFollowUp, Runnable stallListener) {
+    this.isFollowUp = isFollowUp;
     this.peer = peer;
     this.requestId = requestId;
     this.stallListener = stallListener;
@@ -46,6 +49,11 @@ public final class SubRequest {
 
   PeerState getPeer() {
     return peer;
+  }
+
+  /** Returns whether only this node can answer, so that a hedge repeats the whole read. */
+  boolean isFollowUp() {
+    return isFollowUp;
   }
 
   boolean isInFlight() {
@@ -73,6 +81,19 @@ public final class SubRequest {
    */
   boolean isLost() {
     return lost;
+  }
+
+  /**
+   * Returns whether the other requests of the read finished long ago, although this node may work.
+   */
+  boolean isStraggling() {
+    return straggling;
+  }
+
+  /** Called by the watchdog, once. Notifies the listener. */
+  void markStraggling() {
+    straggling = true;
+    stallListener.run();
   }
 
   void markLost() {

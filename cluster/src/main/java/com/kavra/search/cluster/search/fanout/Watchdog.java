@@ -19,7 +19,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *
  * <p>A slow reply alone is no reason to hedge, because a costly search is slow on every replica. So
  * the watchdog probes the node. The request is stalled if the node stays silent, or answers that
- * the request has not passed its read barrier. See journal/hedging.md.
+ * the request has not passed its read barrier.
+ *
+ * <p>In a wide read the other sub-requests show what the search costs. One that takes more than
+ * twice as long as nearly all of them is a straggler, and is hedged without a probe, within a
+ * {@link HedgeBudget}. See journal/hedging.md.
  *
  * <p>A tick is the median time of a remote sub-request, within bounds. With a fixed tick, a cluster
  * that is slow everywhere probes and hedges every request, and collapses:
@@ -50,6 +54,12 @@ final class Watchdog {
   /** An expensive search is costly to duplicate and has no latency target. */
   private static final int EXPENSIVE_STALL_TICKS = 128;
 
+  /** A read with fewer sub-requests has too few to compare. */
+  private static final int MIN_REQUESTS_FOR_STRAGGLERS = 4;
+
+  /** At most one sub-request in this many can be a straggler. */
+  private static final int STRAGGLER_DIVISOR = 8;
+
   private static final int LOST_TICKS = 256;
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -59,6 +69,7 @@ final class Watchdog {
   private final Queue<ReadScope> newScopes = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean tickScheduled = new AtomicBoolean();
   private final List<ReadScope> scopes = new ArrayList<>();
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
   private volatile long tickNanos = MIN_TICK_NANOS;
 
   /** What the watchdog remembers about one sub-request. */
@@ -70,6 +81,9 @@ final class Watchdog {
     private int responseCountAtProbe;
     private boolean reportedWaiting;
     private int unhealthyTicks;
+
+    /** The age at which the request was first among the last few in flight, or 0. */
+    private int trailingSinceTicks;
   }
 
   Watchdog(Transport transport, SerialExecutor executor) {
@@ -85,6 +99,7 @@ final class Watchdog {
 
   /** Moves the tick one step towards {@code replyNanos}. A racing update loses one step. */
   void recordReplyTime(long replyNanos) {
+    hedgeBudget.recordSubRequest();
     long currentNanos = tickNanos;
     long stepNanos = Long.signum(replyNanos - currentNanos) * (currentNanos / TICK_STEP_DIVISOR);
     long newNanos = Math.clamp(currentNanos + stepNanos, MIN_TICK_NANOS, MAX_TICK_NANOS);
@@ -118,8 +133,10 @@ final class Watchdog {
     Map<PeerState, List<SubRequest>> dueProbes = new LinkedHashMap<>();
     for (ReadScope scope : scopes) {
       scope.failIfExpired();
-      for (SubRequest request : scope.getRequestsInFlight()) {
+      List<SubRequest> requestsInFlight = scope.getRequestsInFlight();
+      for (SubRequest request : requestsInFlight) {
         inspectRequest(request, scope.isExpensive());
+        hedgeIfStraggling(request, scope, requestsInFlight.size());
         if (beginProbeIfDue(request)) {
           dueProbes.computeIfAbsent(request.getPeer(), _ -> new ArrayList<>()).add(request);
         }
@@ -143,6 +160,25 @@ final class Watchdog {
       request.markLost();
     }
     request.setStalled(watch.unhealthyTicks > (expensive ? EXPENSIVE_STALL_TICKS : 0));
+  }
+
+  private void hedgeIfStraggling(SubRequest request, ReadScope scope, int inFlightCount) {
+    int requestCount = scope.getRequestCount();
+    if (scope.isExpensive()
+        || request.isStalled()
+        || request.isStraggling()
+        || requestCount < MIN_REQUESTS_FOR_STRAGGLERS
+        || inFlightCount > Math.ceilDiv(requestCount, STRAGGLER_DIVISOR)) {
+      return;
+    }
+    Watch watch = request.watch;
+    if (watch.trailingSinceTicks == 0) {
+      watch.trailingSinceTicks = watch.ageTicks;
+    } else if (watch.ageTicks > 2 * watch.trailingSinceTicks
+        && hedgeBudget.tryAcquire(request.isFollowUp() ? requestCount : 1)) {
+      request.getPeer().markLagging(executor.getMonotonicNanos());
+      request.markStraggling();
+    }
   }
 
   private static boolean beginProbeIfDue(SubRequest request) {

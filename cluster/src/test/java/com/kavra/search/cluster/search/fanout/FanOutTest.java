@@ -147,6 +147,26 @@ class FanOutTest {
   }
 
   @Test
+  void hedgesAStragglerThatStillAnswersProbes() {
+    spreadOverDistinctNodes();
+    cluster.nodes.get(0).sliceDelay = Duration.ofSeconds(1);
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(readAndCheck(coordinator)).isLessThan(LATENCY_TARGET);
+    }
+    assertThat(coordinator.dispatcher.getMetrics().hedgedSubRequests().sum()).isPositive();
+  }
+
+  @Test
+  void waitsForAShardThatStragglesOnEveryReplica() {
+    spreadOverDistinctNodes();
+    cluster.nodes.subList(0, 3).forEach(node -> node.sliceDelay = Duration.ofSeconds(10));
+
+    assertThat(readAndCheck(coordinator)).isGreaterThan(Duration.ofSeconds(10));
+    assertThat(coordinator.dispatcher.getMetrics().hedgedSubRequests().sum()).isEqualTo(1);
+  }
+
+  @Test
   void failsRetryablyWhenNoReplicaOfAShardAnswers() {
     cluster.nodes.get(3).process.crash();
     cluster.nodes.get(4).process.crash();
@@ -288,5 +308,14 @@ class FanOutTest {
   private ErrorType waitForFailure(CompletableFuture<?> read) {
     cluster.simulator.waitUntil(read::isDone);
     return KavraException.from(read.exceptionNow()).getType();
+  }
+
+  /** Leaves slot 0 on nodes 0 to 2, and moves the others to four shards of one node each. */
+  private void spreadOverDistinctNodes() {
+    for (int slot = 1; slot < ReadCluster.SLOT_COUNT; slot++) {
+      FakeShard target = cluster.addShard(3 + slot % 4, 1);
+      cluster.startMove(new PartitionId(0, slot), target).forEach(Runnable::run);
+    }
+    coordinator.refreshMap();
   }
 }

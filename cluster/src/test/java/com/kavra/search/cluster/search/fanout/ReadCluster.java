@@ -74,8 +74,13 @@ final class ReadCluster {
 
   /** Adds an empty shard on three consecutive nodes. */
   FakeShard addShard(int firstNode) {
+    return addShard(firstNode, 3);
+  }
+
+  FakeShard addShard(int firstNode, int replicaCount) {
     ShardId shardId = new ShardId(shards.size());
-    List<NodeId> voters = IntStream.range(firstNode, firstNode + 3).mapToObj(NodeId::new).toList();
+    List<NodeId> voters =
+        IntStream.range(firstNode, firstNode + replicaCount).mapToObj(NodeId::new).toList();
     shards.add(new FakeShard(new ShardLocation(shardId, voters), map.getIndex(INDEX_ID).schema()));
     changeMap(
         new MapChange.PutShard(

@@ -53,6 +53,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   final ReadServer server;
   ClusterMap map;
   Duration barrierDelay = Duration.ofMillis(1);
+  Duration sliceDelay = Duration.ofMillis(1);
   boolean overloaded;
   int sliceCount;
 
@@ -117,7 +118,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   @Override
   public void submit(SearchTask task, SearchClass searchClass, int affinityKey) {
     executor.schedule(
-        Duration.ofMillis(1),
+        sliceDelay,
         () -> {
           if (task.isCancelled()) {
             task.abort(new CancellationException());

@@ -1,0 +1,31 @@
+package com.kavra.search.cluster.search.fanout;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Limits the sub-requests that a coordinator repeats for stragglers to a share of those that it
+ * sends. When the whole cluster is slow, many requests look like stragglers, and repeating them all
+ * would make it slower still. A token bucket. Thread-safe.
+ */
+final class HedgeBudget {
+  /** A sub-request earns one token and a repeated one costs this many, so 5% may be repeated. */
+  private static final int TOKENS_PER_REPEAT = 20;
+
+  /** Enough for the reads in flight when a node stops, and for a few whole runs of a search. */
+  private static final int MAX_TOKEN_COUNT = 256 * TOKENS_PER_REPEAT;
+
+  private final AtomicInteger tokenCount = new AtomicInteger(MAX_TOKEN_COUNT);
+
+  void recordSubRequest() {
+    // Only a read while the bucket is full, which keeps the cache line shared.
+    if (tokenCount.get() < MAX_TOKEN_COUNT) {
+      tokenCount.incrementAndGet();
+    }
+  }
+
+  /** Pays for repeating {@code subRequestCount} sub-requests, unless the bucket is in debt. */
+  boolean tryAcquire(int subRequestCount) {
+    int cost = subRequestCount * TOKENS_PER_REPEAT;
+    return tokenCount.getAndUpdate(count -> count > 0 ? count - cost : count) > 0;
+  }
+}
