@@ -10,4 +10,5 @@ record MoveContext(
     Transport transport,
     ShardClient shardClient,
     FileTransfer fileTransfer,
-    Executor fileExecutor) {}
+    Executor fileExecutor,
+    PartitionWarmer warmer) {}

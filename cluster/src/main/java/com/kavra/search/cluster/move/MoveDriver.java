@@ -59,11 +59,13 @@ final class MoveDriver {
   /** Bounds the time for which one batch occupies either writer thread, and so the cutover. */
   private static final int MAX_CHANGE_BATCH_BYTES = 128 << 10;
 
-  /** The first searches of a smaller partition are cheap enough without a warm-up. */
-  private static final long WARM_UP_THRESHOLD_BYTES = 64 << 20;
-
-  /** A larger change may not fit a log entry. The next move carries that document in its export. */
-  private static final int MAX_CHANGE_RECORD_BYTES = ReplicatedGroup.MAX_COMMAND_BYTES / 2;
+  /**
+   * Leaves space in a log entry for a schema, and exceeds a full batch followed by the largest
+   * document that one write can store. Only a document that partial updates have grown further
+   * aborts the move, and the next move carries it in its export.
+   */
+  private static final int MAX_CHANGE_RECORD_BYTES =
+      ReplicatedGroup.MAX_COMMAND_BYTES - (768 << 10);
 
   private final ShardReplica source;
   private final MoveContext context;
@@ -137,7 +139,7 @@ final class MoveDriver {
         discardExport();
         if (outgoing.isAbortRequested()) {
           sendToTarget(new ShardCommand.Abort(move));
-        } else if (!isWarmedUp && copiedBytes >= WARM_UP_THRESHOLD_BYTES) {
+        } else if (!isWarmedUp) {
           isWarmedUp = true;
           continueAfter(warmUpTarget(), _ -> chooseStep(state));
         } else {
@@ -187,19 +189,16 @@ final class MoveDriver {
     }
   }
 
-  /** Never fails: a replica that misses its warm-up is only slower at first. */
   private CompletableFuture<Void> warmUpTarget() {
     Leader leader = context.shardClient().getLeaderDirectory().findCachedLeader(target.shardId());
-    WarmUpMessage.Request request = new WarmUpMessage.Request(target.shardId(), move.partition());
     return CompletableFuture.allOf(
         (leader == null ? target.replicas() : leader.voters())
             .stream()
                 .map(
                     voter ->
                         context
-                            .transport()
-                            .send(voter, WarmUpMessage.TYPE, request, WarmUpMessage.TIME_LIMIT)
-                            .exceptionally(_ -> false))
+                            .warmer()
+                            .warmPartition(voter, target.shardId(), move.partition(), copiedBytes))
                 .toArray(CompletableFuture<?>[]::new));
   }
 

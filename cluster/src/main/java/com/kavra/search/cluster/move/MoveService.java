@@ -38,11 +38,11 @@ public final class MoveService {
       PartitionWarmer warmer) {
     MoveService service =
         new MoveService(
-            shardService, new MoveContext(transport, shardClient, fileTransfer, fileExecutor));
+            shardService,
+            new MoveContext(transport, shardClient, fileTransfer, fileExecutor, warmer));
     shardService.addOpenListener(service::addReplica);
     transport.register(ShardMessages.CONTROL_MOVE, (_, request) -> service.controlMove(request));
     transport.register(StageMessage.TYPE, service::stageExport);
-    transport.register(WarmUpMessage.TYPE, (_, request) -> service.warmPartition(request, warmer));
   }
 
   private void addReplica(ShardReplica replica) {
@@ -78,22 +78,6 @@ public final class MoveService {
     return CompletableFuture.supplyAsync(
         () -> getMoves(replica).getDownloader().stageExport(sender, request),
         replica.getWriterExecutor());
-  }
-
-  /** The barrier waits for this replica to apply the import, which is quorum-applied by now. */
-  private CompletableFuture<Boolean> warmPartition(
-      WarmUpMessage.Request request, PartitionWarmer warmer) {
-    ShardReplica replica = shardService.findReplica(request.targetId());
-    if (replica == null) {
-      return completedFuture(false);
-    }
-    return replica
-        .readSnapshot()
-        .thenCompose(
-            snapshot ->
-                warmer.warmPartition(
-                    request.targetId(), snapshot, request.partition(), WarmUpMessage.TIME_LIMIT))
-        .thenApply(_ -> true);
   }
 
   private ReplicaMoves getMoves(ShardReplica replica) {

@@ -1,15 +1,17 @@
 package com.kavra.search.cluster.move;
 
-import com.kavra.search.cluster.shard.state.ShardSnapshot;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Prepares a replica for the searches that will reach an imported partition at its activation. */
 @FunctionalInterface
 public interface PartitionWarmer {
-  /** Takes over the caller's reference to {@code snapshot}, and ends soon after {@code timeout}. */
+  /**
+   * Warms the replica of {@code target} on {@code node}. Completes within a bounded time and never
+   * fails, because a replica that misses its warm-up is only slower at first.
+   */
   CompletableFuture<Void> warmPartition(
-      ShardId shardId, ShardSnapshot snapshot, PartitionId partition, Duration timeout);
+      NodeId node, ShardId target, PartitionId partition, long partitionBytes);
 }

@@ -1,7 +1,9 @@
 package com.kavra.search.cluster.search.protocol;
 
+import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.Codec;
+import java.util.List;
 
 /**
  * The partitions to read on one shard.
@@ -9,8 +11,11 @@ import com.kavra.search.model.codec.Codec;
  * @param permittedFenceEpoch the epoch of a move whose target, asked after this read began, had not
  *     activated the partition; a source fenced at that epoch therefore holds every acknowledged
  *     write and may serve it. {@link #NO_FENCE} otherwise.
+ * @param isWarmUp whether to read partitions that the shard is still importing. Such a result may
+ *     lack acknowledged writes, so the sender must discard it.
  */
-public record ShardTarget(ShardId shardId, PartitionSet partitions, long permittedFenceEpoch) {
+public record ShardTarget(
+    ShardId shardId, PartitionSet partitions, long permittedFenceEpoch, boolean isWarmUp) {
   public static final long NO_FENCE = 0;
 
   static final Codec<ShardTarget> CODEC =
@@ -18,11 +23,21 @@ public record ShardTarget(ShardId shardId, PartitionSet partitions, long permitt
           (writer, target) -> {
             writer.writeVarInt(target.shardId.value());
             PartitionSet.CODEC.write(writer, target.partitions);
-            writer.writeVarLong(target.permittedFenceEpoch);
+            writer.writeVarLong(target.permittedFenceEpoch).writeBoolean(target.isWarmUp);
           },
           reader ->
               new ShardTarget(
                   new ShardId(reader.readVarInt()),
                   PartitionSet.CODEC.read(reader),
-                  reader.readVarLong()));
+                  reader.readVarLong(),
+                  reader.readBoolean()));
+
+  public ShardTarget(ShardId shardId, PartitionSet partitions, long permittedFenceEpoch) {
+    this(shardId, partitions, permittedFenceEpoch, /* isWarmUp= */ false);
+  }
+
+  public static ShardTarget createForWarmUp(ShardId shardId, PartitionId partition) {
+    return new ShardTarget(
+        shardId, PartitionSet.copyOf(List.of(partition)), NO_FENCE, /* isWarmUp= */ true);
+  }
 }

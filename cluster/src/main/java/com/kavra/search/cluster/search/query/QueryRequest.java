@@ -4,6 +4,7 @@ import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.scheduler.SearchClass;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,4 +52,17 @@ record QueryRequest(
                   reader.readBoolean(),
                   reader.readVarLong(),
                   null));
+
+  /** Returns this request for a replay in two phases, with the priority of an expensive search. */
+  QueryRequest toLowPriorityReplay(Duration lease) {
+    return new QueryRequest(
+        json,
+        nowMillis,
+        statistics,
+        SearchClass.EXPENSIVE,
+        sharingPartitionCount,
+        /* soleRequest= */ false,
+        lease.toMillis(),
+        /* compiled= */ null);
+  }
 }

@@ -37,7 +37,7 @@ public final class QueryService {
     this.environment = environment;
     this.dispatcher = dispatcher;
     this.statistics = statistics;
-    replay = new SearchReplay(environment);
+    replay = new SearchReplay(environment, dispatcher);
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
     server.register(QueryMessages.QUERY, new QueryHandler());
     environment
@@ -130,6 +130,7 @@ public final class QueryService {
   private final class QueryHandler implements ReadHandler<QueryRequest, QueryReply> {
     @Override
     public CompletableFuture<QueryReply> executeRead(ActiveRead read, QueryRequest request) {
+      replay.recordSearch(read, request);
       long executionId = environment.executor().getMonotonicNanos();
       return new NodeSearch(environment.searcher(), read, request, executionId).runQuery();
     }

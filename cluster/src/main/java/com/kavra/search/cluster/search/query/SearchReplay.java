@@ -1,98 +1,162 @@
 package com.kavra.search.cluster.search.query;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.kavra.search.cluster.search.SearchEnvironment;
-import com.kavra.search.cluster.shard.state.ShardSnapshot;
-import com.kavra.search.engine.search.CompiledSearch;
-import com.kavra.search.engine.search.SearchScope;
-import com.kavra.search.engine.search.result.QueryResult;
-import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.protocol.ReadRequest;
+import com.kavra.search.cluster.search.protocol.ReadResponse;
+import com.kavra.search.cluster.search.protocol.ShardTarget;
+import com.kavra.search.cluster.search.serving.ActiveRead;
+import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
-import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
-import com.kavra.search.model.search.SearchRequest;
-import com.kavra.search.model.search.SearchRequestParser;
+import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 
 /**
- * Remembers the last simple searches that this node coordinated, and runs them on a partition that
- * is about to be activated here. That fills the caches of its segments, and on a node that has held
- * no data it also compiles the search code. Thread-safe. See journal/cutover.md.
+ * Remembers the last simple searches that this node served, and sends them to the target of a move
+ * before the cutover. They are ordinary sub-requests whose results are discarded, so they fill the
+ * caches of the imported segments and make a new process compile the whole read path. Thread-safe.
+ * See journal/cutover.md.
  */
 public final class SearchReplay {
   private static final int CAPACITY = 2048;
   private static final int MAX_JSON_BYTES = 1024;
+  private static final Duration TIME_LIMIT = Duration.ofSeconds(10);
+
+  /** The first searches of a smaller partition are cheap enough with empty caches. */
+  private static final long LARGE_PARTITION_BYTES = 64 << 20;
+
+  /** For a shard that owns no partition yet, whose nodes may never have run a search. */
+  private static final int NEW_SHARD_SEARCH_COUNT = 256;
+
+  private static final int MAX_FETCHED_HIT_COUNT = 4;
 
   private final SearchEnvironment environment;
+  private final ReadDispatcher dispatcher;
   private final AtomicReferenceArray<RecordedSearch> searches =
       new AtomicReferenceArray<>(CAPACITY);
 
   /** Updated without synchronization: a lost increment only overwrites a sample. */
   private int recordedCount;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  private record RecordedSearch(
-      IndexId indexId, long schemaEpoch, byte[] json, long[] statistics) {}
+  private record RecordedSearch(IndexId indexId, long schemaEpoch, QueryRequest request) {}
 
-  SearchReplay(SearchEnvironment environment) {
+  SearchReplay(SearchEnvironment environment, ReadDispatcher dispatcher) {
     this.environment = environment;
+    this.dispatcher = dispatcher;
   }
 
   /**
-   * Runs the recorded searches in the background and discards their results. Takes over the
-   * caller's reference to {@code snapshot}, and starts no search after {@code timeout}.
+   * Sends recorded searches to the replica of {@code target} on {@code node}, one at a time.
+   * Completes normally after the last one, at the first failure, or at the time limit.
    */
   public CompletableFuture<Void> replaySearches(
-      ShardId shardId, ShardSnapshot snapshot, PartitionId partition, Duration timeout) {
-    long deadlineNanos = environment.executor().getMonotonicNanos() + timeout.toNanos();
-    ShardInfo shard = environment.mapSource().getMap().findShard(shardId);
-    return CompletableFuture.runAsync(
-            () -> {
-              for (int i = 0;
-                  i < CAPACITY && environment.executor().getMonotonicNanos() - deadlineNanos < 0;
-                  i++) {
-                RecordedSearch search = searches.get(i);
-                if (search != null
-                    && shard != null
-                    && search.indexId().equals(shard.indexId())
-                    && search.schemaEpoch() == snapshot.schema().epoch()) {
-                  runSearch(search, snapshot, partition);
-                }
-              }
-            },
-            environment.scheduler().getBackgroundExecutor())
-        .whenComplete((_, _) -> snapshot.release());
+      NodeId node, ShardId target, PartitionId partition, long partitionBytes) {
+    ClusterMap map = environment.mapSource().getMap();
+    ShardInfo shard = map.findShard(target);
+    if (shard == null) {
+      return completedFuture(null);
+    }
+    boolean isNewShard =
+        !map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(target);
+    int smallPartitionSearchCount = isNewShard ? NEW_SHARD_SEARCH_COUNT : 0;
+    List<RecordedSearch> selected =
+        IntStream.range(0, CAPACITY)
+            .mapToObj(searches::get)
+            .filter(search -> search != null && search.indexId().equals(shard.indexId()))
+            .limit(partitionBytes >= LARGE_PARTITION_BYTES ? CAPACITY : smallPartitionSearchCount)
+            .toList();
+    Replay replay =
+        new Replay(node, ShardTarget.createForWarmUp(target, partition), selected.iterator());
+    replay.sendNextSearch();
+    return replay.completion;
   }
 
-  void recordSearch(IndexMetadata index, byte[] json, long[] statistics) {
-    if (json.length <= MAX_JSON_BYTES) {
+  void recordSearch(ActiveRead read, QueryRequest request) {
+    if (request.searchClass() == SearchClass.SIMPLE && request.json().length <= MAX_JSON_BYTES) {
       searches.setRelease(
           Math.floorMod(recordedCount++, CAPACITY),
-          new RecordedSearch(index.id(), index.schema().epoch(), json, statistics));
+          new RecordedSearch(
+              read.getIndexId(),
+              read.getViews().getFirst().snapshot().schema().epoch(),
+              request.toLowPriorityReplay(TIME_LIMIT)));
     }
   }
 
-  private void runSearch(RecordedSearch recorded, ShardSnapshot snapshot, PartitionId partition) {
-    SearchRequest request = SearchRequestParser.parse(recorded.json());
-    CompiledSearch search =
-        CompiledSearch.compile(
-            request,
-            recorded.indexId(),
-            snapshot.schema(),
-            environment.executor().getEpochMillis());
-    SearchScope scope =
-        new SearchScope(partition::equals, request.trackTotalHitsUpTo(), /* isOnlyResult= */ true);
-    QueryResult result =
-        environment
-            .searcher()
-            .startSearch(search, recorded.statistics(), snapshot.engine(), scope)
-            .runToCompletion();
-    environment
-        .searcher()
-        .startFetch(search, snapshot.engine(), new ResultMerger(request).getPage(result))
-        .runToCompletion();
+  /** The replay to one replica. Futures order its steps. */
+  private final class Replay {
+    private final NodeId node;
+    private final ShardTarget target;
+    private final Iterator<RecordedSearch> remainingSearches;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private final long deadlineNanos =
+        environment.executor().getMonotonicNanos() + TIME_LIMIT.toNanos();
+
+    Replay(NodeId node, ShardTarget target, Iterator<RecordedSearch> remainingSearches) {
+      this.node = node;
+      this.target = target;
+      this.remainingSearches = remainingSearches;
+    }
+
+    void sendNextSearch() {
+      Duration timeout =
+          Duration.ofNanos(deadlineNanos - environment.executor().getMonotonicNanos());
+      if (!remainingSearches.hasNext() || !timeout.isPositive()) {
+        completion.complete(null);
+        return;
+      }
+      RecordedSearch search = remainingSearches.next();
+      ReadRequest<QueryRequest> request =
+          new ReadRequest<>(
+              dispatcher.createRequestId(),
+              search.indexId(),
+              search.schemaEpoch(),
+              /* newestGeneration= */ Integer.MAX_VALUE,
+              timeout.toMillis(),
+              List.of(target),
+              /* releasedIds= */ List.of(),
+              search.request());
+      var _ =
+          environment
+              .transport()
+              .send(node, QueryMessages.QUERY, request, timeout)
+              .thenCompose(response -> fetchTopHits(request.requestId(), response, timeout))
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      sendNextSearch();
+                    } else {
+                      completion.complete(null);
+                    }
+                  },
+                  environment.executor());
+    }
+
+    /** The fetch also releases the snapshot that the query has pinned. */
+    private CompletableFuture<Void> fetchTopHits(
+        long requestId, ReadResponse<QueryReply> response, Duration timeout) {
+      QueryReply reply = response.body();
+      if (reply == null || !response.pinned()) {
+        return completedFuture(null);
+      }
+      List<RankedHit> hits = reply.result().hits().stream().limit(MAX_FETCHED_HIT_COUNT).toList();
+      QueryMessages.FetchRequest fetch =
+          new QueryMessages.FetchRequest(requestId, reply.executionId(), hits);
+      return environment
+          .transport()
+          .send(node, QueryMessages.FETCH, fetch, timeout)
+          .thenAccept(_ -> {});
+    }
   }
 }

@@ -118,7 +118,9 @@ final class SearchRun {
       SearchedIndex index = indices.get(i);
       long documentCount = statistics.estimateDocumentCount(index.getIndexId());
       long cost = index.compiled().estimateCost(inputs.get(i).values(), documentCount);
-      if (cost / index.plan().routes().size() > EXPENSIVE_COST_PER_SHARD) {
+      // A scan of the whole index takes the same CPU from the cluster however small its shards are.
+      int divisor = cost > documentCount ? 1 : index.plan().routes().size();
+      if (cost / divisor > EXPENSIVE_COST_PER_SHARD) {
         return true;
       }
     }
@@ -143,12 +145,6 @@ final class SearchRun {
   private QueryRequest createRequest(SearchedIndex index, long[] values, boolean coversPlan) {
     SearchClass searchClass = search.getSearchClass();
     boolean shortLease = searchClass == SearchClass.SIMPLE && options.runNumber() == 1;
-    if (shortLease) {
-      search
-          .getService()
-          .getReplay()
-          .recordSearch(index.plan().index(), search.getSearch().json(), values);
-    }
     return new QueryRequest(
         search.getSearch().json(),
         search.getNowMillis(),

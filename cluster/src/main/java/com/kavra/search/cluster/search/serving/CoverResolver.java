@@ -52,6 +52,7 @@ final class CoverResolver {
       PartitionState state = table.getState(partition);
       boolean isReadable =
           state.phase().isOwned()
+              || (target.isWarmUp() && state.phase() == PartitionPhase.IMPORTING)
               || state.isInPhase(PartitionPhase.FENCED, target.permittedFenceEpoch());
       boolean covered = isReadable || state.phase() == PartitionPhase.RETIRED;
       if (isReadable) {
