@@ -8,9 +8,11 @@ import java.time.Duration;
  * @param repairDelay how long a node may be unreachable before its replicas are replaced
  * @param rebalanceDelay how long after the last join or drain the planner waits for another
  * @param maxMovesPerNode the partition moves that one node takes part in at a time
+ * @param maxMovesPerHost the same for all nodes with one advertised host, which share its cores and
+ *     disk
  */
 public record ControllerSettings(
-    Duration repairDelay, Duration rebalanceDelay, int maxMovesPerNode) {
+    Duration repairDelay, Duration rebalanceDelay, int maxMovesPerNode, int maxMovesPerHost) {
   public static final ControllerSettings DEFAULT =
-      new ControllerSettings(Duration.ofSeconds(60), Duration.ofSeconds(5), 2);
+      new ControllerSettings(Duration.ofSeconds(60), Duration.ofSeconds(5), 2, 8);
 }

@@ -128,11 +128,11 @@ final class Rebalancer {
     return MoveScheduler.startMoves(
         map,
         PartitionBalancer.planMoves(map, index, sizes),
-        computeMoveLimit(map, indexId),
+        computeMoveLimits(map, indexId),
         context.getExecutor().getEpochMillis());
   }
 
-  private int computeMoveLimit(ClusterMap map, IndexId indexId) {
+  private MoveScheduler.Limits computeMoveLimits(ClusterMap map, IndexId indexId) {
     boolean areShardsSmall =
         map.getShards(indexId).stream()
             .allMatch(
@@ -141,7 +141,10 @@ final class Rebalancer {
                             .mapToLong(GenerationLoad::sizeBytes)
                             .sum()
                         < SMALL_SHARD_BYTES);
-    return context.settings().maxMovesPerNode() * (areShardsSmall ? SMALL_SHARD_MOVE_FACTOR : 1);
+    int factor = areShardsSmall ? SMALL_SHARD_MOVE_FACTOR : 1;
+    ControllerSettings settings = context.settings();
+    return new MoveScheduler.Limits(
+        factor * settings.maxMovesPerNode(), factor * settings.maxMovesPerHost());
   }
 
   private List<MapChange> planShardRemovals(ClusterMap map) {

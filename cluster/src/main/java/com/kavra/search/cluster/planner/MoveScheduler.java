@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.planner;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -9,27 +11,31 @@ import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** Picks the planned moves that can start now. */
 public final class MoveScheduler {
-  private MoveScheduler() {}
+  /** The most moves in which one node, and all nodes of one host, take part at a time. */
+  public record Limits(int maxMovesPerNode, int maxMovesPerHost) {}
+
+  private final ClusterMap map;
+  private final Multiset<NodeId> movesByNode = HashMultiset.create();
+  private final Multiset<String> movesByHost = HashMultiset.create();
+
+  private MoveScheduler(ClusterMap map) {
+    this.map = map;
+    map.getMoves().forEach(move -> countMoves(getNodes(map, move.source(), move.target()), 1));
+  }
 
   /**
    * Returns the changes that start those of {@code plannedMoves} whose shards are ready and whose
-   * nodes are in fewer than {@code maxMovesPerNode} moves. The partitions of one planned move start
-   * together, even past that limit.
+   * nodes and hosts are below {@code limits}. The partitions of one planned move start together,
+   * even past the limits.
    */
   public static List<MapChange> startMoves(
-      ClusterMap map, List<PlannedMove> plannedMoves, int maxMovesPerNode, long epochMillis) {
-    Map<NodeId, Integer> moveCounts = new HashMap<>();
-    for (MoveInfo move : map.getMoves()) {
-      getNodes(map, move.source(), move.target())
-          .forEach(nodeId -> moveCounts.merge(nodeId, 1, Integer::sum));
-    }
+      ClusterMap map, List<PlannedMove> plannedMoves, Limits limits, long epochMillis) {
+    MoveScheduler scheduler = new MoveScheduler(map);
     List<MapChange> changes = new ArrayList<>();
     for (PlannedMove move : plannedMoves) {
       ShardInfo source = map.getShard(move.source());
@@ -38,8 +44,8 @@ public final class MoveScheduler {
         continue;
       }
       List<NodeId> nodes = getNodes(map, move.source(), move.target());
-      if (nodes.stream().allMatch(nodeId -> moveCounts.getOrDefault(nodeId, 0) < maxMovesPerNode)) {
-        nodes.forEach(nodeId -> moveCounts.merge(nodeId, move.partitions().size(), Integer::sum));
+      if (nodes.stream().allMatch(nodeId -> scheduler.hasCapacity(nodeId, limits))) {
+        scheduler.countMoves(nodes, move.partitions().size());
         for (PartitionId partition : move.partitions()) {
           long moveId = map.getNextOperationId() + changes.size();
           changes.add(
@@ -56,6 +62,20 @@ public final class MoveScheduler {
       }
     }
     return changes;
+  }
+
+  private boolean hasCapacity(NodeId nodeId, Limits limits) {
+    return movesByNode.count(nodeId) < limits.maxMovesPerNode()
+        && movesByHost.count(getHost(nodeId)) < limits.maxMovesPerHost();
+  }
+
+  private void countMoves(List<NodeId> nodes, int moveCount) {
+    nodes.forEach(nodeId -> movesByNode.add(nodeId, moveCount));
+    nodes.stream().map(this::getHost).distinct().forEach(host -> movesByHost.add(host, moveCount));
+  }
+
+  private String getHost(NodeId nodeId) {
+    return map.getNode(nodeId).host();
   }
 
   /** Voter changes go first, because they restore redundancy. */

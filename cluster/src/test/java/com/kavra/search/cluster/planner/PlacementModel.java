@@ -130,14 +130,17 @@ final class PlacementModel {
     return copiedPartitionCount;
   }
 
+  List<MapChange> planMoveStarts(MoveScheduler.Limits limits) {
+    return MoveScheduler.startMoves(
+        map, PartitionBalancer.planMoves(map, getIndex(), EQUAL_SIZES), limits, 0);
+  }
+
   /** Runs one round of planning and completes its steps. Returns whether there were any. */
   boolean runStep() {
     List<MapChange> layout = LayoutPlanner.planLayout(map, getIndex(), EQUAL_SIZES);
     apply(layout);
     apply(VoterPlanner.startVoterChanges(map));
-    apply(
-        MoveScheduler.startMoves(
-            map, PartitionBalancer.planMoves(map, getIndex(), EQUAL_SIZES), 2, 0));
+    apply(planMoveStarts(new MoveScheduler.Limits(2, Integer.MAX_VALUE)));
     List<MapChange> completions = new ArrayList<>();
     completeVoterChanges(completions);
     completeMoves(completions);

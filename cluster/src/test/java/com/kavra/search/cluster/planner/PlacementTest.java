@@ -112,6 +112,17 @@ class PlacementTest {
   }
 
   @Test
+  void nodesOfOneHostShareItsMoveLimit() {
+    model.addNodes(12, 1);
+    model.createIndex("{}", 1);
+    model.addNodes(12, 1);
+    model.runStep();
+
+    assertThat(model.planMoveStarts(new MoveScheduler.Limits(2, 100))).hasSizeGreaterThan(3);
+    assertThat(model.planMoveStarts(new MoveScheduler.Limits(2, 3))).hasSize(3);
+  }
+
+  @Test
   void zonesOfEqualSizeAreEvenlyLoaded() {
     model.addNodes(6, 3);
     model.createIndex("{}", 1);

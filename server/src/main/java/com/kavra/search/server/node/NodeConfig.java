@@ -107,7 +107,8 @@ public record NodeConfig(
     return new ControllerSettings(
         reader.getDuration("cluster.repair_delay", defaults.repairDelay()),
         reader.getDuration("cluster.rebalance_delay", defaults.rebalanceDelay()),
-        reader.getPositiveInt("cluster.max_moves_per_node", defaults.maxMovesPerNode()));
+        reader.getPositiveInt("cluster.max_moves_per_node", defaults.maxMovesPerNode()),
+        reader.getPositiveInt("cluster.max_moves_per_host", defaults.maxMovesPerHost()));
   }
 
   private static ReplicationSettings readReplicationSettings(PropertyReader reader) {
