@@ -65,7 +65,7 @@ final class DemoCommand implements Callable<Integer> {
         new DemoTraffic(
             cluster.getNodes().stream().map(LocalNode::getClient).toList(), listingCount);
     System.out.println("Loading " + listingCount + " generated listings");
-    traffic.loadListings();
+    traffic.loadListings(Map.of());
     System.out.print(INSTRUCTIONS.formatted(cluster.getNode(0).getUrl()));
     traffic.run(durationSeconds);
     return ExitCode.OK;

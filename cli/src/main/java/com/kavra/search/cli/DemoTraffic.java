@@ -3,15 +3,18 @@ package com.kavra.search.cli;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
+import com.kavra.search.benchmark.workload.Search;
 import com.kavra.search.benchmark.workload.SearchGenerator;
 import com.kavra.search.benchmark.workload.Update;
 import com.kavra.search.benchmark.workload.UpdateGenerator;
 import com.kavra.search.benchmark.workload.UpdateMix;
 import com.kavra.search.cli.client.CommandException;
 import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.model.codec.Json;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -42,9 +45,12 @@ final class DemoTraffic {
     this.searches = new SearchGenerator(listings, SEED);
   }
 
-  void loadListings() {
+  void loadListings(Map<String, Object> indexSettings) {
     RestClient client = clients.getFirst();
-    client.put("/listings", "{\"mappings\":" + Listing.MAPPINGS_JSON + "}").requireSuccess();
+    String definition =
+        "{\"settings\":%s,\"mappings\":%s}"
+            .formatted(Json.MAPPER.writeValueAsString(indexSettings), Listing.MAPPINGS_JSON);
+    client.put("/listings", definition).requireSuccess();
     for (int start = 0; start < listings.getListingCount(); start += LOAD_BATCH_SIZE) {
       IntStream numbers =
           IntStream.range(start, Math.min(start + LOAD_BATCH_SIZE, listings.getListingCount()));
@@ -76,7 +82,16 @@ final class DemoTraffic {
     }
   }
 
-  private void runRound() {
+  /** Sends one scan and one result page with facets. */
+  void sendExpensiveSearches() {
+    for (Search search :
+        List.of(searches.generateExpensiveSearch(), searches.generateResultPage())) {
+      clients.getFirst().post("/listings/_search", search.toJson()).requireSuccess();
+    }
+  }
+
+  /** Sends a bulk of updates and some simple searches, and checks read-after-write. */
+  void runRound() {
     RestClient writer = clients.get(roundCount % clients.size());
     RestClient reader = clients.get((roundCount + 1) % clients.size());
     sendBulk(writer, Stream.generate(updates::generateUpdate).limit(UPDATES_PER_ROUND));

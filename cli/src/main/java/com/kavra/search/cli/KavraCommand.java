@@ -24,7 +24,8 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       ImportCommand.class,
       BenchCommand.class,
-      SecurityCommand.class
+      SecurityCommand.class,
+      TrainingCommand.class
     })
 public final class KavraCommand implements IVersionProvider {
   public static void main(String[] arguments) {

@@ -7,15 +7,15 @@ import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.kavra.search.cli.client.CommandException;
-import com.kavra.search.cli.client.RestResponse;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -35,14 +35,21 @@ public final class LocalCluster {
   private static final int SEED_COUNT = 5;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration DRAIN_TIMEOUT = Duration.ofHours(12);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Fewer nodes save less time at their start than the training run takes. */
+  private static final int MIN_NODES_FOR_AOT_CACHE = 10;
+
+  /** Leaves most cores to the running nodes, since a start or a move can saturate one. */
+  private static final int CORES_PER_BACKGROUND_JOB = 4;
 
   private final Path directory;
   private final LocalClusterSettings settings;
+  private final AotCache aotCache;
 
   private LocalCluster(Path directory, LocalClusterSettings settings) throws IOException {
     this.directory = directory.toRealPath();
     this.settings = settings;
+    aotCache = new AotCache(this.directory);
   }
 
   /** Stores {@code settings} in {@code directory}, which may already hold a cluster. */
@@ -146,7 +153,7 @@ public final class LocalCluster {
     List<LocalNode> nodes = getNodes();
     String seeds =
         nodes.stream().limit(SEED_COUNT).map(LocalNode::getTransportAddress).collect(joining(","));
-    List<String> command = NodeCommandLine.create(settings, node.index(), nodes.size());
+    List<String> command = NodeCommandLine.create(settings, node.index(), nodes.size(), aotCache);
     command.addAll(List.of("--set", "cluster.seeds=" + seeds));
     command.addAll(extraArguments);
     return node.launch(command);
@@ -161,7 +168,7 @@ public final class LocalCluster {
   public Optional<JsonNode> fetchStatus() {
     return getNodes().stream()
         .filter(LocalNode::isRunning)
-        .flatMap(node -> fetch(node, "/_kavra/cluster").stream())
+        .flatMap(node -> node.fetchJson("/_kavra/cluster").stream())
         .findFirst();
   }
 
@@ -175,10 +182,21 @@ public final class LocalCluster {
     List<LocalNode> newNodes =
         IntStream.range(firstIndex, firstIndex + nodeCount).mapToObj(this::getNode).toList();
     newNodes.forEach(FreePorts::checkNodePorts);
+    Map<String, String> properties = new HashMap<>(settings.nodeProperties());
+    properties.putIfAbsent("cluster.max_moves_per_host", Integer.toString(getBackgroundJobLimit()));
     for (LocalNode node : newNodes) {
-      node.writeConfig(settings.nodeProperties());
+      node.writeConfig(properties);
+    }
+    int totalCount = nodes.size() + nodeCount;
+    if (totalCount >= MIN_NODES_FOR_AOT_CACHE
+        && !NodeCommandLine.hasDedicatedCores(settings, totalCount)) {
+      aotCache.createIfMissing(getNode(firstIndex).httpPort());
     }
     return newNodes;
+  }
+
+  private int getBackgroundJobLimit() {
+    return Math.max(2, settings.getCoreCount() / CORES_PER_BACKGROUND_JOB);
   }
 
   private void launchAndWait(List<LocalNode> nodes, List<String> extraArguments)
@@ -187,10 +205,7 @@ public final class LocalCluster {
     // restart launches every node at once, because none is ready before a majority is up.
     boolean isServing = getNodes().stream().anyMatch(LocalNode::isRunning);
     boolean areAllNew = nodes.stream().noneMatch(node -> Files.exists(node.getLogFile()));
-    int batchSize =
-        isServing && areAllNew
-            ? Math.max(2, Runtime.getRuntime().availableProcessors() / 4)
-            : MAX_NODE_COUNT;
+    int batchSize = isServing && areAllNew ? getBackgroundJobLimit() : MAX_NODE_COUNT;
     for (List<LocalNode> batch : Lists.partition(nodes, batchSize)) {
       List<ProcessHandle> processes = new ArrayList<>();
       for (LocalNode node : batch) {
@@ -199,7 +214,7 @@ public final class LocalCluster {
             running.isPresent() ? running.get() : launchNode(node, extraArguments).toHandle());
       }
       for (int i = 0; i < batch.size(); i++) {
-        waitUntilServing(batch.get(i), processes.get(i));
+        batch.get(i).waitUntilServing(START_TIMEOUT, processes.get(i)::isAlive);
       }
     }
   }
@@ -213,33 +228,13 @@ public final class LocalCluster {
         && !status.path("health").asString().equals("red");
   }
 
-  private static void waitUntilServing(LocalNode node, ProcessHandle process) {
-    boolean isSettled =
-        Polling.waitUntil(
-            START_TIMEOUT, () -> !process.isAlive() || fetch(node, "/_cluster/health").isPresent());
-    if (!process.isAlive()) {
-      throw node.createError("exited");
-    }
-    if (!isSettled) {
-      throw node.createError("did not join within " + START_TIMEOUT.toSeconds() + " s");
-    }
-  }
-
   private void waitForCluster(Duration timeout, String goal, Predicate<JsonNode> condition) {
-    if (!Polling.waitUntil(timeout, () -> fetchStatus().filter(condition).isPresent())) {
+    // Each request makes the controller poll every node.
+    Duration interval = Polling.DEFAULT_INTERVAL.multipliedBy(Math.ceilDiv(getNodes().size(), 10));
+    if (!Polling.waitUntil(timeout, interval, () -> fetchStatus().filter(condition).isPresent())) {
       throw new CommandException(
           "the cluster did not %s within %d s; see `cluster status`"
               .formatted(goal, timeout.toSeconds()));
-    }
-  }
-
-  private static Optional<JsonNode> fetch(LocalNode node, String path) {
-    try {
-      return Optional.of(node.getClient().withTimeout(REQUEST_TIMEOUT).get(path))
-          .filter(RestResponse::isSuccess)
-          .map(RestResponse::parseJson);
-    } catch (UncheckedIOException _) {
-      return Optional.empty();
     }
   }
 

@@ -48,6 +48,11 @@ public record LocalClusterSettings(
         .toList();
   }
 
+  /** Returns the number of cores that the nodes have together. */
+  int getCoreCount() {
+    return cores.isEmpty() ? Runtime.getRuntime().availableProcessors() : cores.size();
+  }
+
   /** Returns the cores of one node: an equal slice, or a single shared core if there are few. */
   List<Integer> selectCores(int nodeIndex, int nodeCount) {
     if (cores.isEmpty()) {

@@ -3,10 +3,10 @@ package com.kavra.search.cli.local;
 import com.google.common.primitives.Longs;
 import com.kavra.search.cli.client.CommandException;
 import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.cli.client.RestResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.function.BooleanSupplier;
+import tools.jackson.databind.JsonNode;
 
 /** One node of a local cluster: its files and, while it runs, its process. */
 public record LocalNode(int index, Path directory, int httpPort) {
@@ -23,6 +25,7 @@ public record LocalNode(int index, Path directory, int httpPort) {
 
   private static final String HOST = "127.0.0.1";
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int LOG_TAIL_LINE_COUNT = 10;
 
   public String getName() {
@@ -84,7 +87,42 @@ public record LocalNode(int index, Path directory, int httpPort) {
     }
   }
 
-  String getTransportAddress() {
+  /** Returns the configuration keys that name the node and its ports. */
+  public Map<String, String> getIdentityProperties() {
+    return Map.of(
+        "node.name",
+        getName(),
+        "http.port",
+        Integer.toString(httpPort),
+        "transport.port",
+        Integer.toString(getTransportPort()));
+  }
+
+  /** Waits until the node answers a health request. Throws if it exits or times out first. */
+  public void waitUntilServing(Duration timeout, BooleanSupplier isAlive) {
+    boolean isSettled =
+        Polling.waitUntil(
+            timeout, () -> !isAlive.getAsBoolean() || fetchJson("/_cluster/health").isPresent());
+    if (!isAlive.getAsBoolean()) {
+      throw createError("exited");
+    }
+    if (!isSettled) {
+      throw createError("did not join within " + timeout.toSeconds() + " s");
+    }
+  }
+
+  /** Returns the body of a successful answer to a GET of {@code path}, if there is one. */
+  Optional<JsonNode> fetchJson(String path) {
+    try {
+      return Optional.of(getClient().withTimeout(REQUEST_TIMEOUT).get(path))
+          .filter(RestResponse::isSuccess)
+          .map(RestResponse::parseJson);
+    } catch (UncheckedIOException _) {
+      return Optional.empty();
+    }
+  }
+
+  public String getTransportAddress() {
     return HOST + ":" + getTransportPort();
   }
 
@@ -95,9 +133,7 @@ public record LocalNode(int index, Path directory, int httpPort) {
   void writeConfig(Map<String, String> sharedProperties) throws IOException {
     Properties properties = new Properties();
     properties.putAll(sharedProperties);
-    properties.setProperty("node.name", getName());
-    properties.setProperty("http.port", Integer.toString(httpPort));
-    properties.setProperty("transport.port", Integer.toString(getTransportPort()));
+    properties.putAll(getIdentityProperties());
     Files.createDirectories(directory);
     try (Writer writer = Files.newBufferedWriter(getConfigFile())) {
       properties.store(writer, null);
@@ -109,19 +145,13 @@ public record LocalNode(int index, Path directory, int httpPort) {
     List<String> command = new ArrayList<>(nodeCommand);
     command.addAll(List.of("--config", getConfigFile().toString()));
     command.addAll(List.of("--set", "data.directory=" + getDataDirectory()));
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
-    // Not an argument, because the JDK truncates the command line that findProcess examines.
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    Process process = builder.start();
+    Process process = NodeCommandLine.startProcess(command, getLogFile());
     Files.writeString(getPidFile(), process.pid() + "\n");
     return process;
   }
 
   /** Returns an error that quotes the end of the node's log. */
-  CommandException createError(String problem) {
+  private CommandException createError(String problem) {
     try {
       List<String> lines = Files.readAllLines(getLogFile());
       List<String> tail =

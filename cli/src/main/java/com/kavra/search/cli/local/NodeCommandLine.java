@@ -3,6 +3,8 @@ package com.kavra.search.cli.local;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,38 +15,81 @@ final class NodeCommandLine {
   private static final int MIN_DEDICATED_CORES = 2;
   private static final long MIN_HEAP_MEGABYTES = 512;
 
+  private static final String SHARED_OPTIONS_FILE_NAME = "shared-node.options";
+
+  /**
+   * Keeps a node running when the terminal closes or is interrupted. {@code setsid} would too, but
+   * Linux gives each session a scheduling group, and compares thread priorities only within one. A
+   * node's background work would then compete on equal terms with the searches of its neighbours.
+   */
+  private static final List<String> IGNORE_TERMINAL_SIGNALS =
+      List.of("sh", "-c", "trap '' HUP INT TSTP; exec \"$@\"", "sh");
+
   private NodeCommandLine() {}
 
   /** Returns the command up to and including {@code kavra node}. */
-  static List<String> create(LocalClusterSettings settings, int nodeIndex, int nodeCount) {
-    List<String> command = new ArrayList<>();
-    if (System.getProperty("os.name").equals("Linux")) {
-      // A session of its own keeps the node running when the terminal closes.
-      command.add("setsid");
-    }
+  static List<String> create(
+      LocalClusterSettings settings, int nodeIndex, int nodeCount, AotCache aotCache) {
+    List<String> command = new ArrayList<>(IGNORE_TERMINAL_SIGNALS);
     List<Integer> cores = settings.selectCores(nodeIndex, nodeCount);
     if (!cores.isEmpty()) {
       command.addAll(List.of("taskset", "-c", Joiner.on(',').join(cores)));
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(getOptionFileArgument("jvm.options"));
-    int coreCount =
-        cores.isEmpty() ? Runtime.getRuntime().availableProcessors() / nodeCount : cores.size();
-    if (coreCount >= MIN_DEDICATED_CORES) {
-      command.add(getOptionFileArgument("dedicated-node.options"));
-      command.add("-XX:ActiveProcessorCount=" + coreCount);
+    List<String> jvmOptions = new ArrayList<>();
+    if (hasDedicatedCores(settings, nodeCount)) {
+      jvmOptions.add(getOptionFileArgument("dedicated-node.options"));
+      jvmOptions.add("-XX:ActiveProcessorCount=" + countCoresPerNode(settings, nodeCount));
       if (settings.heap() != null) {
-        command.addAll(List.of("-Xms" + settings.heap(), "-XX:+AlwaysPreTouch"));
+        jvmOptions.addAll(List.of("-Xms" + settings.heap(), "-XX:+AlwaysPreTouch"));
       }
     } else {
-      command.add(getOptionFileArgument("shared-node.options"));
+      jvmOptions.add(getOptionFileArgument(SHARED_OPTIONS_FILE_NAME));
+      jvmOptions.addAll(aotCache.getJvmOptions());
     }
-    command.add("-Xmx" + (settings.heap() != null ? settings.heap() : computeHeap(nodeCount)));
+    jvmOptions.add("-Xmx" + (settings.heap() != null ? settings.heap() : computeHeap(nodeCount)));
+    command.addAll(createJavaCommand(jvmOptions, "node"));
+    return command;
+  }
+
+  /** Returns the command up to and including {@code kavra train}, for nodes that share cores. */
+  static List<String> createTrainingCommand(Path cacheFile) {
+    return createJavaCommand(
+        List.of(
+            getOptionFileArgument(SHARED_OPTIONS_FILE_NAME),
+            "-XX:AOTCacheOutput=" + cacheFile,
+            "-Xmx" + MIN_HEAP_MEGABYTES + "m"),
+        "train");
+  }
+
+  /** Starts {@code command} with this process's class path, and appends its output to a file. */
+  static Process startProcess(List<String> command, Path logFile) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    // Not an argument, because the JDK truncates the command line that identifies a node's process.
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder.start();
+  }
+
+  static boolean hasDedicatedCores(LocalClusterSettings settings, int nodeCount) {
+    return countCoresPerNode(settings, nodeCount) >= MIN_DEDICATED_CORES;
+  }
+
+  private static int countCoresPerNode(LocalClusterSettings settings, int nodeCount) {
+    return settings.getCoreCount() / nodeCount;
+  }
+
+  private static List<String> createJavaCommand(List<String> jvmOptions, String subcommand) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getOptionFileArgument("jvm.options"));
+    command.addAll(jvmOptions);
     Splitter.on(' ')
         .omitEmptyStrings()
         .split(System.getenv().getOrDefault("KAVRA_JAVA_OPTS", ""))
         .forEach(command::add);
-    command.addAll(List.of("com.kavra.search.cli.KavraCommand", "node"));
+    command.addAll(List.of("com.kavra.search.cli.KavraCommand", subcommand));
     return command;
   }
 
