@@ -1,12 +1,17 @@
 package com.kavra.search.benchmark.deployment;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A directory that holds {@code node-i/node.pid} and {@code node-i/data} for each local node. */
 public record ClusterDirectory(Path path) {
@@ -39,16 +44,26 @@ public record ClusterDirectory(Path path) {
   }
 
   long measureDataBytes() {
+    Set<Object> countedFiles = new HashSet<>();
     return listEntries(path.toFile()).stream()
-        .mapToLong(entry -> measureBytes(new File(entry, "data")))
+        .mapToLong(entry -> measureBytes(new File(entry, "data"), countedFiles))
         .sum();
   }
 
-  // java.io.File reports a file that a merge has just deleted as empty, where Files.walk throws.
-  private static long measureBytes(File file) {
-    return file.isDirectory()
-        ? listEntries(file).stream().mapToLong(ClusterDirectory::measureBytes).sum()
-        : file.length();
+  /** Counts a file once, however many hard links it has, and a file that was just deleted as 0. */
+  private static long measureBytes(File file, Set<Object> countedFiles) {
+    if (file.isDirectory()) {
+      return listEntries(file).stream().mapToLong(entry -> measureBytes(entry, countedFiles)).sum();
+    }
+    try {
+      BasicFileAttributes attributes =
+          Files.readAttributes(file.toPath(), BasicFileAttributes.class);
+      return countedFiles.add(requireNonNullElse(attributes.fileKey(), file))
+          ? attributes.size()
+          : 0;
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   private static List<File> listEntries(File directory) {
