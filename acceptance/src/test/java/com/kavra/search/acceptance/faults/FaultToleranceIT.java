@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -27,7 +28,7 @@ final class FaultToleranceIT {
 
   @Test
   void keepsEveryPromiseUnderEachKindOfFault() throws IOException {
-    runFaults(1, 4, FaultKind.values().length, List.of());
+    runFaults(1, 4, /* dedicatedNodeCount= */ 0, FaultKind.values().length, List.of());
   }
 
   /** The short default repair delay makes replicas be replaced while their node is only cut off. */
@@ -37,24 +38,37 @@ final class FaultToleranceIT {
     runFaults(
         Long.getLong("faults.seed", System.currentTimeMillis()),
         Integer.getInteger("faults.nodes", 5),
+        Integer.getInteger("faults.dedicated.nodes", 2),
         Integer.getInteger("faults.count", 500),
         List.of("cluster.repair_delay=" + System.getProperty("faults.repair.delay", "5s")));
   }
 
-  private void runFaults(long seed, int nodeCount, int minFaultCount, List<String> nodeProperties)
+  private void runFaults(
+      long seed,
+      int nodeCount,
+      int dedicatedNodeCount,
+      int minFaultCount,
+      List<String> nodeProperties)
       throws IOException {
     CheckedRound.logEvent("seed %d, %d nodes in %s".formatted(seed, nodeCount, directory));
     var random = new SplittableRandom(seed);
-    try (var cluster = new ProxiedCluster(directory, nodeCount, nodeProperties)) {
+    try (var cluster =
+        new ProxiedCluster(directory, nodeCount, dedicatedNodeCount, nodeProperties)) {
       cluster.start();
       var injector = new FaultInjector(cluster, random.split(), CheckedRound::logEvent);
       while (injector.getFaultCount() < minFaultCount) {
         int targetCount = Math.min(minFaultCount, injector.getFaultCount() + FAULTS_PER_ROUND);
-        CheckedRound.run(
-            cluster.getClients(),
-            random.nextInt(Integer.MAX_VALUE),
-            directory,
-            () -> injector.injectUntil(targetCount));
+        try {
+          CheckedRound.run(
+              cluster.getClients(),
+              random.nextInt(Integer.MAX_VALUE),
+              directory,
+              () -> injector.injectUntil(targetCount));
+        } catch (ConditionTimeoutException e) {
+          // A node that has exited is the likelier cause, and the timeout does not name it.
+          cluster.assertNoNodeExited();
+          throw e;
+        }
         cluster.assertNoNodeExited();
         CheckedRound.logEvent("no violation after " + injector.getFaultCount() + " faults");
       }

@@ -203,17 +203,23 @@ final class CheckersTest {
 
   @Test
   void rejectsFullPageThatOmitsHigherPrice() {
-    List<Hit> page = new ArrayList<>();
-    for (int key = Read.TOP_SEARCH_SIZE; key > KEY; key--) {
-      var command = new Command(writes.size() + 1, key, INDEX);
-      writes.add(new Write(command, createExchange(), CREATED, 1));
-      page.addFirst(new Hit(key, 1, command.applyTo(Listing.ABSENT)));
-    }
-    addTopSearch(page);
+    List<Hit> page = indexPage();
+    addTopSearch(Read.Kind.TOP_SEARCH, page);
     assertViolatedCheckers();
 
     addWrite(UPDATE_NUMBERS, UPDATED, 2);
-    addTopSearch(page);
+    addTopSearch(Read.Kind.TOP_SEARCH, page);
+    assertViolatedCheckers("FreshnessChecker");
+  }
+
+  @Test
+  void rejectsFullPageThatOmitsHigherScore() {
+    List<Hit> page = indexPage();
+    addTopSearch(Read.Kind.TOP_RELEVANCE_SEARCH, page);
+    assertViolatedCheckers();
+
+    addWrite(UPDATE_TEXT, UPDATED, 2);
+    addTopSearch(Read.Kind.TOP_RELEVANCE_SEARCH, page);
     assertViolatedCheckers("FreshnessChecker");
   }
 
@@ -247,22 +253,25 @@ final class CheckersTest {
     writes.add(new Write(command, createExchange(), outcome, version));
   }
 
+  /** Indexes enough other keys to fill a page, and returns them from the newest to the oldest. */
+  private List<Hit> indexPage() {
+    List<Hit> page = new ArrayList<>();
+    for (int key = Read.TOP_SEARCH_SIZE; key > KEY; key--) {
+      var command = new Command(writes.size() + 1, key, INDEX);
+      writes.add(new Write(command, createExchange(), CREATED, 1));
+      page.addFirst(new Hit(key, 1, command.applyTo(Listing.ABSENT)));
+    }
+    return page;
+  }
+
   private void addSearch(Hit... hits) {
     addRead(Read.Kind.SEARCH, hits.length, List.of(hits), List.of());
   }
 
-  private void addTopSearch(List<Hit> page) {
+  private void addTopSearch(Read.Kind kind, List<Hit> page) {
     int keyCount = page.size() + 1;
     reads.add(
-        new Read(
-            Read.Kind.TOP_SEARCH,
-            createExchange(),
-            KEY,
-            keyCount,
-            Filter.NONE,
-            keyCount,
-            page,
-            List.of()));
+        new Read(kind, createExchange(), KEY, keyCount, Filter.NONE, keyCount, page, List.of()));
   }
 
   private void addCount(long count) {

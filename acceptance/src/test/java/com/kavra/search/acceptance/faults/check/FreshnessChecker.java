@@ -36,7 +36,9 @@ final class FreshnessChecker implements Checker {
     boolean isPageFull =
         !read.kind().returnsAllMatches() && read.hits().size() == Read.TOP_SEARCH_SIZE;
     return read.filter().mustMatch(listing)
-        && (!isPageFull || listing.numberId() > read.hits().getLast().listing().numberId());
+        && (!isPageFull
+            || read.kind().getSortValue(listing)
+                > read.kind().getSortValue(read.hits().getLast().listing()));
   }
 
   private static void checkOmittedKeys(

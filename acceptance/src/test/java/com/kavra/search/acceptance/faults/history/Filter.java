@@ -8,6 +8,8 @@ public record Filter(Kind kind, int variant) {
   public enum Kind {
     NONE,
     TITLE_MATCH,
+    TITLE_ALL_WORDS,
+    TITLE_PHRASE,
     TITLE_WILDCARD,
     BRAND_TERM,
     STOCK_TERM

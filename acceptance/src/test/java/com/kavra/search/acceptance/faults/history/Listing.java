@@ -12,6 +12,9 @@ public record Listing(long writeId, long textId, long numberId) {
   /** The number of distinct brands, title colors and stock levels. */
   public static final int VARIANT_COUNT = 4;
 
+  /** The most occurrences in a title of the word that searches by relevance look for. */
+  public static final int MAX_TERM_FREQUENCY = 8;
+
   /** Stands for a write that the history does not identify. */
   public static final long UNKNOWN_ID = -1;
 
@@ -23,6 +26,11 @@ public record Listing(long writeId, long textId, long numberId) {
 
   public static int toVariant(long id) {
     return (int) (id % VARIANT_COUNT);
+  }
+
+  /** Returns how often the title has the scored word, or 0 if the title is unknown. */
+  public int getTermFrequency() {
+    return textId == UNKNOWN_ID ? 0 : 1 + (int) (textId / VARIANT_COUNT % MAX_TERM_FREQUENCY);
   }
 
   public boolean isPresent() {

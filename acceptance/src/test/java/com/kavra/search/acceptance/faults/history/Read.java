@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * A successful read of the keys from {@code fromKey} to {@code toKey}, exclusive.
  *
- * @param hits every match, or the first page of a {@code TOP_SEARCH}, or none for a count or facet
+ * @param hits every match, or the first page of a top search, or none for a count or facet
  * @param brandCounts the facet count of each brand, or empty if the read had no facet
  */
 public record Read(
@@ -26,6 +26,8 @@ public record Read(
     SORTED_SEARCH,
     /** The matches with the highest prices, which lets the engine skip the others. */
     TOP_SEARCH,
+    /** The matches with the highest scores, which also uses the cache of rankings. */
+    TOP_RELEVANCE_SEARCH,
     COUNT,
     FACET;
 
@@ -34,7 +36,15 @@ public record Read(
     }
 
     public boolean returnsAllMatches() {
-      return returnsHits() && this != TOP_SEARCH;
+      return returnsHits() && this != TOP_SEARCH && this != TOP_RELEVANCE_SEARCH;
+    }
+
+    /**
+     * Returns the value by which a sorted read orders {@code listing}, descending. Titles have
+     * equal lengths, so scores follow the term frequency under any statistics.
+     */
+    public long getSortValue(Listing listing) {
+      return this == TOP_RELEVANCE_SEARCH ? listing.getTermFrequency() : listing.numberId();
     }
   }
 

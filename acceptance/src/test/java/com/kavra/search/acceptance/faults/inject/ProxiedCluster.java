@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.faults.inject;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.TestCluster;
@@ -28,14 +29,22 @@ public final class ProxiedCluster implements AutoCloseable {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 
   private final List<LocalNode> nodes;
+  private final int dedicatedNodeCount;
   private final ProxyNetwork network;
 
   /** The nodes that should be running. Also read by the shutdown hook. */
   private final Map<LocalNode, Process> processes = new ConcurrentHashMap<>();
 
-  /** Configures the nodes, each with the lines {@code sharedProperties}. */
-  public ProxiedCluster(Path directory, int nodeCount, List<String> sharedProperties)
+  /**
+   * Configures the nodes, each with the lines {@code sharedProperties}.
+   *
+   * @param dedicatedNodeCount how many run with the JVM options of production, which have more
+   *     threads, the optimizing compiler and vector instructions, and start more slowly
+   */
+  public ProxiedCluster(
+      Path directory, int nodeCount, int dedicatedNodeCount, List<String> sharedProperties)
       throws IOException {
+    this.dedicatedNodeCount = dedicatedNodeCount;
     int basePort = TestCluster.findBasePort(nodeCount);
     nodes =
         IntStream.range(0, nodeCount)
@@ -62,10 +71,13 @@ public final class ProxiedCluster implements AutoCloseable {
   /** Fails if a node has exited by itself. */
   public void assertNoNodeExited() {
     processes.forEach(
-        (node, process) ->
-            assertThat(process.isAlive())
-                .as("%s is running; see %s", node.getName(), node.getLogFile())
-                .isTrue());
+        (node, process) -> {
+          if (!process.isAlive()) {
+            fail(
+                "%s exited with code %d; see %s",
+                node.getName(), process.exitValue(), node.getLogFile());
+          }
+        });
   }
 
   @Override
@@ -134,7 +146,12 @@ public final class ProxiedCluster implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + configDirectory.resolve("jvm.options"));
-    command.add("@" + configDirectory.resolve("shared-node.options"));
+    if (node.index() < dedicatedNodeCount) {
+      command.add("@" + configDirectory.resolve("dedicated-node.options"));
+      command.add("-XX:ActiveProcessorCount=4");
+    } else {
+      command.add("@" + configDirectory.resolve("shared-node.options"));
+    }
     command.addAll(List.of("-Xmx512m", "-Djdk.net.hosts.file=" + getHostsFile(node)));
     command.addAll(
         List.of(KavraCommand.class.getName(), "node", "--config", node.getConfigFile().toString()));

@@ -21,6 +21,11 @@ final class KeySpace {
     return key % 4 == 0;
   }
 
+  /** Some keys keep their first text, so that they pass through flushes and merges. */
+  static boolean hasFixedText(int key) {
+    return key % 4 == 1 && key >= HOT_KEY_COUNT && key < INITIAL_KEY_COUNT;
+  }
+
   int getKeyCount() {
     return keyCount.get();
   }

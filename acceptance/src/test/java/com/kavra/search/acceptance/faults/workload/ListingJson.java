@@ -46,12 +46,30 @@ final class ListingJson {
     return listing;
   }
 
+  /** Returns a query that filters like {@link #formatQuery}, and scores by term frequency. */
+  static String formatRelevanceQuery(int fromKey, int toKey, Filter filter) {
+    return "{\"bool\":{\"must\":{\"match\":{\"title\":\"sale listing\"}},\"filter\":%s}}"
+        .formatted(formatQuery(fromKey, toKey, filter));
+  }
+
+  /**
+   * Returns {@link Listing#MAX_TERM_FREQUENCY} words, of which {@code termFrequency} are scored.
+   */
+  private static String formatScoredWords(int termFrequency) {
+    return "sale ".repeat(termFrequency)
+        + "new ".repeat(Listing.MAX_TERM_FREQUENCY - termFrequency);
+  }
+
   static String formatQuery(int fromKey, int toKey, Filter filter) {
     int variant = filter.variant();
     String clause =
         switch (filter.kind()) {
           case NONE -> "{\"match\":{\"title\":\"listing\"}}";
           case TITLE_MATCH -> "{\"match\":{\"title\":\"color%d\"}}".formatted(variant);
+          case TITLE_ALL_WORDS ->
+              "{\"match\":{\"title\":{\"query\":\"sale color%d\",\"operator\":\"and\"}}}"
+                  .formatted(variant);
+          case TITLE_PHRASE -> "{\"match_phrase\":{\"title\":\"color%d sale\"}}".formatted(variant);
           case TITLE_WILDCARD -> "{\"wildcard\":{\"title\":\"*olor%d\"}}".formatted(variant);
           case BRAND_TERM -> "{\"term\":{\"brand\":\"%d\"}}".formatted(variant);
           case STOCK_TERM -> "{\"term\":{\"stock\":%d}}".formatted(variant);
@@ -61,11 +79,14 @@ final class ListingJson {
   }
 
   /** Returns the fields of the known parts of {@code listing}. */
-  private static ObjectNode formatFields(Listing listing) {
+  static ObjectNode formatFields(Listing listing) {
     ObjectNode fields = Json.MAPPER.createObjectNode().put("write_id", listing.writeId());
     if (listing.textId() != Listing.UNKNOWN_ID) {
       int variant = Listing.toVariant(listing.textId());
-      fields.put("title", "listing color%d %d".formatted(variant, listing.textId()));
+      fields.put(
+          "title",
+          "listing color%d %s%d"
+              .formatted(variant, formatScoredWords(listing.getTermFrequency()), listing.textId()));
       fields.put("brand", Integer.toString(variant));
     }
     if (listing.numberId() != Listing.UNKNOWN_ID) {

@@ -79,6 +79,13 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
           client.post(
               searchPath,
               "{%s,%s,\"version\":true,\"size\":%d}".formatted(query, SORT, Read.TOP_SEARCH_SIZE));
+      case TOP_RELEVANCE_SEARCH ->
+          client.post(
+              searchPath,
+              "{\"query\":%s,\"version\":true,\"size\":%d}"
+                  .formatted(
+                      ListingJson.formatRelevanceQuery(fromKey, toKey, filter),
+                      Read.TOP_SEARCH_SIZE));
       case FACET ->
           client.post(
               searchPath, "{%s,%s,\"size\":0,\"track_total_hits\":true}".formatted(query, FACET));
@@ -90,16 +97,27 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
       return body.required("found").asBoolean() ? List.of(parseHit(body)) : List.of();
     }
     List<Hit> hits = new ArrayList<>();
-    long previousPrice = Long.MAX_VALUE;
+    long previousValue = Long.MAX_VALUE;
+    double previousScore = Double.POSITIVE_INFINITY;
     for (JsonNode hitJson : body.at("/hits/hits")) {
       Hit hit = parseHit(hitJson);
-      if (kind != Read.Kind.SEARCH) {
-        long price = hitJson.requiredAt("/sort/0").asLong();
+      long value = kind.getSortValue(hit.listing());
+      if (kind == Read.Kind.TOP_RELEVANCE_SEARCH) {
+        double score = hitJson.required("_score").asDouble();
         checkArgument(
-            price == hit.listing().numberId(), "sort value differs from _source: %s", hitJson);
-        checkArgument(price <= previousPrice, "hit is out of order: %s", hitJson);
-        previousPrice = price;
+            Double.compare(score, previousScore) == Long.compare(value, previousValue),
+            "score disagrees with the previous hit's: %s",
+            hitJson);
+        previousScore = score;
+      } else if (kind != Read.Kind.SEARCH) {
+        checkArgument(
+            hitJson.requiredAt("/sort/0").asLong() == value,
+            "sort value differs from _source: %s",
+            hitJson);
       }
+      checkArgument(
+          kind == Read.Kind.SEARCH || value <= previousValue, "hit is out of order: %s", hitJson);
+      previousValue = value;
       hits.add(hit);
     }
     return hits;

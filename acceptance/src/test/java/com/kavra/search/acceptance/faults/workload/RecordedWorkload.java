@@ -183,6 +183,9 @@ public final class RecordedWorkload {
 
   private Command createRandomCommand(RandomGenerator random) {
     int key = keySpace.chooseKey(random);
+    if (KeySpace.hasFixedText(key)) {
+      return new Command(lastWriteId.incrementAndGet(), key, Command.Kind.UPDATE_NUMBERS);
+    }
     Command.Kind kind =
         switch (random.nextInt(12)) {
           case 0 -> Command.Kind.INDEX;
