@@ -90,6 +90,7 @@ public final class KavraNode implements AutoCloseable {
     NodeInstance stopping = instance;
     instance = null;
     if (stopping != null) {
+      LOGGER.info("Stopping node [{}]", config.getNode().name());
       stopping.close();
     }
   }

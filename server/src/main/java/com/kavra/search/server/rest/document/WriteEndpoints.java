@@ -1,6 +1,5 @@
 package com.kavra.search.server.rest.document;
 
-import com.google.common.collect.Comparators;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
@@ -29,7 +28,7 @@ public final class WriteEndpoints {
    */
   private record Options(Duration timeout, boolean forcedRefresh) {
     /** Clients send {@code 0s} to mean "do not wait for a shard", and still expect the write. */
-    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration ZERO_TIMEOUT_SUBSTITUTE = Duration.ofSeconds(1);
 
     static final Options DEFAULT = new Options(WriteCoordinator.DEFAULT_TIMEOUT, false);
 
@@ -40,9 +39,9 @@ public final class WriteEndpoints {
       Parameters.checkChoice(request, "refresh", "", "true", "false", "wait_for");
       Parameters.checkChoice(request, "wait_for_active_shards", "1");
       Parameters.checkChoice(request, "require_alias", "false");
+      Duration timeout = request.getDuration("timeout", WriteCoordinator.DEFAULT_TIMEOUT);
       return new Options(
-          Comparators.max(
-              MIN_TIMEOUT, request.getDuration("timeout", WriteCoordinator.DEFAULT_TIMEOUT)),
+          timeout.isZero() ? ZERO_TIMEOUT_SUBSTITUTE : timeout,
           !"wait_for".equals(request.findParameter("refresh"))
               && request.getBoolean("refresh", false));
     }
