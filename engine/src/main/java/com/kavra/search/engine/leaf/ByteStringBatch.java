@@ -61,7 +61,7 @@ public final class ByteStringBatch {
     return count >= CAPACITY;
   }
 
-  public int getLength(int index) {
+  int getLength(int index) {
     int length = ByteStringTable.getTagLength(words[2 * index + 1]);
     return length <= ByteStringTable.MAX_INLINE_LENGTH
         ? length

@@ -65,14 +65,6 @@ public final class ByteStringTable {
     return addNew(head, computeTag(source, offset, length), source, offset, length);
   }
 
-  /** Sets the ids of {@code batch}, which are {@link #NOT_FOUND} for unknown strings. */
-  public void findAll(ByteStringBatch batch) {
-    prefetch(batch, 0, batch.getCount());
-    for (int i = 0; i < batch.getCount(); i++) {
-      batch.ids[i] = find(batch, i);
-    }
-  }
-
   /** Sets the ids of {@code batch}, and adds its new strings. */
   public void addAll(ByteStringBatch batch) {
     addRange(batch, 0, batch.getCount());

@@ -1,72 +1,102 @@
 package com.kavra.search.engine.source;
 
-import static com.kavra.search.engine.source.SourceDictionary.FIRST_PIECE_CODE;
+import static com.kavra.search.engine.source.SourceDictionary.ENTRY_BYTES;
 import static com.kavra.search.engine.source.SourceDictionary.MAX_PIECE_LENGTH;
+import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
+import static org.apache.lucene.util.BitUtil.VH_LE_SHORT;
 
-import com.kavra.search.engine.leaf.ByteStringBatch;
-import com.kavra.search.engine.leaf.ByteStringTable;
 import java.io.IOException;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 
-/** Encodes records with one {@link SourceDictionary}. Not thread-safe. */
+/**
+ * Encodes records with one {@link SourceDictionary}. A piece is looked up in one slot, and whether
+ * it was found steers no branch, because that cannot be predicted. Not thread-safe.
+ */
 public final class SourceCompressor {
-  private final ByteStringTable pieces;
-  private final ByteStringBatch batch = new ByteStringBatch();
+  /** Four for each code, so that training has to pass over few pieces whose slot is taken. */
+  static final int SLOT_COUNT = 1 << Character.SIZE;
+
+  private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final long SECOND_MULTIPLIER = 0xC2B2AE3D27D4EB4FL;
+
+  /** By the length of a piece, the two words that select its bytes. */
+  private static final long[] MASKS = createMasks();
+
+  private final long[] entries;
+
+  /** An empty slot has code 0, whose entry equals no piece. */
+  private final char[] codesBySlot = new char[SLOT_COUNT];
+
+  // Each has room for a whole entry to be read or written at its end.
+  private byte[] input = new byte[0];
   private byte[] codes = new byte[0];
   private byte[] literals = new byte[0];
   private int codesLength;
   private int literalsLength;
 
-  /** The length of the literal that the last code stands for, or 0 if it stands for a piece. */
-  private int openLiteralLength;
-
-  SourceCompressor(ByteStringTable pieces) {
-    this.pieces = pieces;
+  SourceCompressor(long[] entries) {
+    this.entries = entries;
+    for (int code = SourceDictionary.FIRST_PIECE_CODE; code < entries.length / 2; code++) {
+      codesBySlot[computeSlot(entries[2 * code], entries[2 * code + 1])] = (char) code;
+    }
   }
 
   /** Writes the number of code bytes, the codes, then the literal bytes. */
   public void compress(BytesRef sourceRecord, DataOutput output) throws IOException {
+    input = ArrayUtil.growNoCopy(input, sourceRecord.length + ENTRY_BYTES);
     codes = ArrayUtil.growNoCopy(codes, sourceRecord.length * Short.BYTES);
-    literals = ArrayUtil.growNoCopy(literals, sourceRecord.length);
-    codesLength = 0;
-    literalsLength = 0;
-    openLiteralLength = 0;
-    int end = sourceRecord.offset + sourceRecord.length;
-    for (int start = sourceRecord.offset; start < end; ) {
-      SourceDictionary.splitPieces(sourceRecord.bytes, start, end, batch);
-      pieces.findAll(batch);
-      for (int i = 0; i < batch.getCount(); i++) {
-        if (batch.getId(i) == ByteStringTable.NOT_FOUND) {
-          appendLiteral(sourceRecord.bytes, start, batch.getLength(i));
-        } else {
-          appendCode(FIRST_PIECE_CODE + batch.getId(i));
-          openLiteralLength = 0;
-        }
-        start += batch.getLength(i);
-      }
-    }
+    literals = ArrayUtil.growNoCopy(literals, sourceRecord.length + ENTRY_BYTES);
+    System.arraycopy(sourceRecord.bytes, sourceRecord.offset, input, 0, sourceRecord.length);
+    encodeInput(sourceRecord.length);
     output.writeInt(codesLength);
     output.writeBytes(codes, codesLength);
     output.writeBytes(literals, literalsLength);
   }
 
-  private void appendLiteral(byte[] sourceRecord, int start, int length) {
-    System.arraycopy(sourceRecord, start, literals, literalsLength, length);
-    literalsLength += length;
-    if (openLiteralLength > 0 && openLiteralLength + length <= MAX_PIECE_LENGTH) {
-      codesLength -= Short.BYTES;
-      openLiteralLength += length;
-    } else {
-      openLiteralLength = length;
-    }
-    appendCode(openLiteralLength);
+  /** Returns the slot of the piece whose dictionary entry is the two words. */
+  static int computeSlot(long firstWord, long secondWord) {
+    long hash = (firstWord * FIRST_MULTIPLIER + secondWord) * SECOND_MULTIPLIER;
+    return (int) (hash >>> (Long.SIZE - Character.SIZE));
   }
 
-  private void appendCode(int code) {
-    BitUtil.VH_LE_SHORT.set(codes, codesLength, (short) code);
-    codesLength += Short.BYTES;
+  private void encodeInput(int inputLength) {
+    int codesEnd = 0;
+    int literalsEnd = 0;
+    // The length of the literal that the last code stands for, or too much to extend.
+    int openLength = ENTRY_BYTES;
+    for (int start = 0; start < inputLength; ) {
+      int length = SourceDictionary.measurePiece(input, start, inputLength);
+      long firstWord = (long) VH_LE_LONG.get(input, start) & MASKS[2 * length];
+      long secondWord = (long) VH_LE_LONG.get(input, start + Long.BYTES) & MASKS[2 * length + 1];
+      secondWord |= (long) length << (Long.SIZE - Byte.SIZE);
+      int code = codesBySlot[computeSlot(firstWord, secondWord)];
+      long difference = (entries[2 * code] ^ firstWord) | (entries[2 * code + 1] ^ secondWord);
+      int literalMask = (int) ((difference | -difference) >> (Long.SIZE - 1));
+      int extensionMask = literalMask & (openLength + length - ENTRY_BYTES) >> (Integer.SIZE - 1);
+      int literalLength = (openLength & extensionMask) + length;
+
+      VH_LE_LONG.set(literals, literalsEnd, firstWord);
+      VH_LE_LONG.set(literals, literalsEnd + Long.BYTES, secondWord);
+      literalsEnd += length & literalMask;
+      codesEnd -= Short.BYTES & extensionMask;
+      VH_LE_SHORT.set(codes, codesEnd, (short) (literalLength & literalMask | code & ~literalMask));
+      codesEnd += Short.BYTES;
+      openLength = literalLength | ENTRY_BYTES & ~literalMask;
+      start += length;
+    }
+    codesLength = codesEnd;
+    literalsLength = literalsEnd;
+  }
+
+  private static long[] createMasks() {
+    long[] masks = new long[2 * (MAX_PIECE_LENGTH + 1)];
+    for (int length = 0; length <= MAX_PIECE_LENGTH; length++) {
+      for (int i = 0; i < length; i++) {
+        masks[2 * length + i / Long.BYTES] |= 0xFFL << (i % Long.BYTES * Byte.SIZE);
+      }
+    }
+    return masks;
   }
 }

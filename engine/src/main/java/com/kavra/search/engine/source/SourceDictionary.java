@@ -8,7 +8,10 @@ import com.kavra.search.engine.leaf.ByteStringBatch;
 import com.kavra.search.engine.leaf.ByteStringTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -102,12 +105,7 @@ public final class SourceDictionary {
   }
 
   public SourceCompressor createCompressor() {
-    ByteStringTable pieces = new ByteStringTable();
-    for (int code = FIRST_PIECE_CODE; code < getCodeCount(); code++) {
-      BytesRef piece = getPiece(code);
-      pieces.add(piece.bytes, 0, piece.length);
-    }
-    return new SourceCompressor(pieces);
+    return new SourceCompressor(entries);
   }
 
   @Override
@@ -132,7 +130,7 @@ public final class SourceDictionary {
   }
 
   /** Fills {@code batch} with the first pieces of a range, and returns where they end. */
-  static int splitPieces(byte[] bytes, int start, int end, ByteStringBatch batch) {
+  private static int splitPieces(byte[] bytes, int start, int end, ByteStringBatch batch) {
     batch.clear();
     int offset = start;
     while (offset < end && !batch.isFull()) {
@@ -144,7 +142,7 @@ public final class SourceDictionary {
   }
 
   /** A piece ends before the first non-word byte that follows a word byte. */
-  private static int measurePiece(byte[] bytes, int start, int end) {
+  static int measurePiece(byte[] bytes, int start, int end) {
     if (start + ENTRY_BYTES > end) {
       return end - start;
     }
@@ -162,15 +160,25 @@ public final class SourceDictionary {
     return (int) (highBits * 0x0002040810204081L >>> (Long.SIZE - Byte.SIZE));
   }
 
+  /** Takes the most frequent pieces, except those whose slot in the compressor is taken. */
   private static SourceDictionary selectPieces(
       ByteStringTable pieces, int[] counts, int sampleBytes) {
     int[] ids = IntStream.range(0, pieces.getCount()).filter(id -> counts[id] > 1).toArray();
     IntArrays.stableSort(ids, (first, second) -> Integer.compare(counts[second], counts[first]));
-    int pieceCount = Math.min(ids.length, MAX_CODE_COUNT - FIRST_PIECE_CODE);
-    SourceDictionary dictionary = new SourceDictionary(pieceCount, sampleBytes);
-    BytesRef piece = new BytesRef();
-    for (int i = 0; i < pieceCount; i++) {
-      dictionary.setPiece(FIRST_PIECE_CODE + i, pieces.get(ids[i], piece));
+    BitSet takenSlots = new BitSet(SourceCompressor.SLOT_COUNT);
+    List<BytesRef> selected = new ArrayList<>();
+    for (int i = 0; i < ids.length && selected.size() < MAX_CODE_COUNT - FIRST_PIECE_CODE; i++) {
+      BytesRef piece = pieces.get(ids[i], new BytesRef());
+      long[] entry = createEntry(piece);
+      int slot = SourceCompressor.computeSlot(entry[0], entry[1]);
+      if (!takenSlots.get(slot)) {
+        takenSlots.set(slot);
+        selected.add(piece);
+      }
+    }
+    SourceDictionary dictionary = new SourceDictionary(selected.size(), sampleBytes);
+    for (int i = 0; i < selected.size(); i++) {
+      dictionary.setPiece(FIRST_PIECE_CODE + i, selected.get(i));
     }
     return dictionary;
   }
@@ -187,10 +195,13 @@ public final class SourceDictionary {
   }
 
   private void setPiece(int code, BytesRef piece) {
+    System.arraycopy(createEntry(piece), 0, entries, 2 * code, 2);
+  }
+
+  private static long[] createEntry(BytesRef piece) {
     byte[] entry = new byte[ENTRY_BYTES];
     System.arraycopy(piece.bytes, piece.offset, entry, 0, piece.length);
     entry[MAX_PIECE_LENGTH] = (byte) piece.length;
-    entries[2 * code] = (long) VH_LE_LONG.get(entry, 0);
-    entries[2 * code + 1] = (long) VH_LE_LONG.get(entry, Long.BYTES);
+    return new long[] {(long) VH_LE_LONG.get(entry, 0), (long) VH_LE_LONG.get(entry, Long.BYTES)};
   }
 }
