@@ -38,8 +38,8 @@ public interface ShardEngine extends AutoCloseable {
   EngineSnapshot createSnapshot();
 
   /**
-   * Continues to verify the files, and repeats a flush or merge that failed. Called about once a
-   * second.
+   * Continues to verify the files, and starts the flushes and merges that time has made due. Called
+   * about once a second.
    *
    * @param nowNanos the value of {@link System#nanoTime}
    * @throws java.io.UncheckedIOException if a file was found to be damaged

@@ -104,7 +104,7 @@ public final class BacklogBenchCommand implements Callable<Integer> {
   private List<Histogram> measureDesign(Design design) throws IOException {
     ListingGenerator listings = new ListingGenerator(seed, listingCount);
     SearchGenerator searches = new SearchGenerator(listings, seed);
-    EngineSettings settings = EngineSettings.createDefault().withBufferLimitBytes(Long.MAX_VALUE);
+    EngineSettings settings = EmbeddedShard.SETTINGS.withBufferLimitBytes(Long.MAX_VALUE);
     List<Histogram> steps = new ArrayList<>();
     try (EmbeddedShard shard =
         EmbeddedShard.openLoaded(

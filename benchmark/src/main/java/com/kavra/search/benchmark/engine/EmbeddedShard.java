@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.PrimitiveIterator;
@@ -49,6 +50,10 @@ final class EmbeddedShard implements AutoCloseable {
 
   /** The writes in a log entry of a shard that takes 50,000 a second. */
   private static final int ENTRY_WRITE_COUNT = 256;
+
+  /** The defaults, except that no chunk's size depends on the clock. */
+  static final EngineSettings SETTINGS =
+      EngineSettings.createDefault().withMinChunkAge(Duration.ZERO);
 
   private static final PartitionId PARTITION = new PartitionId(0, 0);
 
@@ -77,8 +82,7 @@ final class EmbeddedShard implements AutoCloseable {
     Path checkpoint =
         directory.resolve("listings-" + listings.getListingCount() + "-seed-" + listings.getSeed());
     if (!Files.exists(checkpoint)) {
-      try (EmbeddedShard shard =
-          new EmbeddedShard(directory, null, EngineSettings.createDefault())) {
+      try (EmbeddedShard shard = new EmbeddedShard(directory, null, SETTINGS)) {
         shard.loadListings(listings, 0, listings.getListingCount());
         Files.move(shard.writeCheckpoint(), checkpoint);
       }

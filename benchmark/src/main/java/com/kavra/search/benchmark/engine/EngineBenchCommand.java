@@ -8,7 +8,6 @@ import com.kavra.search.benchmark.workload.UpdateMix;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.cache.SearchCache;
-import com.kavra.search.engine.storage.EngineSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -72,7 +71,7 @@ public final class EngineBenchCommand implements Callable<Integer> {
     SearchGenerator searches = new SearchGenerator(listings, seed);
     UpdateGenerator updates = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, seed);
     try (EmbeddedShard shard =
-        EmbeddedShard.openLoaded(directory, listings, EngineSettings.createDefault())) {
+        EmbeddedShard.openLoaded(directory, listings, EmbeddedShard.SETTINGS)) {
       EngineSnapshot snapshot = shard.createSnapshot();
       EmbeddedSearcher searcher = new EmbeddedSearcher(snapshot);
       for (int round = 1; round <= roundCount; round++) {

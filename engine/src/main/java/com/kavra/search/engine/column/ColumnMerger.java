@@ -36,7 +36,7 @@ public final class ColumnMerger {
 
   /** Returns the columns of {@code documentCount} documents, of which the first have values. */
   public LeafColumns mergeColumns(int documentCount, int liveDocumentLimit) {
-    LeafColumns columns = new LeafColumns(undoLog, documentCount);
+    LeafColumns columns = new LeafColumns(undoLog, documentCount, liveDocumentLimit);
     int ordinalLimit = 0;
     for (Input input : inputs) {
       ordinalLimit = Math.max(ordinalLimit, input.columns.getOrdinalLimit());

@@ -26,16 +26,20 @@ public final class LeafColumns {
 
   private volatile @Nullable MutableColumn[] columnsByOrdinal = new MutableColumn[0];
 
+  /** No document below this number was ever a tombstone, which spares a lookup of its bit. */
+  private int firstTombstone;
+
   private int liveCount;
   private int tombstoneCount;
 
   /** Creates empty columns that grow as documents are added. */
   public LeafColumns(UndoLog undoLog) {
-    this(undoLog, 0);
+    this(undoLog, 0, 0);
   }
 
-  /** Creates empty columns with room for the revisions of {@code documentCount} documents. */
-  LeafColumns(UndoLog undoLog, int documentCount) {
+  /** Creates empty columns for a segment, whose tombstones start at {@code liveDocumentLimit}. */
+  LeafColumns(UndoLog undoLog, int documentCount, int liveDocumentLimit) {
+    firstTombstone = liveDocumentLimit;
     this.undoLog = undoLog;
 
     liveDocuments = new VersionedBits(undoLog);
@@ -48,14 +52,18 @@ public final class LeafColumns {
     if (liveDocuments.contains(document, version)) {
       return DocumentStatus.LIVE;
     }
-    return tombstones.contains(document, version) ? DocumentStatus.TOMBSTONE : DocumentStatus.DEAD;
+    return document >= firstTombstone && tombstones.contains(document, version)
+        ? DocumentStatus.TOMBSTONE
+        : DocumentStatus.DEAD;
   }
 
   /** Changes the status of a document in a leaf that snapshots may read. */
   public void setStatus(int document, DocumentStatus status) {
     updateCounts(document, status);
     liveDocuments.set(document, status == DocumentStatus.LIVE);
-    tombstones.set(document, status == DocumentStatus.TOMBSTONE);
+    if (document >= firstTombstone) {
+      tombstones.set(document, status == DocumentStatus.TOMBSTONE);
+    }
   }
 
   public long getDocumentVersion(int document, long version) {
@@ -89,7 +97,7 @@ public final class LeafColumns {
 
   /** Loads what every write reads into the processor's cache. The result has no meaning. */
   public long touchRevision(int document) {
-    return revisions.touch(document * 2);
+    return revisions.touch(document * 2) + liveDocuments.touch(document);
   }
 
   /** Loads what splicing reads first into the processor's cache. The result has no meaning. */
@@ -184,12 +192,14 @@ public final class LeafColumns {
     output.writeZInt(END_OF_COLUMNS);
   }
 
-  /** Inverts {@link #writeTo}. */
+  /** Inverts {@link #writeTo}. The result takes no new document. */
   public static LeafColumns readFrom(DataInput input, UndoLog undoLog) throws IOException {
     int documentCount = input.readVInt();
     LeafColumns columns = new LeafColumns(undoLog);
     columns.liveCount = columns.liveDocuments.readFrom(input, documentCount);
     columns.tombstoneCount = columns.tombstones.readFrom(input, documentCount);
+    int firstTombstone = columns.tombstones.findNext(0, documentCount);
+    columns.firstTombstone = firstTombstone < 0 ? documentCount : firstTombstone;
     VersionedArrayCodec.read(input, columns.revisions);
     for (int ordinal = input.readZInt(); ordinal != END_OF_COLUMNS; ordinal = input.readZInt()) {
       columns.addColumn(ordinal, MutableColumn.readFrom(input, undoLog, documentCount));

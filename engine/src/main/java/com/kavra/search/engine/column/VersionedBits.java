@@ -33,6 +33,11 @@ public final class VersionedBits {
     return count;
   }
 
+  /** Loads a document's bit into the processor's cache. The result has no meaning. */
+  long touch(int document) {
+    return words.get(document >>> 6);
+  }
+
   /** Returns the first member at or after {@code document} and below {@code limit}, else -1. */
   public int findNext(int document, int limit) {
     for (int next = document; next < limit; next = (next | 63) + 1) {

@@ -4,6 +4,7 @@ import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.buffer.DocumentTokens;
 import com.kavra.search.engine.source.SourceRecords;
+import com.kavra.search.engine.storage.PreparedDocument.OverflowField;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.document.ParsedDocument;
@@ -11,6 +12,8 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,7 +56,8 @@ final class DocumentPreparer {
     List<FieldValue> values = new ArrayList<>(parsed.values());
     values.sort(BY_FIELD);
     DocumentTokens tokens = new DocumentTokens(estimateTokenCount(values));
-    List<List<FieldValue>> columnValues = new ArrayList<>();
+    LongList flatValues = new LongArrayList();
+    List<OverflowField> overflowFields = new ArrayList<>();
     List<FieldValue> splicedValues = new ArrayList<>();
     for (int start = 0, end; start < values.size(); start = end) {
       FieldMapping field = values.get(start).field();
@@ -64,16 +68,25 @@ final class DocumentPreparer {
       List<FieldValue> fieldValues = values.subList(start, end);
       if (!field.type().isNumeric()) {
         addTokens(field, fieldValues, tokens);
-        continue;
-      }
-      columnValues.add(fieldValues);
-      if (PreparedDocument.isFlat(fieldValues) && field.parentName() == null) {
-        splicedValues.add(fieldValues.getFirst());
+      } else if (fieldValues.size() > 1 || !values.get(start).hasPlainPath()) {
+        // A patch would not replace exactly one of these values.
+        overflowFields.add(
+            new OverflowField(
+                field.ordinal(), fieldValues.stream().mapToLong(FieldValue::number).toArray()));
+      } else {
+        flatValues.add(field.ordinal());
+        flatValues.add(values.get(start).number());
+        if (field.parentName() == null) {
+          splicedValues.add(values.get(start));
+        }
       }
     }
     splicedValues.sort(BY_OFFSET);
     return new PreparedDocument(
-        SourceRecords.encode(parsed.source(), splicedValues), columnValues, tokens);
+        SourceRecords.encode(parsed.source(), splicedValues),
+        flatValues.toLongArray(),
+        List.copyOf(overflowFields),
+        tokens);
   }
 
   private void addTokens(FieldMapping field, List<FieldValue> values, DocumentTokens tokens) {

@@ -3,12 +3,14 @@ package com.kavra.search.engine.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.engine.buffer.BufferChunk;
+import java.time.Duration;
 
 /**
  * The limits of a node's engines. None of them changes a result.
  *
  * @param chunkDocumentCount the documents at which a buffer chunk is frozen, to be flushed
  * @param chunkBytes the heap bytes at which a buffer chunk is frozen
+ * @param minChunkAge a younger chunk may grow to several times those limits
  * @param bufferLimitBytes the heap that frozen chunks may hold, over all engines of the node,
  *     before writes that need the buffer are refused
  * @param maxTailTokenCount the unindexed tokens of one field that a search may have to scan
@@ -18,6 +20,7 @@ import com.kavra.search.engine.buffer.BufferChunk;
 public record EngineSettings(
     int chunkDocumentCount,
     long chunkBytes,
+    Duration minChunkAge,
     long bufferLimitBytes,
     int maxTailTokenCount,
     int mergeFactor,
@@ -37,7 +40,8 @@ public record EngineSettings(
   public static EngineSettings createDefault() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     long chunkBytes = Math.clamp(heapBytes / 24, 2 * MEBIBYTE, 96 * MEBIBYTE);
-    return new EngineSettings(32_768, chunkBytes, heapBytes / 3, 512, 4, 1_000_000);
+    return new EngineSettings(
+        32_768, chunkBytes, Duration.ofSeconds(3), heapBytes / 3, 512, 4, 1_000_000);
   }
 
   /**
@@ -49,6 +53,7 @@ public record EngineSettings(
     return new EngineSettings(
         chunkDocumentCount,
         chunkBytes,
+        minChunkAge,
         bufferLimitBytes,
         BufferChunk.UNLIMITED_TAIL,
         mergeFactor,
@@ -60,10 +65,22 @@ public record EngineSettings(
     return Math.ceilDiv(chunkDocumentCount, 2);
   }
 
+  public EngineSettings withMinChunkAge(Duration age) {
+    return new EngineSettings(
+        chunkDocumentCount,
+        chunkBytes,
+        age,
+        bufferLimitBytes,
+        maxTailTokenCount,
+        mergeFactor,
+        dedicatedDocumentCount);
+  }
+
   public EngineSettings withBufferLimitBytes(long limitBytes) {
     return new EngineSettings(
         chunkDocumentCount,
         chunkBytes,
+        minChunkAge,
         limitBytes,
         maxTailTokenCount,
         mergeFactor,

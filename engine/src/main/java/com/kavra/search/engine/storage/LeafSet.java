@@ -19,7 +19,7 @@ final class LeafSet {
   /** Adding up a chunk's memory visits every field, so it is done once per this many bytes. */
   private static final int MEMORY_CHECK_INTERVAL_BYTES = 16 << 10;
 
-  private static final int BACKLOG_SCALE = 4;
+  private static final int MAX_CHUNK_SCALE = 4;
 
   private static final Comparator<OpenLeaf> ORDER =
       Comparator.comparingInt(
@@ -32,6 +32,7 @@ final class LeafSet {
   private long uncheckedBytes;
   private long growingBytes;
   private long frozenBytes;
+  private long growingSinceNanos;
 
   LeafSet(EngineContext context) {
     this.context = context;
@@ -70,6 +71,7 @@ final class LeafSet {
               context.backgroundExecutor());
       leaves.add(growingLeaf);
       growingBytes = 0;
+      growingSinceNanos = System.nanoTime();
     }
     return growingLeaf;
   }
@@ -87,20 +89,17 @@ final class LeafSet {
   }
 
   /**
-   * Freezes the growing chunk if it is full, and returns whether it did. While another chunk waits
-   * for its flush the limits are higher: larger chunks are cheaper to flush and merge for each
-   * document, and a search pays for every chunk of a backlog.
+   * Freezes the growing chunk if it is full, and returns whether it did. While documents arrive
+   * fast, or another chunk waits for its flush, the limits are higher: larger chunks are cheaper to
+   * flush and merge for each document, and a search pays for every chunk of a backlog.
    */
   boolean freezeIfFull() {
     if (growingLeaf == null) {
       return false;
     }
     BufferChunk chunk = (BufferChunk) growingLeaf.getContent();
-    EngineSettings settings = context.settings();
-    int scale = hasFrozenChunk() ? BACKLOG_SCALE : 1;
-    int documentLimit =
-        Math.min(scale * settings.chunkDocumentCount(), BufferChunk.MAX_DOCUMENT_COUNT);
-    if (chunk.getDocumentCount() < documentLimit && growingBytes < scale * settings.chunkBytes()) {
+    if (!isFull(chunk, 1)
+        || ((hasFrozenChunk() || isChunkYoung()) && !isFull(chunk, MAX_CHUNK_SCALE))) {
       return false;
     }
     context.tokenQueue().finishTasks();
@@ -109,6 +108,18 @@ final class LeafSet {
     growingLeaf = null;
     updateFrozenBytes();
     return true;
+  }
+
+  private boolean isFull(BufferChunk chunk, int scale) {
+    EngineSettings settings = context.settings();
+    int documentLimit =
+        Math.min(scale * settings.chunkDocumentCount(), BufferChunk.MAX_DOCUMENT_COUNT);
+    return chunk.getDocumentCount() >= documentLimit
+        || growingBytes >= scale * settings.chunkBytes();
+  }
+
+  private boolean isChunkYoung() {
+    return System.nanoTime() - growingSinceNanos < context.settings().minChunkAge().toNanos();
   }
 
   private boolean hasFrozenChunk() {
@@ -120,7 +131,7 @@ final class LeafSet {
    * among them, because the shard may get no further write.
    */
   long getBacklogBytes() {
-    return growingLeaf == null || !hasFrozenChunk()
+    return growingLeaf == null
         ? frozenBytes
         : frozenBytes + Math.max(0, growingBytes - context.settings().chunkBytes());
   }

@@ -133,7 +133,7 @@ final class LuceneShardEngine implements ShardEngine {
   public void runPeriodicChecks(long nowNanos) {
     verifier.checkUndamaged();
     verifier.startDueVerification(nowNanos);
-    mergeScheduler.retryFailedTasks();
+    onLayoutChange();
   }
 
   @Override

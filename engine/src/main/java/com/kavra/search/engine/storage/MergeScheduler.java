@@ -73,13 +73,6 @@ final class MergeScheduler {
     }
   }
 
-  /** Starts the task that failed again, if its delay has passed. */
-  void retryFailedTasks() {
-    if (isRetryPending) {
-      startDueTasks();
-    }
-  }
-
   /** Returns the dictionary of the largest segment, so that merges copy records undecoded. */
   @Nullable SourceDictionary findSharedDictionary() {
     List<OpenLeaf> current = leaves.getLeaves();

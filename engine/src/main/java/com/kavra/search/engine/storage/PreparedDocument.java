@@ -2,33 +2,32 @@ package com.kavra.search.engine.storage;
 
 import com.kavra.search.engine.buffer.DocumentTokens;
 import com.kavra.search.engine.column.LeafColumns;
-import com.kavra.search.engine.column.MutableColumn;
-import com.kavra.search.model.document.FieldValue;
 import java.util.List;
 
 /**
  * A valid document in the form that a buffer chunk stores. Adding it cannot fail, so a document is
- * never half added.
+ * never half added. It has few objects, since each is a cache miss for the thread that receives it.
  *
- * @param columnValues the values of each numeric, date or boolean field that the document has
+ * @param flatValues pairs of a field's ordinal and its only value, which a patch can replace in
+ *     place
  */
 record PreparedDocument(
-    byte[] sourceRecord, List<List<FieldValue>> columnValues, DocumentTokens tokens) {
+    byte[] sourceRecord,
+    long[] flatValues,
+    List<OverflowField> overflowFields,
+    DocumentTokens tokens) {
 
-  /** A value is flat, and so updatable in place, only if a patch would replace exactly it. */
-  static boolean isFlat(List<FieldValue> fieldValues) {
-    return fieldValues.size() == 1 && fieldValues.getFirst().hasPlainPath();
-  }
+  /** The values of a numeric, date or boolean field that cannot be updated in place. */
+  record OverflowField(int ordinal, long[] values) {}
 
   void addColumnValues(LeafColumns columns, int document) {
-    for (List<FieldValue> values : columnValues) {
-      MutableColumn column = columns.getOrCreateColumn(values.getFirst().field().ordinal());
-      if (isFlat(values)) {
-        column.addFlatValue(document, values.getFirst().number());
-      } else {
-        long[] numbers = values.stream().mapToLong(FieldValue::number).toArray();
-        column.addOverflowValues(document, numbers, numbers.length);
-      }
+    for (int i = 0; i < flatValues.length; i += 2) {
+      columns.getOrCreateColumn((int) flatValues[i]).addFlatValue(document, flatValues[i + 1]);
+    }
+    for (OverflowField field : overflowFields) {
+      columns
+          .getOrCreateColumn(field.ordinal)
+          .addOverflowValues(document, field.values, field.values.length);
     }
   }
 }

@@ -63,7 +63,7 @@ record WritePreparer(List<OpenLeaf> leaves, long version, DocumentPreparer docum
       touchCandidates(leaf, candidates);
       pendingCount = 0;
       for (int i = 0; i < candidates.length; i++) {
-        if (candidates[i] == LeafContent.NOT_FOUND || !tryLocate(pending[i], leaf)) {
+        if (candidates[i] == LeafContent.NOT_FOUND || !tryLocate(pending[i], leaf, candidates[i])) {
           pending[pendingCount] = pending[i];
           idHashes[pendingCount++] = idHashes[i];
         }
@@ -82,8 +82,14 @@ record WritePreparer(List<OpenLeaf> leaves, long version, DocumentPreparer docum
     Prefetch.consume(sum);
   }
 
-  private static boolean tryLocate(PreparedWrite write, OpenLeaf leaf) {
-    CurrentDocument found = leaf.findCurrent(write.key, _ -> true);
+  private static boolean tryLocate(PreparedWrite write, OpenLeaf leaf, int candidate) {
+    boolean isCandidateRight =
+        leaf.getColumns().getLiveDocuments().contains(candidate, LATEST)
+            && Arrays.equals(leaf.getContent().getId(candidate), write.key.id());
+    CurrentDocument found =
+        isCandidateRight
+            ? new CurrentDocument(leaf, candidate)
+            : leaf.findCurrent(write.key, _ -> true);
     if (found != null) {
       write.located = found;
       write.locatedPartitionOrdinal = found.getPartitionOrdinal();

@@ -15,6 +15,7 @@ import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -49,7 +50,8 @@ class ConcurrentSearchTest {
     SplittableRandom random = new SplittableRandom(1);
     try (EngineHarness harness =
             new EngineHarness(
-                directory, new EngineSettings(3_000, 1 << 26, 1 << 30, 64, 3, 1_000_000));
+                directory,
+                new EngineSettings(3_000, 1 << 26, Duration.ZERO, 1 << 30, 64, 3, 1_000_000));
         ExecutorService executor = Executors.newFixedThreadPool(READER_COUNT)) {
       harness.setSchema(RandomDocuments.SCHEMA);
       publishWrites(harness, random, ID_COUNT, 1);

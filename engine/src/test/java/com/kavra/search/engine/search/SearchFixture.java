@@ -20,6 +20,7 @@ import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** An engine with a few documents, and searches of it given as JSON. */
@@ -49,7 +50,8 @@ final class SearchFixture implements AutoCloseable {
                 .getAnalysis());
     harness =
         new EngineHarness(
-            directory, new EngineSettings(16_384, 1 << 26, 1 << 30, 64, 2, 1_000_000));
+            directory,
+            new EngineSettings(16_384, 1 << 26, Duration.ZERO, 1 << 30, 64, 2, 1_000_000));
     harness.setSchema(schema);
   }
 

@@ -26,6 +26,7 @@ import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,7 +99,7 @@ class SearchPropertyTest {
     searcher = new LeafSearcher(cache);
     RandomRequests requests = new RandomRequests(random, idCount);
     EngineSettings settings =
-        new EngineSettings(chunkDocumentCount, 1 << 26, 1 << 30, 64, 3, 1_000_000);
+        new EngineSettings(chunkDocumentCount, 1 << 26, Duration.ZERO, 1 << 30, 64, 3, 1_000_000);
     try (EngineHarness harness = new EngineHarness(directory, settings)) {
       harness.setSchema(RandomDocuments.SCHEMA);
       for (int round = 0; round < 6; round++) {

@@ -18,6 +18,7 @@ import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.MappingParser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -55,7 +56,8 @@ public final class EngineHarness implements AutoCloseable {
 
   /** Returns settings that flush every {@code chunkDocumentCount} documents. */
   static EngineSettings createSettings(int chunkDocumentCount) {
-    return new EngineSettings(chunkDocumentCount, 1 << 24, 1 << 28, 16, 3, 1_000_000);
+    return new EngineSettings(
+        chunkDocumentCount, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 1_000_000);
   }
 
   public static IndexSchema parseSchema(String mappingJson) {

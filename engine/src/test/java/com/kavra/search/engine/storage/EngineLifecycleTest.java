@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
@@ -71,7 +72,7 @@ final class EngineLifecycleTest {
 
   @Test
   void largePartitionIsExportedByHardLink() throws IOException {
-    EngineSettings settings = new EngineSettings(50, 1 << 24, 1 << 28, 16, 3, 300);
+    EngineSettings settings = new EngineSettings(50, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 300);
     try (EngineHarness harness = new EngineHarness(directory, settings)) {
       for (int batch = 0; batch < 8; batch++) {
         indexDocuments(harness, LARGE, batch * 45, 45);

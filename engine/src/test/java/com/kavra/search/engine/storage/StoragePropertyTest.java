@@ -14,6 +14,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,7 +55,13 @@ final class StoragePropertyTest {
     random = new SplittableRandom(seed);
     EngineSettings settings =
         new EngineSettings(
-            random.nextInt(5, 80), 1 << 24, 1 << 28, random.nextInt(64), random.nextInt(2, 5), 50);
+            random.nextInt(5, 80),
+            1 << 24,
+            Duration.ZERO,
+            1 << 28,
+            random.nextInt(64),
+            random.nextInt(2, 5),
+            50);
     harness = new EngineHarness(directory, settings);
     for (int step = 0; step < STEP_COUNT; step++) {
       runStep();

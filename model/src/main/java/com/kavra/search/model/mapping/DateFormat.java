@@ -51,6 +51,9 @@ public final class DateFormat {
   private static final Map<String, DateFormat> CACHE =
       CacheBuilder.newBuilder().maximumSize(256).<String, DateFormat>build().asMap();
 
+  /** The format of {@link #DEFAULT_PATTERN}, which needs no lookup. */
+  static final DateFormat DEFAULT = new DateFormat(DEFAULT_PATTERN);
+
   private final String pattern;
   private final List<Alternative> alternatives;
 

@@ -43,7 +43,7 @@ public record FieldMapping(
   }
 
   public DateFormat getDateFormat() {
-    return DateFormat.forPattern(requireNonNullElse(options.format(), DateFormat.DEFAULT_PATTERN));
+    return options.format() == null ? DateFormat.DEFAULT : DateFormat.forPattern(options.format());
   }
 
   /**
