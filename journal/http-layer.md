@@ -76,6 +76,16 @@ runs on it, about 30% `writev` and `epoll_wait`, 14% rendering and 8% parsing. A
 request wakes the thread and finds its caches cold, so the costs are several times those above. Rendering
 hits by concatenation could gain at most 2% of the node's CPU, and was not tried.
 
+## Rendering a read where it completes
+
+At 25,000 searches a second, rendering was 4% of a node's CPU, and a quarter of that was charged to
+formatting a float: really the first load of a hit that another core had just written. A read is now
+rendered by the thread that completes it, usually the search worker. Writes still are not.
+
+One cluster switched between the two at random, every 100 or 400 ms. CPU a search in µs, on the
+event loop and then on the worker: 402 and 390, and 444 and 428, in the main job; 624 and 597, 551
+and 518, 207 and 196, and 301 and 310 with searches alone in a closed loop.
+
 ## Limits on bytes do not bound the heap
 
 The first limits were on body size (1/16 of the heap) and on bytes in flight. Sending the most wasteful

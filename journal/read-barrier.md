@@ -74,3 +74,19 @@ two majorities. It stays out of barriers until it has applied a read index. Two 
 simulation: a new leader handed out the index of its first entry before that was committed, so a replica could
 wait for an entry that was later overwritten; and a replica whose checkpoint covered the whole log became
 "recovered" without ever publishing a snapshot.
+
+## Spacing that follows the queue
+
+The fixed 1 ms had been chosen under open-loop load. A client that waits for each answer showed its price: with 8 connections a node, workers idled while searches waited for the next round.
+
+The variants ran in one cluster (2M listings, 12 cores), which switched between them at random every 100 ms, because the machine's speed drifted by half within a minute. Each cell is the median of 30 to 110 such periods, so differences under 5% are noise.
+
+| Interval | Closed loop, searches/s at 2 / 8 / 48 connections a node | Main job at 24,000/s: µs of CPU, mean ms |
+|---|---|---|
+| 1 ms | 6,580 / 10,680 / 34,370 | 444, 10.3 |
+| None | 6,750 / 15,745 / 30,015 | 432, 10.0 |
+| 3 ms | 6,090 / 7,525 / 28,470 | 423, 8.4 |
+| The queue delay, from 0.25 to 4 ms | 6,430 / 13,070 / 31,175 | 422, 6.2 |
+| Twice the queue delay, from 0.5 to 4 ms | 6,550 / 11,690 / 30,510 | 420, 6.6 |
+
+Spacing saves CPU only where CPU is scarce, and then a search waits in the queue anyway. So the interval is now twice the queue delay, at most 3 ms. Its floor is an eighth of the median answer time, 0.125 ms on loopback, because 16 open rounds would otherwise be used up within one slow round trip. The expected gain on the main job was 4%; what was measured is within the noise. The gain is for clients with few connections, and 1 ms may still be better at 48.

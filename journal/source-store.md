@@ -40,3 +40,19 @@ A record starts with the offset and length of each column value in its JSON. A c
 ## A bug that the profile found
 
 Training grew its array of counts with fastutil's `size(n)`, which allocates exactly n elements. That made it quadratic: 11% of all flush and merge time in a run of 2M listings, from a single call.
+
+## Reused buffers and a prefetch pass
+
+In the main job, fetch was 11% of a node's CPU. A hit allocated three arrays of about its own size: the compressed bytes, the record and the result. The guess was that allocation dominated. A standalone loop tested that: pages of 22 records, with 4,000 random loads between pages to evict the dictionary, and the variants in turn in one process. The figures are µs a page in five rounds.
+
+| Decoder | Rounds |
+|---|---|
+| Three arrays | 50, 72, 56, 74, 64 |
+| Two reused buffers, and the table as `long[]` | 0.65 to 0.78 of the first row, in another run |
+| The same, after a loop that only loads each code's entry (chosen) | 35, 38, 26, 40, 33 |
+| A first pass that computes every output offset | 36, 41, 25, 43, 34 |
+| The chosen one, after streaming the whole table | 38, 44, 29, 47, 38 |
+| The chosen one, two codes an iteration | 43, 45, 28, 47, 38 |
+| No decoding: a copy of the same length | 12, 13, 9, 13, 11 |
+
+So allocation was a third of the cost. The rest is the dictionary's cache misses, which the long decoding loop overlaps badly. In the engine the gain is smaller: `kavra bench engine --listings 400000`, old and new at the same time, fetched in 23.5, 22.6, 24.5 and 26.3 µs before and 19.8, 19.5, 19.6 and 20.0 after.

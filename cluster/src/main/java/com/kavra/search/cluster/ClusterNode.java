@@ -61,6 +61,7 @@ public final class ClusterNode {
             resources.logFactory(),
             timerExecutor,
             resources.fileExecutor(),
+            resources.scheduler()::estimateQueueDelayNanos,
             settings.replication());
 
     LocalClusterMap localMap =

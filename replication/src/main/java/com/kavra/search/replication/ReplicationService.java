@@ -7,6 +7,7 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** A node's entry point to replicated groups and file copies. Thread-safe. */
 public final class ReplicationService {
@@ -18,17 +19,26 @@ public final class ReplicationService {
    *
    * @param timerExecutor starts read barrier rounds under load, so it must run no long task
    * @param fileExecutor runs blocking file operations
+   * @param readQueueDelayNanos how long a read that passes its barrier now would wait for a worker
    */
   public ReplicationService(
       Transport transport,
       LogFactory logFactory,
       SerialExecutor timerExecutor,
       Executor fileExecutor,
+      LongSupplier readQueueDelayNanos,
       ReplicationSettings settings) {
     fileTransfer =
         new FileTransfer(transport, timerExecutor, fileExecutor, settings.fileCopyBytesPerSecond());
     groupHost =
-        new GroupHost(transport, logFactory, timerExecutor, fileExecutor, fileTransfer, settings);
+        new GroupHost(
+            transport,
+            logFactory,
+            timerExecutor,
+            fileExecutor,
+            fileTransfer,
+            readQueueDelayNanos,
+            settings);
   }
 
   /**

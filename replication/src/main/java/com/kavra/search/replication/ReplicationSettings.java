@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param checkpointLogEntries or when this many entries do
  * @param retainedLogBytes about this much log is kept before a checkpoint, so that a follower that
  *     is slightly behind needs no checkpoint copy
- * @param readBarrierInterval under load, the shortest time between two barrier rounds of a node
+ * @param readBarrierInterval the time between two barrier rounds of a saturated node
  * @param fileCopyBytesPerSecond the limit on all file downloads of a node together
  */
 public record ReplicationSettings(
@@ -26,7 +26,7 @@ public record ReplicationSettings(
           200_000,
           32L << 20,
           ReadBarrierMode.LEADERLESS,
-          Duration.ofMillis(1),
+          Duration.ofMillis(3),
           200L << 20);
 
   /** How a replica learns that it is up to date. */

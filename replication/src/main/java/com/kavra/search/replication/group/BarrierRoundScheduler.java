@@ -11,11 +11,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Starts the read barrier rounds of all groups of a node, and sends one message to each peer for
- * them. A lightly loaded barrier starts its round at once, on the reader's thread. Under load,
- * rounds are spaced out, so that their cost is fixed instead of proportional to the search rate.
+ * them. A lightly loaded barrier starts its round at once, on the reader's thread. While the node
+ * has a queue of reads, rounds are spaced by about its delay: that leaves no worker idle, and more
+ * reads share a round when CPU is scarce. See journal/read-barrier.md.
  *
  * <p>Thread-safe. Barriers are called, and messages sent, outside the lock.
  */
@@ -24,13 +26,18 @@ final class BarrierRoundScheduler {
   private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final int HEDGE_MULTIPLE_OF_MEDIAN = 4;
   private static final int HEDGE_STEP_DIVISOR = 32;
+  private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
+
+  /** Keeps the open rounds of a barrier below their limit when the network is slow. */
+  private static final int MAX_ROUNDS_PER_ANSWER_TIME = 8;
 
   /** A request for one peer's applied index, on behalf of one round. */
   record Question(LeaderlessBarrier barrier, BarrierRound round, NodeId peer) {}
 
   private final Transport transport;
   private final SerialExecutor timerExecutor;
-  private final long roundIntervalNanos;
+  private final LongSupplier readQueueDelayNanos;
+  private final long maxIntervalNanos;
 
   // Guarded by this.
   private List<LeaderlessBarrier> waitingBarriers = new ArrayList<>();
@@ -42,11 +49,16 @@ final class BarrierRoundScheduler {
   /** Also the interval between checks. Racing updates may be lost, which only slows adaptation. */
   private volatile long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS;
 
-  BarrierRoundScheduler(Transport transport, SerialExecutor timerExecutor, Duration roundInterval) {
+  BarrierRoundScheduler(
+      Transport transport,
+      SerialExecutor timerExecutor,
+      LongSupplier readQueueDelayNanos,
+      Duration maxInterval) {
     this.transport = transport;
     this.timerExecutor = timerExecutor;
-    this.roundIntervalNanos = roundInterval.toNanos();
-    this.lastStartNanos = timerExecutor.getMonotonicNanos() - roundIntervalNanos;
+    this.readQueueDelayNanos = readQueueDelayNanos;
+    this.maxIntervalNanos = maxInterval.toNanos();
+    this.lastStartNanos = timerExecutor.getMonotonicNanos() - maxIntervalNanos;
   }
 
   /** Calls {@link LeaderlessBarrier#startRound}, now or within the round interval. */
@@ -56,7 +68,7 @@ final class BarrierRoundScheduler {
       if (isStartScheduled) {
         return;
       }
-      long delayNanos = lastStartNanos + roundIntervalNanos - timerExecutor.getMonotonicNanos();
+      long delayNanos = lastStartNanos + computeIntervalNanos() - timerExecutor.getMonotonicNanos();
       if (isUnderLoad && delayNanos > 0) {
         isStartScheduled = true;
         timerExecutor.schedule(Duration.ofNanos(delayNanos), this::startRounds);
@@ -64,6 +76,14 @@ final class BarrierRoundScheduler {
       }
     }
     startRounds();
+  }
+
+  private long computeIntervalNanos() {
+    long intervalNanos =
+        Math.max(
+            INTERVAL_MULTIPLE_OF_QUEUE_DELAY * readQueueDelayNanos.getAsLong(),
+            hedgeDelayNanos / (HEDGE_MULTIPLE_OF_MEDIAN * MAX_ROUNDS_PER_ANSWER_TIME));
+    return Math.min(intervalNanos, maxIntervalNanos);
   }
 
   private void startRounds() {

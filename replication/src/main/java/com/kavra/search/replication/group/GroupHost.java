@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** Holds a node's open replicas, and routes their peers' messages to them. Thread-safe. */
 public final class GroupHost {
@@ -32,6 +33,7 @@ public final class GroupHost {
       SerialExecutor timerExecutor,
       Executor fileExecutor,
       FileTransfer fileTransfer,
+      LongSupplier readQueueDelayNanos,
       ReplicationSettings settings) {
     this.transport = transport;
     this.logFactory = logFactory;
@@ -39,7 +41,8 @@ public final class GroupHost {
     this.fileTransfer = fileTransfer;
     this.settings = settings;
     this.roundScheduler =
-        new BarrierRoundScheduler(transport, timerExecutor, settings.readBarrierInterval());
+        new BarrierRoundScheduler(
+            transport, timerExecutor, readQueueDelayNanos, settings.readBarrierInterval());
     registerHandlers();
   }
 

@@ -16,11 +16,14 @@ import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scripted scenarios on three founders and a spare node. Node 0 leads at first. */
 final class GroupReplicaTest {
@@ -112,8 +115,12 @@ final class GroupReplicaTest {
         .isInstanceOf(ReadBarrierException.class);
   }
 
-  @Test
-  void sharesFewRoundsBetweenManyReaders() {
+  /** Readers arrive for 100 ms. */
+  @ParameterizedTest
+  @CsvSource({"0, 200, 900", "500, 90, 120", "50000, 30, 50"})
+  void spacesRoundsByTheDelayOfTheReadQueue(
+      long queueDelayMicros, int minRoundCount, int maxRoundCount) {
+    group.readQueueDelay = Duration.of(queueDelayMicros, ChronoUnit.MICROS);
     AtomicInteger questionCount = new AtomicInteger();
     group.network.addListener(
         it -> questionCount.addAndGet(it.typeName().equals(BARRIER_MESSAGE) ? 1 : 0));
@@ -123,7 +130,7 @@ final class GroupReplicaTest {
       simulator.runFor(Duration.ofNanos(10_000));
     }
     barriers.forEach(simulator::waitFor);
-    assertThat(questionCount.get()).isBetween(1, 120);
+    assertThat(questionCount.get()).isBetween(minRoundCount, maxRoundCount);
   }
 
   @Test

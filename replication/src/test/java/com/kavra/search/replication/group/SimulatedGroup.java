@@ -25,6 +25,7 @@ final class SimulatedGroup {
   final Simulator simulator;
   final SimulatedNetwork network;
   final List<Node> nodes = new ArrayList<>();
+  Duration readQueueDelay = Duration.ZERO;
   private final List<NodeId> founders;
   private final ReplicationSettings settings;
 
@@ -66,6 +67,7 @@ final class SimulatedGroup {
                   boot.logFactory(),
                   process.createSerialExecutor(),
                   process.getFileExecutor(),
+                  () -> readQueueDelay.toNanos(),
                   settings)
               .openGroup(config, stateMachine, process.createSerialExecutor());
     }

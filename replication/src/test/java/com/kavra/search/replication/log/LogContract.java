@@ -224,6 +224,7 @@ abstract class LogContract {
             host.logFactory(),
             host.timerExecutor(),
             host.fileExecutor(),
+            () -> 0,
             SETTINGS);
     var opening = service.openGroup(config, stateMachine, host.groupExecutor());
     if (getFailure(opening) != null) {

@@ -112,6 +112,7 @@ final class ReplicationCostTest {
                   host.logFactory(),
                   host.timerExecutor(),
                   host.fileExecutor(),
+                  settings.readBarrierInterval()::toNanos,
                   settings)
               .openGroup(
                   new GroupConfig(new GroupId("cost"), groupDirectory, voters, null),

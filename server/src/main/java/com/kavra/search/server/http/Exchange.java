@@ -89,19 +89,23 @@ final class Exchange {
         (response, failure) -> finish(failure == null ? response : describe(failure), callback));
   }
 
-  /** Runs on whichever thread completed the handler, so it only hands the work over. */
+  /**
+   * Runs on whichever thread completed the handler. That thread renders a read, whose result is in
+   * its core's cache, but not a write, because one thread completes all of those.
+   */
   private void finish(RestResponse response, Consumer<FullHttpResponse> callback) {
-    if (!response.isSlow()) {
+    if (response.isSlow()) {
+      server.largeMessageExecutor().execute(() -> renderAndHandOver(response, callback));
+    } else if (isReadOnly()) {
+      renderAndHandOver(response, callback);
+    } else {
       channel.eventLoop().execute(() -> callback.accept(render(response)));
-      return;
     }
-    server
-        .largeMessageExecutor()
-        .execute(
-            () -> {
-              FullHttpResponse rendered = render(response);
-              channel.eventLoop().execute(() -> callback.accept(rendered));
-            });
+  }
+
+  private void renderAndHandOver(RestResponse response, Consumer<FullHttpResponse> callback) {
+    FullHttpResponse rendered = render(response);
+    channel.eventLoop().execute(() -> callback.accept(rendered));
   }
 
   private FullHttpResponse render(RestResponse response) {

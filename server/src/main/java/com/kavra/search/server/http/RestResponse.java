@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * The answer to a request. A JSON body is a function that the server calls once, later, on its own
+ * The answer to a request. A JSON body is a function that the server calls once, later, on any
  * thread, so the function may read only immutable values.
  *
  * @param expectedBytes about how long a JSON body is, so that its buffer need not grow
