@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The scheduler of a real node. From the highest priority to the lowest:
  *
  * <ol>
- *   <li>Network, replication and shard writer threads, which are not managed here and never queue
- *       behind a search.
+ *   <li>Network, replication and shard writer threads, which are not managed here, never queue
+ *       behind a search and outrank it in the kernel.
  *   <li>Simple searches, on one worker for each core, in slices. A search that uses many times the
  *       mean CPU time is demoted to the next class.
  *   <li>Expensive searches, as {@link ExpensiveWorkMode} and {@link ExpensiveQueue} describe. They
@@ -68,7 +68,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     searchWorkers =
         new WorkerPool(
             workerCount,
-            KernelPriority.NORMAL,
+            KernelPriority.SEARCH,
             "search-",
             cooperative ? new CooperativeWork() : new SimpleWork());
     lowPriorityWorkers =

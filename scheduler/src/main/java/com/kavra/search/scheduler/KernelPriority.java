@@ -21,17 +21,21 @@ import org.slf4j.LoggerFactory;
  * start one of a higher priority.
  */
 enum KernelPriority {
+  /** Weight 1,024: the network, replication and shard writer threads. */
   NORMAL(0),
 
-  /** Weight 335 against a normal thread's 1,024: a quarter of a contended core. */
-  BACKGROUND(5),
+  /** Weight 335: a quarter of a core that it shares with a normal thread. */
+  SEARCH(5),
 
-  /** Weight 110: a tenth of a contended core. */
-  LOW(10),
+  /** Weight 110: a quarter of a core that it shares with a search worker. */
+  BACKGROUND(10),
+
+  /** Weight 36: a tenth of a core that it shares with a search worker. */
+  LOW(15),
 
   /**
    * {@code SCHED_IDLE}. The kernel treats a core that runs only such threads as free, so a waking
-   * thread is placed there and preempts at once. On a contended core the share is 0.3%.
+   * thread is placed there and preempts at once. Beside a search worker the share is 1%.
    */
   IDLE(19);
 

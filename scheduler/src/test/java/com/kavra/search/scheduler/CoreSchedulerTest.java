@@ -36,7 +36,7 @@ class CoreSchedulerTest {
         FakeTask task = FakeTask.createInstant();
         scheduler.submit(task, SearchClass.values()[i % 2], i / 2);
         task.outcome.join();
-        assertThat(task.completionPriority).isEqualTo(KernelPriority.NORMAL);
+        assertThat(task.completionPriority).isEqualTo(KernelPriority.SEARCH);
       }
     }
   }
@@ -160,7 +160,7 @@ class CoreSchedulerTest {
       FutureTask<Integer> backgroundNiceValue = new FutureTask<>(readNiceValue);
       scheduler.getBackgroundExecutor().execute(backgroundNiceValue);
 
-      assertThat(backgroundNiceValue.get()).isGreaterThanOrEqualTo(5);
+      assertThat(backgroundNiceValue.get()).isGreaterThanOrEqualTo(10);
       assertThat(readNiceValue.call()).isEqualTo(initialNiceValue);
     }
   }
