@@ -7,6 +7,7 @@ import com.kavra.search.cluster.controller.ControllerSettings;
 import com.kavra.search.cluster.membership.NodeDescription;
 import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.write.WriteSettings;
+import com.kavra.search.engine.storage.EngineSettings;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.scheduler.SchedulerConfig;
 import java.net.InetAddress;
@@ -26,6 +27,7 @@ public record NodeConfig(
     boolean bootstrap,
     SecurityConfig security,
     SchedulerConfig scheduler,
+    EngineSettings engine,
     LogLibrary logLibrary,
     NodeSettings settings) {
   private static final int DEFAULT_HTTP_PORT = 9200;
@@ -72,6 +74,7 @@ public record NodeConfig(
     Path dataDirectory = Path.of(reader.getRequiredString("data.directory"));
     SecurityConfig security = SecurityConfig.read(reader);
     SchedulerConfig scheduler = readSchedulerConfig(reader);
+    EngineSettings engine = readEngineSettings(reader);
     NodeSettings settings =
         new NodeSettings(
             readNodeDescription(reader, bindHost),
@@ -85,7 +88,7 @@ public record NodeConfig(
     LogLibrary logLibrary = reader.getEnum("replication.log", LogLibrary.DEFAULT);
     reader.rejectUnreadKeys();
     return new NodeConfig(
-        dataDirectory, bindHost, bootstrap, security, scheduler, logLibrary, settings);
+        dataDirectory, bindHost, bootstrap, security, scheduler, engine, logLibrary, settings);
   }
 
   public NodeDescription getNode() {
@@ -127,6 +130,20 @@ public record NodeConfig(
     return new SchedulerConfig(
         reader.getPositiveInt("scheduler.workers", defaults.workerCount()),
         reader.getEnum("scheduler.expensive_work", defaults.expensiveWorkMode()));
+  }
+
+  private static EngineSettings readEngineSettings(PropertyReader reader) {
+    EngineSettings defaults = EngineSettings.createDefault();
+    long limitMebibytes =
+        reader.getPositiveInt(
+            "indexing.buffer_limit_mb", (int) (defaults.bufferLimitBytes() / MEBIBYTE));
+    long heapMebibytes = Runtime.getRuntime().maxMemory() / MEBIBYTE;
+    checkArgument(
+        3 * limitMebibytes <= 2 * heapMebibytes,
+        "indexing.buffer_limit_mb must be at most two thirds of the heap of %s MB, got %s",
+        heapMebibytes,
+        limitMebibytes);
+    return defaults.withBufferLimitBytes(limitMebibytes * MEBIBYTE);
   }
 
   private static InetAddress resolveHost(String key, String host) {

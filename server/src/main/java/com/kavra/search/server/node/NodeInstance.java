@@ -7,7 +7,6 @@ import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
 import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.cache.SearchCache;
-import com.kavra.search.engine.storage.EngineSettings;
 import com.kavra.search.engine.storage.LuceneEngineFactory;
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.server.admin.ClusterEndpoints;
@@ -93,7 +92,7 @@ final class NodeInstance implements Closeable {
                 writeHelperExecutor,
                 scheduler.getIndexingExecutor(),
                 scheduler.getBackgroundExecutor(),
-                EngineSettings.createDefault()),
+                config.engine()),
             new LeafSearcher(cache),
             random);
     clusterNode = ClusterNode.start(resources, config.settings(), directory);

@@ -45,6 +45,7 @@ class NodeConfigTest {
     "cluster.seeds, localhost, host:port",
     "cluster.repair_delay, 60, a duration",
     "replication.read_barrier, none, leaderless",
+    "indexing.buffer_limit_mb, 999999999, two thirds of the heap",
     "node.name, <b>, node.name must match",
     "node.name, '', node.name is required"
   })
