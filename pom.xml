@@ -25,6 +25,7 @@
     <module>replication</module>
     <module>cluster</module>
     <module>server</module>
+    <module>client</module>
     <module>benchmark</module>
     <module>cli</module>
     <module>simulation</module>
@@ -106,6 +107,11 @@
       <dependency>
         <groupId>com.kavra.search</groupId>
         <artifactId>kavra-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.kavra.search</groupId>
+        <artifactId>kavra-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

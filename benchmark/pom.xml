@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
       <artifactId>kavra-engine</artifactId>
     </dependency>
     <dependency>

@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
       <artifactId>kavra-benchmark</artifactId>
     </dependency>
     <dependency>

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package com.kavra.search.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.kavra.search.cli.client.RestClient;
 import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.client.RestClient;
 import com.kavra.search.model.DocumentIds;
 import java.io.IOException;
 import java.nio.file.Path;

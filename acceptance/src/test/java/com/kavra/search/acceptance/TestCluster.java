@@ -2,11 +2,11 @@ package com.kavra.search.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.kavra.search.cli.client.RestClient;
 import com.kavra.search.cli.local.FreePorts;
 import com.kavra.search.cli.local.LocalCluster;
 import com.kavra.search.cli.local.LocalClusterSettings;
 import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,8 +4,8 @@ import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.check.ExpectedStateFile;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.deployment.ServerMonitor;
+import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.http.Json;
-import com.kavra.search.benchmark.http.RestClient;
 import com.kavra.search.benchmark.load.BulkLoader;
 import com.kavra.search.benchmark.load.Freshness;
 import com.kavra.search.benchmark.report.BenchmarkReport.BulkLoad;
@@ -24,7 +24,7 @@ final class BenchmarkIndex {
 
   private final Target target;
   private final TargetOptions options;
-  private final RestClient client;
+  private final ClusterClient client;
   private final String path;
 
   BenchmarkIndex(Target target, TargetOptions options) {
@@ -109,7 +109,7 @@ final class BenchmarkIndex {
   }
 
   private boolean exists() {
-    return client.sendRequest("HEAD", path, "").statusCode() == 200;
+    return client.sendRequest("HEAD", path, "").status() == 200;
   }
 
   void waitUntilHealthy() {

@@ -10,7 +10,7 @@ import com.kavra.search.benchmark.deployment.LaunchedCluster;
 import com.kavra.search.benchmark.deployment.OpenSearchCluster;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.deployment.ServerMonitor;
-import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.isolation.ScenarioCluster;
 import com.kavra.search.benchmark.scaling.NodeResizer;
 import java.io.IOException;
@@ -29,7 +29,7 @@ final class Target implements AutoCloseable {
 
   private final TargetOptions options;
   private final ClusterDirectory directory;
-  private final RestClient client;
+  private final ClusterClient client;
   private final SearchSystem system;
   private final @Nullable LaunchedCluster cluster;
   private final Thread shutdownHook = new Thread(this::stopCluster, "stop-cluster");
@@ -48,13 +48,13 @@ final class Target implements AutoCloseable {
       this.system = home == null ? SearchSystem.KAVRA : SearchSystem.OPENSEARCH;
       // Clients use only the nodes that exist from the start of a scenario to its end.
       this.client =
-          new RestClient(
+          new ClusterClient(
               settings.getUrls(
                   Math.min(
                       nodeCount, Objects.requireNonNullElse(options.finalNodeCount, nodeCount))));
     } else {
       this.cluster = null;
-      this.client = new RestClient(List.copyOf(options.urls));
+      this.client = new ClusterClient(List.copyOf(options.urls));
       this.system = SearchSystem.detectSystem(client);
     }
     Runtime.getRuntime().addShutdownHook(shutdownHook);
@@ -68,7 +68,7 @@ final class Target implements AutoCloseable {
     }
   }
 
-  RestClient getClient() {
+  ClusterClient getClient() {
     return client;
   }
 
@@ -107,7 +107,6 @@ final class Target implements AutoCloseable {
   @Override
   public void close() {
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
-    client.close();
     stopCluster();
   }
 

@@ -3,7 +3,7 @@ package com.kavra.search.benchmark;
 import com.kavra.search.benchmark.deployment.LaunchedCluster;
 import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.deployment.SearchSystem;
-import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.isolation.ScenarioCluster;
 import com.kavra.search.benchmark.isolation.ScenarioContext;
 import com.kavra.search.benchmark.isolation.ScenarioKind;
@@ -138,7 +138,8 @@ final class TrafficRunner {
         CompletableFuture.runAsync(
             () -> fault.injectFault(cluster, nodeIndex),
             CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS));
-    try (RestClient client = new RestClient(otherUrls)) {
+    ClusterClient client = new ClusterClient(otherUrls);
+    try {
       faults.add(FaultResult.summarizeRun(fault, nodeIndex, runPlan(plan, client, () -> false), 1));
     } finally {
       injection.join();
@@ -167,7 +168,7 @@ final class TrafficRunner {
     return runPlan(plan, target.getClient(), shouldStop);
   }
 
-  private RunResult runPlan(TrafficPlan plan, RestClient client, BooleanSupplier shouldStop) {
+  private RunResult runPlan(TrafficPlan plan, ClusterClient client, BooleanSupplier shouldStop) {
     RunResult run = generator.runPlan(plan, client, shouldStop);
     runs.add(run);
     progress.accept(TextReport.formatProgressLine(run));

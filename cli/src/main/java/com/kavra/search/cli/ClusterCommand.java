@@ -1,6 +1,6 @@
 package com.kavra.search.cli;
 
-import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.local.LocalCluster;
 import com.kavra.search.cli.local.LocalClusterSettings;
 import com.kavra.search.cli.local.LocalNode;

@@ -2,8 +2,8 @@ package com.kavra.search.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.kavra.search.cli.client.CommandException;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;

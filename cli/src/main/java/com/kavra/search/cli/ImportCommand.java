@@ -1,7 +1,7 @@
 package com.kavra.search.cli;
 
 import com.google.common.base.Stopwatch;
-import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.DecimalSeparator;
 import com.kavra.search.cli.importer.ImportOptions;
 import com.kavra.search.cli.importer.Importer;

@@ -1,7 +1,8 @@
 package com.kavra.search.cli;
 
 import com.kavra.search.benchmark.BenchCommand;
-import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.client.ErrorResponseException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -52,6 +53,7 @@ public final class KavraCommand implements IVersionProvider {
         switch (failure) {
           case FileSystemException _ -> failure.toString();
           case CommandException _,
+              ErrorResponseException _,
               IllegalArgumentException _,
               IOException _,
               UncheckedIOException _ ->

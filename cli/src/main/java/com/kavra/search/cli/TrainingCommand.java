@@ -1,9 +1,9 @@
 package com.kavra.search.cli;
 
 import com.google.common.io.Closer;
-import com.kavra.search.cli.client.RestClient;
 import com.kavra.search.cli.local.FreePorts;
 import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.client.RestClient;
 import com.kavra.search.server.node.KavraNode;
 import com.kavra.search.server.node.NodeConfig;
 import java.io.IOException;

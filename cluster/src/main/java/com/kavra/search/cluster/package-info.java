@@ -1,6 +1,4 @@
-/**
- * One node's part of the cluster: its composition root, and the interfaces to the control plane.
- */
+/** The interfaces to the control plane, and the types that the packages below share. */
 @NullMarked
 package com.kavra.search.cluster;
 

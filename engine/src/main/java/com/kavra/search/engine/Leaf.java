@@ -2,6 +2,7 @@ package com.kavra.search.engine;
 
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.model.PartitionId;
 import java.util.Set;

@@ -4,6 +4,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.codec.ErrorCodec;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
 
@@ -40,13 +41,13 @@ public sealed interface OperationOutcome {
               .writeVarLong(version)
               .writeVarLong(sequenceNumber);
       case Failure(KavraException error) ->
-          KavraException.CODEC.write(writer.writeBoolean(false), error);
+          ErrorCodec.INSTANCE.write(writer.writeBoolean(false), error);
     }
   }
 
   private static OperationOutcome read(BinaryReader reader) {
     return reader.readBoolean()
         ? new Success(reader.readEnum(Success.RESULTS), reader.readVarLong(), reader.readVarLong())
-        : new Failure(KavraException.CODEC.read(reader));
+        : new Failure(ErrorCodec.INSTANCE.read(reader));
   }
 }

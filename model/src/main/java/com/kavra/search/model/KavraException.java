@@ -1,6 +1,5 @@
 package com.kavra.search.model;
 
-import com.kavra.search.model.codec.Codec;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -10,13 +9,6 @@ import org.jspecify.annotations.Nullable;
  * rejections are ordinary outcomes that occur at the request rate.
  */
 public class KavraException extends RuntimeException {
-  /** Encodes the type and message. The cause stays on the node where it occurred. */
-  public static final Codec<KavraException> CODEC =
-      Codec.of(
-          (writer, error) -> writer.writeString(error.type.name()).writeString(error.reason),
-          reader ->
-              new KavraException(ErrorType.valueOf(reader.readString()), reader.readString()));
-
   private final ErrorType type;
   private final String reason;
 

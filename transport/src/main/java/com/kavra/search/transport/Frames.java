@@ -5,6 +5,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.codec.ErrorCodec;
 import com.kavra.search.transport.TransportException.Reason;
 import java.net.InetSocketAddress;
 
@@ -86,7 +87,7 @@ final class Frames {
           .writeEnum(error.getReason())
           .writeString(String.valueOf(error.getMessage()));
     }
-    KavraException.CODEC.write(
+    ErrorCodec.INSTANCE.write(
         writer.writeByte(RESPONSE_CLIENT_ERROR), KavraException.from(failure));
     return writer;
   }
@@ -96,7 +97,7 @@ final class Frames {
     int kind = reader.readByte();
     return switch (kind) {
       case RESPONSE_VALUE -> codec.read(reader);
-      case RESPONSE_CLIENT_ERROR -> throw KavraException.CODEC.read(reader);
+      case RESPONSE_CLIENT_ERROR -> throw ErrorCodec.INSTANCE.read(reader);
       case RESPONSE_TRANSPORT_ERROR ->
           throw new TransportException(reader.readEnum(REASONS), reader.readString());
       default -> throw new IllegalArgumentException("unknown response kind " + kind);

@@ -1,7 +1,7 @@
 package com.kavra.search.acceptance.api;
 
 import com.kavra.search.acceptance.TestCluster;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;

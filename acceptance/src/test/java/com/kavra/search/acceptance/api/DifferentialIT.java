@@ -3,7 +3,7 @@ package com.kavra.search.acceptance.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.kavra.search.acceptance.TestCluster;
-import com.kavra.search.cli.client.RestClient;
 import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.client.RestClient;
 import com.kavra.search.model.codec.Json;
 import java.nio.file.Path;
 import java.util.List;

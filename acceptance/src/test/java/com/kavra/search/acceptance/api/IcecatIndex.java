@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
 import com.kavra.search.cli.KavraCommand;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.client.RestClient;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package com.kavra.search.acceptance.api;
 
-import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -3,8 +3,8 @@ package com.kavra.search.acceptance.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.Comparator;

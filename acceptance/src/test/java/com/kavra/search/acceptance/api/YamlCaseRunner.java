@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.google.common.base.Splitter;
-import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import com.kavra.search.model.codec.Json;
 import java.util.Comparator;
 import java.util.HashMap;

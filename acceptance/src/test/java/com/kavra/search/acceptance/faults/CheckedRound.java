@@ -8,7 +8,7 @@ import com.kavra.search.acceptance.faults.check.Checkers;
 import com.kavra.search.acceptance.faults.check.Violation;
 import com.kavra.search.acceptance.faults.history.History;
 import com.kavra.search.acceptance.faults.workload.RecordedWorkload;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package com.kavra.search.acceptance.faults;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.common.base.Splitter;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.TestCluster;
-import com.kavra.search.cli.client.RestClient;
 import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.client.RestClient;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package com.kavra.search.acceptance.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.acceptance.TestCluster;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.client.RestClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

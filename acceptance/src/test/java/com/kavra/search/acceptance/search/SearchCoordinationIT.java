@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.TestCluster;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.client.RestClient;
 import com.kavra.search.model.DocumentIds;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package com.kavra.search.acceptance.storage;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import com.kavra.search.acceptance.TestCluster;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.client.RestClient;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.FileSystem;

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.acceptance.storage.StoredFormatFixture.Answer;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.client.RestClient;
 import com.kavra.search.engine.storage.EngineSettings;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,9 @@
 package com.kavra.search.benchmark.deployment;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.http.ClusterClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -79,15 +80,12 @@ public final class OpenSearchCluster implements LaunchedCluster {
   private void waitUntilFormed() {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     List<URI> urls = settings.getUrls(settings.nodeCount());
-    try (RestClient client = new RestClient(urls)) {
-      while (!urls.stream().allMatch(url -> hasFormedCluster(client, url))) {
-        if (!processes.stream().allMatch(Process::isAlive)
-            || System.nanoTime() - deadlineNanos > 0) {
-          throw new IllegalStateException(
-              "OpenSearch did not start; see node-*/console.log in " + settings.directory().path());
-        }
-        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    while (!urls.stream().allMatch(this::hasFormedCluster)) {
+      if (!processes.stream().allMatch(Process::isAlive) || System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException(
+            "OpenSearch did not start; see node-*/console.log in " + settings.directory().path());
       }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
   }
 
@@ -171,11 +169,11 @@ public final class OpenSearchCluster implements LaunchedCluster {
     return builder.start();
   }
 
-  private boolean hasFormedCluster(RestClient client, URI url) {
-    URI health = url.resolve("/_cluster/health?timeout=1s&wait_for_nodes=" + settings.nodeCount());
+  private boolean hasFormedCluster(URI url) {
+    String path = "/_cluster/health?timeout=1s&wait_for_nodes=" + settings.nodeCount();
     try {
-      return client.sendRequest("GET", health, "", Duration.ofSeconds(5)).statusCode() == 200;
-    } catch (IOException e) {
+      return ClusterClient.createNodeClient(url, Duration.ofSeconds(5)).get(path).isSuccess();
+    } catch (UncheckedIOException _) {
       return false; // The node does not listen yet.
     }
   }

@@ -1,6 +1,6 @@
 package com.kavra.search.benchmark.deployment;
 
-import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.http.ClusterClient;
 
 /** The products that the benchmark drives. */
 public enum SearchSystem {
@@ -18,8 +18,8 @@ public enum SearchSystem {
   }
 
   /** Both answer {@code GET /} alike, so this asks for an endpoint that only Kavra Search has. */
-  public static SearchSystem detectSystem(RestClient client) {
-    int status = client.sendRequest("GET", "/_kavra/cluster", "").statusCode();
+  public static SearchSystem detectSystem(ClusterClient client) {
+    int status = client.sendRequest("GET", "/_kavra/cluster", "").status();
     return status == 400 || status == 404 || status == 405 ? OPENSEARCH : KAVRA;
   }
 }

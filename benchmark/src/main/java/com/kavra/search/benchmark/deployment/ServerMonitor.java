@@ -1,9 +1,9 @@
 package com.kavra.search.benchmark.deployment;
 
 import com.google.common.base.CharMatcher;
-import com.kavra.search.benchmark.http.Json;
-import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.http.ClusterClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +23,7 @@ public final class ServerMonitor {
   private static final int MAX_STATISTICS_NODE_COUNT = 6;
 
   private final ClusterDirectory directory;
-  private final RestClient client;
+  private final ClusterClient client;
   private final List<URI> statisticsUrls;
   private final Map<Long, Duration> cpuByPid = new HashMap<>();
   private final Map<URI, Long> shardCpuNanosByUrl = new HashMap<>();
@@ -34,15 +34,11 @@ public final class ServerMonitor {
   private long peakAnonymousBytes;
   private long lastSampleNanos;
 
-  public ServerMonitor(ClusterDirectory directory, RestClient client, SearchSystem system) {
+  public ServerMonitor(ClusterDirectory directory, ClusterClient client, SearchSystem system) {
     this.directory = directory;
     this.client = client;
     int nodeCount = system == SearchSystem.KAVRA ? MAX_STATISTICS_NODE_COUNT : 0;
-    this.statisticsUrls =
-        client.getUrls().stream()
-            .limit(nodeCount)
-            .map(url -> url.resolve("/_kavra/stats"))
-            .toList();
+    this.statisticsUrls = client.getUrls().stream().limit(nodeCount).toList();
     takeSample();
     cpu = Duration.ZERO;
   }
@@ -94,14 +90,16 @@ public final class ServerMonitor {
     try {
       for (URI url : statisticsUrls) {
         JsonNode statistics =
-            Json.MAPPER.readTree(client.sendRequest("GET", url, "", STATISTICS_TIMEOUT).body());
+            ClusterClient.createNodeClient(url, STATISTICS_TIMEOUT)
+                .get("/_kavra/stats")
+                .parseJson();
         documentCount += statistics.at("/indexing/buffered_documents").asLong(0);
         long current = statistics.at("/search/shard_cpu_nanos").asLong(0);
         shardCpuNanos += Math.max(0, current - shardCpuNanosByUrl.getOrDefault(url, current));
         shardCpuNanosByUrl.put(url, current);
       }
       bufferedDocuments.add(documentCount);
-    } catch (IOException e) {
+    } catch (UncheckedIOException _) {
       // A dead or paused node costs one sample. The run reports its failed requests itself.
     }
   }

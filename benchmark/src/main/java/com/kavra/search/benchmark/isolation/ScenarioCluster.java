@@ -2,13 +2,12 @@ package com.kavra.search.benchmark.isolation;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.kavra.search.benchmark.deployment.LaunchedCluster;
-import com.kavra.search.benchmark.http.Json;
-import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.workload.Search;
+import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +24,7 @@ public final class ScenarioCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(10);
 
-  private final RestClient client;
+  private final ClusterClient client;
   private final String index;
   private final @Nullable LaunchedCluster launchedCluster;
   private final OptionalInt coreCount;
@@ -37,7 +36,7 @@ public final class ScenarioCluster {
    * @param coreCount the cores that the nodes divide, if it is not the sum of what they report
    */
   public ScenarioCluster(
-      RestClient client,
+      ClusterClient client,
       String index,
       @Nullable LaunchedCluster launchedCluster,
       OptionalInt coreCount) {
@@ -56,14 +55,14 @@ public final class ScenarioCluster {
     List<JsonNode> nodes = new ArrayList<>();
     try {
       for (URI url : client.getUrls()) {
-        HttpResponse<byte[]> response =
-            client.sendRequest("GET", url.resolve("/_kavra/stats"), "", STATISTICS_TIMEOUT);
-        if (response.statusCode() != 200) {
+        RestResponse response =
+            ClusterClient.createNodeClient(url, STATISTICS_TIMEOUT).get("/_kavra/stats");
+        if (!response.isSuccess()) {
           return Optional.empty();
         }
-        nodes.add(Json.MAPPER.readTree(response.body()));
+        nodes.add(response.parseJson());
       }
-    } catch (IOException _) {
+    } catch (UncheckedIOException _) {
       return Optional.empty();
     }
     return Optional.of(new ClusterSample(System.nanoTime(), nodes));

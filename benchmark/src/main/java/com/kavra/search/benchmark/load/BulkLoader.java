@@ -3,7 +3,7 @@ package com.kavra.search.benchmark.load;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Update;
 import java.nio.charset.StandardCharsets;
@@ -25,10 +25,10 @@ public final class BulkLoader {
   private static final int MAX_ATTEMPTS = 600;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-  private final RestClient client;
+  private final ClusterClient client;
   private final String path;
 
-  public BulkLoader(RestClient client, String index) {
+  public BulkLoader(ClusterClient client, String index) {
     this.client = client;
     this.path = "/" + index + "/_bulk";
   }

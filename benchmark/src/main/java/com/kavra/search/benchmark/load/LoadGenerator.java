@@ -4,8 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.deployment.ServerMonitor;
+import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.http.ConnectionPool;
-import com.kavra.search.benchmark.http.RestClient;
 import com.kavra.search.benchmark.load.TrafficPlan.Purpose;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.SeenTexts;
@@ -57,7 +57,7 @@ public final class LoadGenerator implements AutoCloseable {
    * becomes true. Afterwards it rewrites the listings whose writes failed, so that the expected
    * state is exact again.
    */
-  public RunResult runPlan(TrafficPlan plan, RestClient client, BooleanSupplier shouldStop) {
+  public RunResult runPlan(TrafficPlan plan, ClusterClient client, BooleanSupplier shouldStop) {
     RunResult result;
     try (ExecutorService checkExecutor = createCheckExecutor()) {
       long startNanos = System.nanoTime() + settings.leadIn().toNanos();

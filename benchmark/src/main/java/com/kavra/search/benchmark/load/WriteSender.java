@@ -4,9 +4,9 @@ import com.kavra.search.benchmark.check.Check;
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.http.ConnectionPool;
 import com.kavra.search.benchmark.http.Exchange;
-import com.kavra.search.benchmark.http.RestClient;
 import com.kavra.search.benchmark.workload.Update;
 import com.kavra.search.benchmark.workload.UpdateGenerator;
+import com.kavra.search.client.RestResponse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -101,7 +101,8 @@ final class WriteSender {
               state.recordNotFound(update),
               () -> "a write to the live listing " + update.getId() + " returned 404");
     }
-    state.recordFailed(update, outcome.status() >= 500 && !RestClient.isRefusal(outcome.status()));
+    state.recordFailed(
+        update, outcome.status() >= 500 && !RestResponse.isRetryable(outcome.status()));
     context.recordErrorResponse(RequestClass.WRITE, outcome.status(), 1, responseBody);
     return false;
   }

@@ -1,7 +1,7 @@
 package com.kavra.search.benchmark.scaling;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.load.RateLimits;
 import com.kavra.search.benchmark.load.RequestClass;
 import com.kavra.search.benchmark.load.RunResult;
@@ -34,7 +34,7 @@ public final class ScalingScenario {
   private static final Executor NEW_THREAD = task -> Thread.ofPlatform().daemon().start(task);
 
   private final ScalingPlan plan;
-  private final RestClient client;
+  private final ClusterClient client;
   private final String index;
   private final NodeResizer resizer;
   private final Consumer<String> progress;
@@ -46,7 +46,7 @@ public final class ScalingScenario {
 
   public ScalingScenario(
       ScalingPlan plan,
-      RestClient client,
+      ClusterClient client,
       String index,
       NodeResizer resizer,
       Consumer<String> progress) {

@@ -11,7 +11,7 @@ import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.deployment.ClusterDirectory;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.deployment.ServerMonitor;
-import com.kavra.search.benchmark.http.RestClient;
+import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -117,21 +117,22 @@ class LoadGeneratorTest {
             Duration.ZERO,
             Duration.ofSeconds(1));
     ExpectedState state = new ExpectedState(new ListingGenerator(1, 10_000));
-    try (FakeServer server = new FakeServer(handler);
-        RestClient client = new RestClient(List.of(server.getUrl()));
-        LoadGenerator generator =
-            new LoadGenerator(
-                settings,
-                state,
-                checks,
-                () ->
-                    new ServerMonitor(
-                        new ClusterDirectory(directory), client, SearchSystem.OPENSEARCH),
-                1)) {
-      return generator.runPlan(
-          new TrafficPlan(variant, TrafficPlan.Purpose.FIXED_RATE, 100, Duration.ofMillis(500)),
-          client,
-          () -> false);
+    try (FakeServer server = new FakeServer(handler)) {
+      ClusterClient client = new ClusterClient(List.of(server.getUrl()));
+      try (LoadGenerator generator =
+          new LoadGenerator(
+              settings,
+              state,
+              checks,
+              () ->
+                  new ServerMonitor(
+                      new ClusterDirectory(directory), client, SearchSystem.OPENSEARCH),
+              1)) {
+        return generator.runPlan(
+            new TrafficPlan(variant, TrafficPlan.Purpose.FIXED_RATE, 100, Duration.ofMillis(500)),
+            client,
+            () -> false);
+      }
     }
   }
 }

@@ -1,9 +1,9 @@
 package com.kavra.search.cli.importer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.kavra.search.cli.client.CommandException;
-import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
+import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import com.kavra.search.model.codec.Json;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package com.kavra.search.cli.importer;
 
 import com.google.common.base.CharMatcher;
-import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.error.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package com.kavra.search.cli.importer;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
-import com.kavra.search.cli.client.CommandException;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.ImportOptions.Format;
+import com.kavra.search.client.RestClient;
 import com.kavra.search.model.KavraException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;

@@ -1,7 +1,7 @@
 package com.kavra.search.cli.importer;
 
-import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;

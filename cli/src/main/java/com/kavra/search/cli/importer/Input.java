@@ -2,7 +2,7 @@ package com.kavra.search.cli.importer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.ImportOptions.Format;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,6 @@
 package com.kavra.search.cli.importer;
 
-import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.util.Set;

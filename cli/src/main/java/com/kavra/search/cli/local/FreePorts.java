@@ -1,6 +1,6 @@
 package com.kavra.search.cli.local;
 
-import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.error.CommandException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

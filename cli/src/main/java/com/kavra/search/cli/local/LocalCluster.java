@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.kavra.search.cli.client.CommandException;
+import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package com.kavra.search.cli.local;
 
 import com.google.common.primitives.Longs;
-import com.kavra.search.cli.client.CommandException;
-import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
+import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;

@@ -28,7 +28,7 @@ public final class IndexingControl {
   private final Transport transport;
   private final ClusterMapSource mapSource;
 
-  IndexingControl(Transport transport, ClusterMapSource mapSource, Scheduler scheduler) {
+  public IndexingControl(Transport transport, ClusterMapSource mapSource, Scheduler scheduler) {
     this.transport = transport;
     this.mapSource = mapSource;
     transport.register(

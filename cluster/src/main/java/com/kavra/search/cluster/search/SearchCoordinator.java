@@ -2,7 +2,6 @@ package com.kavra.search.cluster.search;
 
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
-import com.kavra.search.cluster.search.query.SearchResponse;
 import com.kavra.search.model.search.ParsedSearch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

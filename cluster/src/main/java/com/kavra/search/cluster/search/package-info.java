@@ -1,4 +1,4 @@
-/** Searches, counts and document reads: the coordinator's interface and its wiring. */
+/** Searches, counts and document reads: the coordinator's interface and its environment. */
 @NullMarked
 package com.kavra.search.cluster.search;
 

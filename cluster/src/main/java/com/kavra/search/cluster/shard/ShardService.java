@@ -17,7 +17,7 @@ import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
-import com.kavra.search.replication.ReplicationService;
+import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.nio.file.Path;
@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * that shard has completed.
  */
 public final class ShardService {
+  private static final String GROUP_PREFIX = "shard-";
+
   private final ReplicationService replicationService;
   private final EngineFactory engineFactory;
   private final Executor fileExecutor;
@@ -74,6 +76,14 @@ public final class ShardService {
     return replicas.values().stream().map(ShardReplica::getReport).toList();
   }
 
+  public static GroupId toGroupId(ShardId shardId) {
+    return new GroupId(GROUP_PREFIX + shardId);
+  }
+
+  public static ShardId toShardId(GroupId groupId) {
+    return ShardId.parse(groupId.name().substring(GROUP_PREFIX.length()));
+  }
+
   /** Calls {@code listener} with each replica that opens later, on that replica's writer thread. */
   public void addOpenListener(Consumer<ShardReplica> listener) {
     openListeners.add(listener);
@@ -97,7 +107,7 @@ public final class ShardService {
             machine -> {
               GroupConfig config =
                   new GroupConfig(
-                      new GroupId("shard-" + shardId),
+                      toGroupId(shardId),
                       shardDirectory.getLogDirectory(),
                       foundingVoters,
                       machine.getRecoveredGroupState());

@@ -1,11 +1,11 @@
 package com.kavra.search.engine.buffer;
 
-import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.io.FileFormat;
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.DocumentKey;
-import com.kavra.search.engine.leaf.FileFormat;
 import com.kavra.search.engine.leaf.LeafContent;
-import com.kavra.search.engine.leaf.Prefetch;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package com.kavra.search.engine.buffer;
 
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.leaf.ByteStringTable;
+import com.kavra.search.engine.postings.FieldLengths;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataInput;

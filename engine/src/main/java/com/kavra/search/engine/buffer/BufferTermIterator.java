@@ -1,7 +1,7 @@
 package com.kavra.search.engine.buffer;
 
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.ByteStringTable;
-import com.kavra.search.engine.leaf.Prefetch;
 import com.kavra.search.engine.postings.PostingsBuffer;
 import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.engine.postings.TermPostings;

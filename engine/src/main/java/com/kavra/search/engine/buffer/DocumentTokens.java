@@ -1,8 +1,8 @@
 package com.kavra.search.engine.buffer;
 
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.analysis.TokenSink;
 import com.kavra.search.engine.leaf.ByteStringBatch;
+import com.kavra.search.engine.postings.FieldLengths;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

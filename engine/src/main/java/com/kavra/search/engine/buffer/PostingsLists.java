@@ -1,6 +1,6 @@
 package com.kavra.search.engine.buffer;
 
-import com.kavra.search.engine.leaf.Prefetch;
+import com.kavra.search.engine.io.Prefetch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;

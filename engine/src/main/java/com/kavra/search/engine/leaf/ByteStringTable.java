@@ -2,6 +2,7 @@ package com.kavra.search.engine.leaf;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.kavra.search.engine.io.Prefetch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

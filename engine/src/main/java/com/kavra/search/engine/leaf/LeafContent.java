@@ -1,6 +1,7 @@
 package com.kavra.search.engine.leaf;
 
-import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package com.kavra.search.engine.leaf;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.postings;
 
-import com.kavra.search.engine.FieldLengths;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.postings;
 
-import com.kavra.search.engine.FieldLengths;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package com.kavra.search.engine.postings;
 
-import com.kavra.search.engine.leaf.FileFormat;
+import com.kavra.search.engine.io.FileFormat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;

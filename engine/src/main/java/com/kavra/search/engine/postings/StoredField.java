@@ -1,7 +1,6 @@
 package com.kavra.search.engine.postings;
 
-import com.kavra.search.engine.FieldLengths;
-import com.kavra.search.engine.leaf.Prefetch;
+import com.kavra.search.engine.io.Prefetch;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;

@@ -5,6 +5,7 @@ import com.kavra.search.engine.search.highlight.Highlighter;
 import com.kavra.search.engine.search.plan.CostEstimator;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.plan.WeightTable;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
 import com.kavra.search.engine.search.sort.SortPlan;

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;

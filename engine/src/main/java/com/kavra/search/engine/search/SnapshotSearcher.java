@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;

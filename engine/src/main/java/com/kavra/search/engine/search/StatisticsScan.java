@@ -11,6 +11,7 @@ import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.PartitionId;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.EngineSnapshot;
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.SearchCache;
@@ -11,6 +11,7 @@ import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.model.PartitionId;

@@ -1,6 +1,6 @@
 package com.kavra.search.engine.segment;
 
-import com.kavra.search.engine.leaf.Prefetch;
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.source.SourceDecompressor;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.util.List;

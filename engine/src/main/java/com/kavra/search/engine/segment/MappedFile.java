@@ -1,6 +1,6 @@
 package com.kavra.search.engine.segment;
 
-import com.kavra.search.engine.leaf.FileFormat;
+import com.kavra.search.engine.io.FileFormat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,11 +1,11 @@
 package com.kavra.search.engine.segment;
 
-import com.kavra.search.engine.FieldLengths;
+import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.DocumentKey;
-import com.kavra.search.engine.leaf.FileFormat;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.SegmentPostings;
 import com.kavra.search.engine.source.SourceDictionary;

@@ -1,6 +1,6 @@
 package com.kavra.search.engine.segment;
 
-import com.kavra.search.engine.leaf.FileFormat;
+import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.IOException;

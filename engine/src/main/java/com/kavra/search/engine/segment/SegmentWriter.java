@@ -2,11 +2,11 @@ package com.kavra.search.engine.segment;
 
 import static java.util.Objects.requireNonNull;
 
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.postings.DocumentMap;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.PostingsWriter;
 import com.kavra.search.engine.segment.DocumentSelection.Input;

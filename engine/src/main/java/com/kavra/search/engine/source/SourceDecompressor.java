@@ -6,7 +6,7 @@ import static org.apache.lucene.util.BitUtil.VH_LE_INT;
 import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
 import static org.apache.lucene.util.BitUtil.VH_LE_SHORT;
 
-import com.kavra.search.engine.leaf.Prefetch;
+import com.kavra.search.engine.io.Prefetch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.lucene.store.RandomAccessInput;

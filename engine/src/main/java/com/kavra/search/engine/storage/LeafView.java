@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.DocumentState;
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.buffer.BufferField;
@@ -15,6 +14,7 @@ import com.kavra.search.engine.column.MutableColumn;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.model.PartitionId;

@@ -1,6 +1,6 @@
 package com.kavra.search.engine.storage;
 
-import com.kavra.search.engine.leaf.FileFormat;
+import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package com.kavra.search.engine.storage;
 
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.postings.FieldLengths;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;

@@ -5,7 +5,7 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.column.MutableColumn;
-import com.kavra.search.engine.leaf.Prefetch;
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.model.PartitionId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -2,7 +2,6 @@ package com.kavra.search.engine.postings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.kavra.search.engine.FieldLengths;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -11,6 +11,7 @@ import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.naive.NaiveAggregations;
 import com.kavra.search.engine.search.naive.NaiveDocument;
 import com.kavra.search.engine.search.naive.NaiveSearch;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.Leaf;
-import com.kavra.search.engine.leaf.FileFormat;
+import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;

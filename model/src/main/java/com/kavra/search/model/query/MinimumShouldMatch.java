@@ -44,11 +44,6 @@ public record MinimumShouldMatch(List<Rule> rules) {
     return new MinimumShouldMatch(rules);
   }
 
-  /** Returns a requirement of {@code amount} clauses, or of all but {@code -amount}. */
-  public static MinimumShouldMatch ofCount(int amount) {
-    return new MinimumShouldMatch(List.of(new Rule(-1, amount, false)));
-  }
-
   /**
    * Returns how many of {@code clauseCount} optional clauses must match. As in OpenSearch, the
    * result may exceed {@code clauseCount}; then nothing matches.

@@ -100,7 +100,7 @@ public final class RaftLogFactory implements LogFactory {
   private LogStore openStore(
       Path directory, List<NodeId> foundingVoters, LogCheckpoint checkpoint) {
     try {
-      return LogStore.open(directory, foundingVoters, checkpoint, settings, diskExecutor);
+      return LogStore.open(directory, foundingVoters, checkpoint, settings.storage(), diskExecutor);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

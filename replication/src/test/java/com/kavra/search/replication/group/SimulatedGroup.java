@@ -4,7 +4,6 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicatedGroup;
-import com.kavra.search.replication.ReplicationService;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
 import com.kavra.search.replication.simulated.SimulatedMachine;

@@ -6,6 +6,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.raft.RaftLogFactory;
 import com.kavra.search.replication.raft.RaftSettings;
+import com.kavra.search.replication.raft.storage.StorageSettings;
 import com.kavra.search.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,9 +20,7 @@ public final class SimulatedMachine {
       new RaftSettings(
           RaftSettings.DEFAULT.heartbeatInterval(),
           RaftSettings.DEFAULT.electionTimeout(),
-          4096,
-          2048,
-          16 << 10);
+          new StorageSettings(4096, 2048, 16 << 10));
 
   private static final long DEFAULT_DISK_BYTES = 1L << 30;
 

@@ -2,6 +2,7 @@ package com.kavra.search.replication.simulated;
 
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.ErrorCodec;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.OneWayHandler;
 import com.kavra.search.transport.OneWayMessageType;
@@ -151,7 +152,7 @@ final class SimulatedTransport implements Transport {
         failure -> {
           RuntimeException remoteFailure =
               failure instanceof KavraException known
-                  ? KavraException.CODEC.decode(KavraException.CODEC.encode(known))
+                  ? ErrorCodec.INSTANCE.decode(ErrorCodec.INSTANCE.encode(known))
                   : failure;
           unansweredCalls.remove(call);
           returnToSender(call, () -> call.response.completeExceptionally(remoteFailure));

@@ -19,7 +19,6 @@ record RequestHead(
     String method,
     RequestTarget target,
     Router.Endpoint endpoint,
-    Role role,
     long bodyLength,
     boolean isGzip) {
 
@@ -55,7 +54,7 @@ record RequestHead(
       checkContentType(headers.get(HttpHeaderNames.CONTENT_TYPE));
     }
     boolean isGzip = isGzip(headers.get(HttpHeaderNames.CONTENT_ENCODING));
-    return new RequestHead(method, target, endpoint, role, bodyLength, isGzip);
+    return new RequestHead(method, target, endpoint, bodyLength, isGzip);
   }
 
   /** Returns whether the request changes nothing, so that it may run beside others like it. */

@@ -24,11 +24,6 @@ public final class RestRequest {
     return head.method();
   }
 
-  /** Returns the role of the caller's API key; {@link Role#ADMIN} on a node without keys. */
-  public Role getRole() {
-    return head.role();
-  }
-
   /** Returns the value of the path variable {@code name}, which every path of the route has. */
   public String getPathVariable(String name) {
     return Objects.requireNonNull(findPathVariable(name), name);

@@ -1,7 +1,7 @@
 package com.kavra.search.server.metrics;
 
 import com.kavra.search.cluster.ClusterMapSource;
-import com.kavra.search.cluster.search.SearchService;
+import com.kavra.search.cluster.node.SearchService;
 import com.kavra.search.cluster.search.fanout.FanOutMetrics;
 import com.kavra.search.cluster.search.query.QueryMetrics;
 import com.kavra.search.cluster.shard.ShardReplica;

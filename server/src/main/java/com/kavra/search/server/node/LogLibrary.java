@@ -3,7 +3,7 @@ package com.kavra.search.server.node;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.kavra.search.cluster.SerialExecutorFactory;
+import com.kavra.search.cluster.node.SerialExecutorFactory;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.raft.RaftLogFactory;

@@ -2,9 +2,9 @@ package com.kavra.search.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.kavra.search.cluster.NodeSettings;
 import com.kavra.search.cluster.controller.ControllerSettings;
 import com.kavra.search.cluster.membership.NodeDescription;
+import com.kavra.search.cluster.node.NodeSettings;
 import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.engine.storage.EngineSettings;

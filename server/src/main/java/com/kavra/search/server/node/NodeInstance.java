@@ -1,10 +1,10 @@
 package com.kavra.search.server.node;
 
 import com.google.common.io.Closer;
-import com.kavra.search.cluster.ClusterNode;
-import com.kavra.search.cluster.NodeResources;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
+import com.kavra.search.cluster.node.ClusterNode;
+import com.kavra.search.cluster.node.NodeResources;
 import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.LuceneEngineFactory;

@@ -1,6 +1,6 @@
 package com.kavra.search.server.node;
 
-import com.kavra.search.cluster.SerialExecutorFactory;
+import com.kavra.search.cluster.node.SerialExecutorFactory;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.ThreadSerialExecutor;
 import java.util.Map;

@@ -3,7 +3,9 @@ package com.kavra.search.simulation.check;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.base.Throwables;
+import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.replication.GroupId;
@@ -87,11 +89,11 @@ final class I11DiskIdentity extends Checker {
   }
 
   private static List<NodeId> getHosts(ClusterMap map, GroupId group) {
-    if (group.name().equals("metadata")) {
+    if (group.equals(MetadataReplica.GROUP_ID)) {
       return map.getMetadataGroup().getHosts();
     }
     return map.getShards().stream()
-        .filter(shard -> group.name().equals("shard-" + shard.id()))
+        .filter(shard -> group.equals(ShardService.toGroupId(shard.id())))
         .flatMap(shard -> shard.membership().getHosts().stream())
         .toList();
   }

@@ -1,6 +1,6 @@
 package com.kavra.search.simulation.check;
 
-import com.kavra.search.cluster.search.query.SearchResponse;
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.Set;

@@ -2,7 +2,7 @@ package com.kavra.search.simulation.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.kavra.search.cluster.search.query.SearchResponse;
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.simulation.cluster.SimulatedCluster;

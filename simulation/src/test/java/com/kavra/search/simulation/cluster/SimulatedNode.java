@@ -1,11 +1,11 @@
 package com.kavra.search.simulation.cluster;
 
-import com.kavra.search.cluster.ClusterNode;
-import com.kavra.search.cluster.NodeResources;
-import com.kavra.search.cluster.NodeSettings;
-import com.kavra.search.cluster.SerialExecutorFactory;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
+import com.kavra.search.cluster.node.ClusterNode;
+import com.kavra.search.cluster.node.NodeResources;
+import com.kavra.search.cluster.node.NodeSettings;
+import com.kavra.search.cluster.node.SerialExecutorFactory;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;

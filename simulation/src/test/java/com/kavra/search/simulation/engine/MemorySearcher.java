@@ -6,7 +6,7 @@ import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.SearchScope;
 import com.kavra.search.engine.search.SnapshotSearcher;
-import com.kavra.search.engine.search.StatisticsKey;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;

@@ -1,6 +1,6 @@
 package com.kavra.search.simulation.workload;
 
-import com.kavra.search.cluster.search.query.SearchResponse;
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.WriteOutcome;
 import java.util.List;

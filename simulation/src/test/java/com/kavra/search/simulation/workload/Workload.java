@@ -3,9 +3,9 @@ package com.kavra.search.simulation.workload;
 import static com.kavra.search.simulation.cluster.SimulatedCluster.INDEX_NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
-import com.kavra.search.cluster.search.query.SearchResponse;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;

@@ -1,7 +1,7 @@
 package com.kavra.search.acceptance.faults.workload;
 
-import com.kavra.search.cli.client.RestClient;
-import com.kavra.search.cli.client.RestResponse;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.random.RandomGenerator;

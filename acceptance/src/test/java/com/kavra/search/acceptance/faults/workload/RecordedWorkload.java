@@ -9,7 +9,7 @@ import com.kavra.search.acceptance.faults.history.History;
 import com.kavra.search.acceptance.faults.history.Listing;
 import com.kavra.search.acceptance.faults.history.Read;
 import com.kavra.search.acceptance.faults.history.Write;
-import com.kavra.search.cli.client.RestClient;
+import com.kavra.search.client.RestClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.query;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.engine.search.CompiledSearch;

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.query;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.serving.ActiveRead;

@@ -2,7 +2,7 @@ package com.kavra.search.cluster.search.statistics;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.kavra.search.engine.search.StatisticsKey;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;

@@ -14,7 +14,7 @@ import com.kavra.search.cluster.search.serving.ReadHandler;
 import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.engine.search.SnapshotSearcher;
-import com.kavra.search.engine.search.StatisticsKey;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Codec;

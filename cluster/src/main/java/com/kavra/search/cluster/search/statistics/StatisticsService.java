@@ -5,7 +5,7 @@ import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.serving.ReadServer;
-import com.kavra.search.engine.search.StatisticsKey;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.IndexId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package com.kavra.search.cluster.search.statistics;
 
-import com.kavra.search.engine.search.StatisticsKey;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.codec.Codec;
 import java.util.List;

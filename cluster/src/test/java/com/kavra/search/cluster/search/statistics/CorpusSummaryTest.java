@@ -3,8 +3,8 @@ package com.kavra.search.cluster.search.statistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.search.statistics.CorpusSummary.Freshness;
-import com.kavra.search.engine.search.StatisticsKey;
-import com.kavra.search.engine.search.StatisticsKey.Kind;
+import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.engine.search.plan.StatisticsKey.Kind;
 import com.kavra.search.model.ShardId;
 import java.util.HashMap;
 import java.util.List;

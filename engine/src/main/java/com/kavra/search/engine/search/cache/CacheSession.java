@@ -2,7 +2,7 @@ package com.kavra.search.engine.search.cache;
 
 import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.EngineSnapshot;
-import com.kavra.search.engine.leaf.Prefetch;
+import com.kavra.search.engine.io.Prefetch;
 import org.jspecify.annotations.Nullable;
 
 /** One task's view of the cache, which looks each key up once for all leaves. Not thread-safe. */

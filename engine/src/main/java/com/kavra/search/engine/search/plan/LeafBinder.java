@@ -2,9 +2,9 @@ package com.kavra.search.engine.search.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.match.ColumnMatcher;
 import com.kavra.search.engine.search.match.Complement;

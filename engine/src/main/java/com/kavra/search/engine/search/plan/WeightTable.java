@@ -3,7 +3,6 @@ package com.kavra.search.engine.search.plan;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.engine.postings.Bm25;
-import com.kavra.search.engine.search.StatisticsKey;
 import com.kavra.search.engine.search.score.TermWeight;
 import java.util.ArrayList;
 import java.util.Collections;

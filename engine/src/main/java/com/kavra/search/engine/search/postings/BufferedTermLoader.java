@@ -2,8 +2,8 @@ package com.kavra.search.engine.search.postings;
 
 import static java.util.Objects.requireNonNull;
 
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.GrowingPostings;
 import com.kavra.search.engine.postings.TermPostings;

@@ -2,10 +2,10 @@ package com.kavra.search.engine.search.postings;
 
 import static java.util.Objects.requireNonNull;
 
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.DocumentSet;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.postings.ImpactTiersBuilder;
 import com.kavra.search.engine.search.cache.LeafContext;

@@ -1,7 +1,7 @@
 package com.kavra.search.engine.search.score;
 
-import com.kavra.search.engine.FieldLengths;
 import com.kavra.search.engine.postings.Bm25;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.match.SetMatcher;

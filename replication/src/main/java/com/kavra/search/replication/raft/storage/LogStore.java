@@ -3,7 +3,6 @@ package com.kavra.search.replication.raft.storage;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
-import com.kavra.search.replication.raft.RaftSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -45,7 +44,7 @@ public final class LogStore {
   private final LogFiles files;
   private final LogOutline outline;
   private final EntryCache cache;
-  private final RaftSettings settings;
+  private final StorageSettings settings;
   private final Executor diskExecutor;
   private final CompletableFuture<Void> closeCompletion = new CompletableFuture<>();
 
@@ -63,7 +62,11 @@ public final class LogStore {
   private boolean isDiskAlmostFull;
 
   private LogStore(
-      LogFiles files, LogOutline outline, Vote vote, RaftSettings settings, Executor diskExecutor) {
+      LogFiles files,
+      LogOutline outline,
+      Vote vote,
+      StorageSettings settings,
+      Executor diskExecutor) {
     this.files = files;
     this.outline = outline;
     this.cache = new EntryCache(settings.cacheBytes(), outline.getLastIndex() + 1);
@@ -79,7 +82,7 @@ public final class LogStore {
       Path directory,
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
-      RaftSettings settings,
+      StorageSettings settings,
       Executor diskExecutor)
       throws IOException {
     LogFiles files = new LogFiles(directory, settings.segmentBytes());

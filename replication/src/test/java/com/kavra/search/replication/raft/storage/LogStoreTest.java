@@ -10,11 +10,9 @@ import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
-import com.kavra.search.replication.raft.RaftSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,8 +28,7 @@ final class LogStoreTest implements LogStore.Listener {
   private static final List<NodeId> VOTERS = List.of(new NodeId(1));
   private static final int DISK_BYTES = 64 << 10;
   private static final int PAYLOAD_BYTES = 200;
-  private static final RaftSettings SETTINGS =
-      new RaftSettings(Duration.ZERO, Duration.ZERO, 1000, 0, DISK_BYTES / 4);
+  private static final StorageSettings SETTINGS = new StorageSettings(1000, 0, DISK_BYTES / 4);
 
   private final Path directory =
       Jimfs.newFileSystem(

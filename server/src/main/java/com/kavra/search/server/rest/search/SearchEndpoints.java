@@ -2,7 +2,7 @@ package com.kavra.search.server.rest.search;
 
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.SearchCoordinator;
-import com.kavra.search.cluster.search.query.SearchResponse;
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;

@@ -1,6 +1,6 @@
 package com.kavra.search.server.rest.search;
 
-import com.kavra.search.cluster.search.query.SearchResponse;
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;

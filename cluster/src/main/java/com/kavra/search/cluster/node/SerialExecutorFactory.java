@@ -1,4 +1,4 @@
-package com.kavra.search.cluster;
+package com.kavra.search.cluster.node;
 
 import com.kavra.search.scheduler.SerialExecutor;
 

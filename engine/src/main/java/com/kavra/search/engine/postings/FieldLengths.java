@@ -1,4 +1,4 @@
-package com.kavra.search.engine;
+package com.kavra.search.engine.postings;
 
 /** The exact number of tokens that each document of a leaf has in one field. Thread-safe. */
 public interface FieldLengths {

@@ -1,7 +1,8 @@
-package com.kavra.search.cluster;
+package com.kavra.search.cluster.node;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.membership.ReplicaHost;
 import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
@@ -38,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  * thing, and owns each shard's writer executor. Confined to the control executor.
  */
 final class LocalReplicas implements ReplicaHost {
-  private static final String SHARD_GROUP_PREFIX = "shard-";
-
   private final NodeEnvironment environment;
   private final SerialExecutorFactory executors;
   private final MetadataReplica metadataReplica;
@@ -65,7 +64,7 @@ final class LocalReplicas implements ReplicaHost {
     }
     for (ShardInfo shard : map.getShards()) {
       if (shard.membership().isHostedBy(nodeId)) {
-        groups.put(new GroupId(SHARD_GROUP_PREFIX + shard.id()), shard.membership());
+        groups.put(ShardService.toGroupId(shard.id()), shard.membership());
       }
     }
     return groups;
@@ -76,7 +75,7 @@ final class LocalReplicas implements ReplicaHost {
     if (groupId.equals(MetadataReplica.GROUP_ID)) {
       return metadataReplica.open(map.getMetadataGroup(), directory);
     }
-    ShardId shardId = parseShardId(groupId);
+    ShardId shardId = ShardService.toShardId(groupId);
     List<NodeId> founders =
         map.getShard(shardId).membership().getFoundingVotersFor(environment.getLocalNodeId());
     SerialExecutor writerExecutor = executors.createExecutor(groupId.name());
@@ -98,7 +97,7 @@ final class LocalReplicas implements ReplicaHost {
     if (groupId.equals(MetadataReplica.GROUP_ID)) {
       return metadataReplica.close();
     }
-    ShardId shardId = parseShardId(groupId);
+    ShardId shardId = ShardService.toShardId(groupId);
     return shardService
         .closeReplica(shardId)
         .whenCompleteAsync((_, _) -> shutDownWriter(shardId), environment.executor());
@@ -143,16 +142,12 @@ final class LocalReplicas implements ReplicaHost {
     if (groupId.equals(MetadataReplica.GROUP_ID)) {
       return metadataReplica.findGroup();
     }
-    ShardReplica replica = shardService.findReplica(parseShardId(groupId));
+    ShardReplica replica = shardService.findReplica(ShardService.toShardId(groupId));
     return replica == null ? null : replica.getGroup();
   }
 
   private void shutDownWriter(ShardId shardId) {
     executors.shutDownExecutor(requireNonNull(writerExecutors.remove(shardId)));
-  }
-
-  private static ShardId parseShardId(GroupId groupId) {
-    return ShardId.parse(groupId.name().substring(SHARD_GROUP_PREFIX.length()));
   }
 
   private static ReplicaReport summarizeReport(ShardReport report) {

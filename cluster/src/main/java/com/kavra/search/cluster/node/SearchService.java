@@ -1,5 +1,9 @@
-package com.kavra.search.cluster.search;
+package com.kavra.search.cluster.node;
 
+import com.kavra.search.cluster.search.IndexingControl;
+import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.FanOutMetrics;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.get.GetRequest;
@@ -8,7 +12,6 @@ import com.kavra.search.cluster.search.get.GetService;
 import com.kavra.search.cluster.search.query.QueryMetrics;
 import com.kavra.search.cluster.search.query.QueryService;
 import com.kavra.search.cluster.search.query.SearchReplay;
-import com.kavra.search.cluster.search.query.SearchResponse;
 import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.shard.ReadableReplica;

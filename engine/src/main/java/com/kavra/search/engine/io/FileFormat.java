@@ -1,4 +1,4 @@
-package com.kavra.search.engine.leaf;
+package com.kavra.search.engine.io;
 
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;

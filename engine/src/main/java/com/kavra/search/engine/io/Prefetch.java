@@ -1,4 +1,4 @@
-package com.kavra.search.engine.leaf;
+package com.kavra.search.engine.io;
 
 /**
  * Software prefetching, for which Java has no instruction. A short loop of loads that do not depend

@@ -1,4 +1,4 @@
-package com.kavra.search.cli.client;
+package com.kavra.search.cli.error;
 
 /** A failure whose message alone tells the user what went wrong. */
 public final class CommandException extends RuntimeException {

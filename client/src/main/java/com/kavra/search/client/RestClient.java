@@ -1,4 +1,4 @@
-package com.kavra.search.cli.client;
+package com.kavra.search.client;
 
 import com.google.common.net.UrlEscapers;
 import java.io.IOException;
@@ -83,7 +83,7 @@ public record RestClient(
       throw new UncheckedIOException("no response from " + baseUrl + ": " + e, e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new CommandException("interrupted while waiting for " + baseUrl, e);
+      throw new IllegalStateException("interrupted while waiting for " + baseUrl, e);
     }
   }
 

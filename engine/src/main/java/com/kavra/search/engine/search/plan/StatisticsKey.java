@@ -1,4 +1,4 @@
-package com.kavra.search.engine.search;
+package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.model.codec.Codec;
 

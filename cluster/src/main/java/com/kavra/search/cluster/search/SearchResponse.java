@@ -1,4 +1,4 @@
-package com.kavra.search.cluster.search.query;
+package com.kavra.search.cluster.search;
 
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.FetchedDocument;

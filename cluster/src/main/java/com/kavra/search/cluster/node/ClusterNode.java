@@ -1,5 +1,8 @@
-package com.kavra.search.cluster;
+package com.kavra.search.cluster.node;
 
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.controller.ControllerClient;
 import com.kavra.search.cluster.controller.ControllerService;
 import com.kavra.search.cluster.membership.DataDirectory;
@@ -9,11 +12,10 @@ import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.move.MoveService;
 import com.kavra.search.cluster.search.SearchEnvironment;
-import com.kavra.search.cluster.search.SearchService;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.write.WriteCoordinator;
-import com.kavra.search.replication.ReplicationService;
+import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;

@@ -1,6 +1,7 @@
 package com.kavra.search.replication.group;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicatedGroup;
@@ -17,8 +18,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
-/** Holds a node's open replicas, and routes their peers' messages to them. Thread-safe. */
-public final class GroupHost {
+/**
+ * A node's entry point to replicated groups and file copies. It holds the open replicas, and routes
+ * their peers' messages to them. Thread-safe.
+ */
+public final class ReplicationService {
   private final Transport transport;
   private final LogFactory logFactory;
   private final Executor fileExecutor;
@@ -27,18 +31,25 @@ public final class GroupHost {
   private final BarrierRoundScheduler roundScheduler;
   private final Map<GroupId, GroupReplica<?>> replicas = new ConcurrentHashMap<>();
 
-  public GroupHost(
+  /**
+   * Registers the message handlers.
+   *
+   * @param timerExecutor starts read barrier rounds under load, so it must run no long task
+   * @param fileExecutor runs blocking file operations
+   * @param readQueueDelayNanos how long a read that passes its barrier now would wait for a worker
+   */
+  public ReplicationService(
       Transport transport,
       LogFactory logFactory,
       SerialExecutor timerExecutor,
       Executor fileExecutor,
-      FileTransfer fileTransfer,
       LongSupplier readQueueDelayNanos,
       ReplicationSettings settings) {
     this.transport = transport;
     this.logFactory = logFactory;
     this.fileExecutor = fileExecutor;
-    this.fileTransfer = fileTransfer;
+    this.fileTransfer =
+        new FileTransfer(transport, timerExecutor, fileExecutor, settings.fileCopyBytesPerSecond());
     this.settings = settings;
     this.roundScheduler =
         new BarrierRoundScheduler(
@@ -46,7 +57,15 @@ public final class GroupHost {
     registerHandlers();
   }
 
-  /** See {@code ReplicationService.openGroup}. */
+  public FileTransfer getFileTransfer() {
+    return fileTransfer;
+  }
+
+  /**
+   * Opens this node's replica of a group, which must not be open. The future completes on {@code
+   * executor}, before the first call to {@code stateMachine}. It fails with {@link
+   * CorruptLogException} if the stored log is damaged.
+   */
   public <R> CompletableFuture<ReplicatedGroup<R>> openGroup(
       GroupConfig config, StateMachine<R> stateMachine, SerialExecutor executor) {
     GroupId groupId = config.groupId();

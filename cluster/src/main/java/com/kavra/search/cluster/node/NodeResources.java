@@ -1,4 +1,4 @@
-package com.kavra.search.cluster;
+package com.kavra.search.cluster.node;
 
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.search.SnapshotSearcher;

@@ -1,11 +1,15 @@
-package com.kavra.search.cli.client;
+package com.kavra.search.client;
 
-import com.kavra.search.model.codec.Json;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The status and body of an HTTP response. */
 public record RestResponse(int status, String body) {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
   /** Returns whether {@code status} says that nothing was changed and a retry may succeed. */
   public static boolean isRetryable(int status) {
     return status == 429 || status == 503;
@@ -16,13 +20,13 @@ public record RestResponse(int status, String body) {
   }
 
   public JsonNode parseJson() {
-    return Json.MAPPER.readTree(body);
+    return MAPPER.readTree(body);
   }
 
-  /** Returns the parsed body, or throws {@link CommandException} if the status is not 2xx. */
+  /** Returns the parsed body, or throws {@link ErrorResponseException} if the status is not 2xx. */
   public JsonNode requireSuccess() {
     if (!isSuccess()) {
-      throw new CommandException("the server answered " + status + ": " + getErrorReason());
+      throw new ErrorResponseException(status, getErrorReason());
     }
     return parseJson();
   }

@@ -1,0 +1,22 @@
+package com.kavra.search.acceptance;
+
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+/** Maven keeps the modules free of cycles. This does the same for the packages within them. */
+final class PackageDependencyTest {
+  @Test
+  void packagesFormNoCycle() {
+    slices()
+        .matching("com.kavra.search.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(
+            new ClassFileImporter()
+                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                .importPackages("com.kavra.search"));
+  }
+}

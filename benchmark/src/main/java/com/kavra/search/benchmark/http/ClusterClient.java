@@ -1,0 +1,75 @@
+package com.kavra.search.benchmark.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import tools.jackson.databind.JsonNode;
+
+/** Sends untimed requests to the nodes in turn, and retries refusals. Thread-safe. */
+public final class ClusterClient {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int MAX_ATTEMPTS = 600;
+
+  private final List<URI> urls;
+  private final AtomicInteger requestCount = new AtomicInteger();
+
+  public ClusterClient(List<URI> urls) {
+    this.urls = List.copyOf(urls);
+  }
+
+  /** Returns a client for the one node at {@code url}, whose path is ignored. */
+  public static RestClient createNodeClient(URI url, Duration timeout) {
+    return RestClient.create(url.getScheme() + "://" + url.getRawAuthority()).withTimeout(timeout);
+  }
+
+  public List<URI> getUrls() {
+    return urls;
+  }
+
+  public JsonNode fetchJson(String method, String path, String body) {
+    return Json.MAPPER.readTree(fetchBody(method, path, body));
+  }
+
+  /** Returns the body of a 2xx response. Retries refusals for about two minutes. */
+  public byte[] fetchBody(String method, String path, String body) {
+    for (int attempt = 1; ; attempt++) {
+      RestResponse response = sendRequest(method, path, body);
+      if (response.isSuccess()) {
+        return response.body().getBytes(UTF_8);
+      }
+      if (!RestResponse.isRetryable(response.status()) || attempt == MAX_ATTEMPTS) {
+        String text = Ascii.truncate(response.body(), 1_000, "...");
+        throw new IllegalStateException(
+            "%s %s returned %d: %s".formatted(method, path, response.status(), text));
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
+  /** Sends to the next node that accepts a connection. */
+  public RestResponse sendRequest(String method, String path, String body) {
+    int first = requestCount.getAndIncrement();
+    for (int attempt = 1; ; attempt++) {
+      URI url = urls.get(Math.floorMod(first + attempt, urls.size()));
+      try {
+        return createNodeClient(url, REQUEST_TIMEOUT)
+            .send(method, path, BodyPublishers.ofString(body));
+      } catch (UncheckedIOException e) {
+        if (!(e.getCause() instanceof ConnectException) || attempt == urls.size()) {
+          throw e;
+        }
+      }
+    }
+  }
+}

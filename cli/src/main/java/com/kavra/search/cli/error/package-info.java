@@ -1,0 +1,5 @@
+/** Failures that the command reports in one line. */
+@NullMarked
+package com.kavra.search.cli.error;
+
+import org.jspecify.annotations.NullMarked;

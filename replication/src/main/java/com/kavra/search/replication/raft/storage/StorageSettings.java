@@ -1,0 +1,10 @@
+package com.kavra.search.replication.raft.storage;
+
+/**
+ * The sizes of a {@link LogStore}.
+ *
+ * @param segmentBytes a log file is closed at this size; truncation deletes whole files
+ * @param cacheBytes how much of the durable end of each log stays in memory
+ * @param minFreeDiskBytes with less free space, a leader refuses commands
+ */
+public record StorageSettings(int segmentBytes, int cacheBytes, long minFreeDiskBytes) {}
