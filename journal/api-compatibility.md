@@ -39,6 +39,23 @@ Mean µs for one request on 194,060 documents. The first run used a slower clien
 | `range` on a number, alone | 4,228 | 1,884 | 748 | Under a constant score, the filter ran after ranking. The first fix, a ranking cache, changed nothing, since each search has a new bound |
 | `GET /_mapping` | 2,096 | 514 | 358 | Refreshes of the cluster map were spaced 2 ms apart to protect the controller |
 
+Health, metadata reads and `_analyze` stayed at 0.5 to 0.9 times OpenSearch's speed after that. The cause was
+thread hand-offs, where OpenSearch answers on its I/O thread:
+
+| Cost | Fix |
+|---|---|
+| Confirming the map went through the control thread, a local message and its timer | A metadata voter passes its own read barrier on the calling thread. Reads still see every acknowledged change. |
+| Descriptions and analyses were always rendered on another thread | Only large ones are |
+| Every health request ran the planner, to learn whether it had work | The answer is kept until the map changes or the planner runs, at least once a second |
+| Two timers of local messages woke the transport's threads: 32% of the control thread's time in a health request | Timers on the control thread, or none |
+
+The first two took `_settings` from 0.6 to 1.4, `_alias` from 0.7 to 1.4, `_mapping` from 1.0 to 2.3 and `_analyze`
+from 0.8 to 2.6, in one run each on a busy machine. The changes were not timed separately.
+
+Health is still slower. It polls every node, so that a failure that preceded the request shows in the answer, and
+that takes two hand-offs. Answering from the previous poll would remove them, and was rejected: a script that stops
+a node and waits for green would continue at once.
+
 The run that confirmed the `range` fix used an OpenSearch that had just restarted and was 2 to 4 times
 slower than before, so its figures were discarded and the earlier ones kept.
 

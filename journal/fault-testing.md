@@ -63,6 +63,29 @@ Two runs ended through errors of the test, and were repeated with the same seed.
 node to close its HTTP port for two seconds while it changes its identity. In the other, a restarted
 node's port was taken, on a machine whose ephemeral range starts at 16384.
 
+## Second review
+
+The first of those two fixes swallowed every I/O error of the drain step, including a node that hangs for two
+minutes. Now a timeout fails the test, and after any other error the node must leave the cluster map under its
+old id, which is the only legal reason for a closed port.
+
+Listing the promises against the workload showed what the speed work had put out of its reach:
+
+| Not reached | Why | Added |
+|---|---|---|
+| Pruning by score, and the cache of rankings | No read cut a page by score | A top-10 search by relevance. Titles have equal lengths and repeat one word 1 to 8 times, so the order is known under any statistics, and equal counts must score equally on all shards. |
+| Positions and conjunctions | One-word queries only | Phrase and all-words filters |
+| Recorded documents in merged segments | Each was rewritten too often to outlast several flushes | A fifth of the keys get only numeric updates |
+| Bitmaps, lists and score tiers of real segments | A shard had 300 documents with the recorded terms | 60,000 small documents that share them |
+| The optimizing compiler, vector instructions and helper threads | Every node ran with the small-footprint options | Two nodes of the long run use those of production |
+
+In a first round a node's counters showed 7,000 cache hits and 100 ranking hits within 30 s of its start, and
+shards of 10,000 to 16,000 documents in 3 to 8 segments.
+
+That round ended with no violation but without recovering: a node had exited with code 129. It had been stopped
+by SIGSTOP at the moment when the shell that started the test ended, and was sent SIGHUP. The same seed passed
+under `setsid`. The test now prints exit codes, and a node logs that it is stopping.
+
 ## Results
 
 No run of the shipping code broke a promise. Each series used new seeds. A cluster's processes shared one

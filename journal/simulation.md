@@ -50,10 +50,24 @@ the eleven invariants together.
 - **A rolled-back disk may be let in.** The checker of I11 objected when a node, cut off from its old peers, was
   vouched for by a voter that had joined after the rollback and remembered nothing. That is safe, because the
   newcomer has copied everything committed, and refusing would deadlock a group whose other voter is gone. The
-  checker exempts that case, and is a little wider than the argument: it also exempts a group whose new
-  member has not caught up yet.
+  checker exempts that case.
 - **An unknown outcome on a healthy cluster can be right.** With a session timeout of 4 s, a leadership transfer
   can meet an expired session. The check of I1 repeats its requests once in that case.
+
+## Exemptions, reviewed
+
+Three allowances were added to make false alarms stop. A second reader compared each with its argument.
+
+| Allowance | It also hid | Now |
+|---|---|---|
+| I11 exempted a group whose map listed a new host | A new voter that had copied nothing, and emptied or damaged disks, which no peer confirms | Only after a rollback, and only once the group's log has committed the new voter. That entry needs a majority without the rolled-back node, so a majority holds everything before it. |
+| I11 accepted any replica that stopped on an I/O error | Such an error on a disk that was never full | Only on a disk that has been full |
+| Every run waited 3 s for the next check of free space | Up to 3 s of refusals in a green cluster, in runs with no full disk too | Only in runs with a full disk, and until 1.5 s after the faults end: a check each second, on a 200 ms heartbeat |
+
+3,000 new seeds passed with these, and 3,000 more with a rollback forced into every run, which is nine times
+the usual rate. The shipping code is still wider than the I11 checker: it accepts the confirmation of a voter that
+is being added. No seed has reached that case, which needs every older peer to be unreachable at that moment, and
+docs/cluster.md lists it among the rollbacks that are detected late.
 
 ## Not covered
 
