@@ -20,12 +20,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Writes the fixture of the current stored formats for {@link StoredFormatIT}: {@code bin/test
- * --long StoredFormatGeneratorIT -Dkavra.format.version=N}. The data has two generations, a
- * segment, a buffer chunk, updated columns, tombstones, and log entries after the checkpoint.
+ * --long StoredFormatGeneratorIT -Dkavra.format.version=N}. The data has two generations, a segment
+ * with each encoding of postings, a buffer chunk, dense, sparse and updated columns, tombstones,
+ * and log entries after the checkpoint.
  */
 @Tag("long")
 final class StoredFormatGeneratorIT {
-  private static final int LISTING_COUNT = 100;
+  private static final int LISTING_COUNT = 4000;
   private static final int PADDING_LENGTH = 40;
   private static final List<String> WORDS =
       List.of("red", "wooden", "chairs", "café", "table", "lamp", "vintage");
@@ -35,9 +36,13 @@ final class StoredFormatGeneratorIT {
        "mappings": {"properties": {
          "title": {"type": "text", "analyzer": "english"}, "brand": {"type": "keyword"},
          "price": {"type": "double"}, "sizes": {"type": "integer"}, "created": {"type": "date"},
-         "active": {"type": "boolean"}}}}""";
+         "active": {"type": "boolean"}, "rating": {"type": "long"}}}}""";
   private static final List<String> SEARCHES =
       List.of(
+          """
+          {"query": {"match": {"title": "vintage lamp model7"}}, "size": 3}""",
+          """
+          {"query": {"match": {"title": "series0"}}, "size": 2, "sort": [{"rating": "desc"}]}""",
           """
           {"query": {"match": {"title": "red chair"}}, "size": 4, "sort": [{"price": "desc"}],
            "version": true, "seq_no_primary_term": true}""",
@@ -74,7 +79,7 @@ final class StoredFormatGeneratorIT {
   }
 
   /**
-   * Overwrites a few listings until a chunk is full and the log is long enough for a checkpoint.
+   * Overwrites the last listing until a chunk is full and the log is long enough for a checkpoint.
    */
   private static void fillSegment(RestClient client) {
     StringBuilder body = new StringBuilder();
@@ -109,7 +114,7 @@ final class StoredFormatGeneratorIT {
     List<Answer> answers = new ArrayList<>();
     answers.add(Answer.fetch(client, "/listings/_mapping", ""));
     answers.add(Answer.fetch(client, "/catalog/_count", ""));
-    for (int number : List.of(0, 1, 2, 3, 11, 12, 13, 99, 100, 110)) {
+    for (int number : List.of(0, 1, 2, 3, 11, 12, 13, 61, 3999, 4000, 4010)) {
       answers.add(Answer.fetch(client, "/listings/_doc/" + number, ""));
     }
     SEARCHES.forEach(search -> answers.add(Answer.fetch(client, "/listings/_search", search)));
@@ -120,17 +125,20 @@ final class StoredFormatGeneratorIT {
 
   private static String formatListing(int number) {
     return """
-    {"title":"%s %s %s","brand":"brand-%d","price":%d.25,"sizes":[%d,%d],"created":%d,"active":%b}"""
+    {"title":"%s %s %s series%d model%d","brand":"brand-%d","price":%d.25,"sizes":[%d,%d],"created":%d,"active":%b%s}"""
         .formatted(
             WORDS.get(number % 7),
             WORDS.get((number + 1) % 7),
             WORDS.get(number % 3),
+            number % 72,
+            number % 1000,
             number % 4,
             number,
             number % 5,
             number % 9,
             1_700_000_000_000L + number,
-            number % 2 == 0);
+            number % 2 == 0,
+            number % 60 == 0 ? ",\"rating\":" + number : "");
   }
 
   private static boolean hasFile(Path directory, String suffix) throws IOException {
