@@ -72,11 +72,14 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Sends {@code signalName}, such as STOP or CONT, to a running node. */
-  public void sendSignal(int nodeIndex, String signalName)
-      throws IOException, InterruptedException {
-    long pid = getNode(nodeIndex).findProcess().orElseThrow().pid();
-    Process kill = new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + pid).start();
-    assertThat(kill.waitFor()).as("exit code of kill -%s", signalName).isZero();
+  public void sendSignal(int nodeIndex, String signalName) throws IOException {
+    sendSignal(getNode(nodeIndex).findProcess().orElseThrow(), signalName);
+  }
+
+  public static void sendSignal(ProcessHandle process, String signalName) throws IOException {
+    String command = "kill -%s %d".formatted(signalName, process.pid());
+    Process kill = new ProcessBuilder("sh", "-c", command).start();
+    assertThat(kill.onExit().join().exitValue()).as("exit code of %s", command).isZero();
   }
 
   /** Kills every node at the same moment. */

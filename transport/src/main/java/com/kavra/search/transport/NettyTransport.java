@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Transport} over TCP, with one lazily opened connection for each peer and lane. */
 public final class NettyTransport implements Transport, AutoCloseable {
-  /** Handshakes add no address past this many peers, so strangers cannot fill the heap. */
+  /** Handshakes add no address past this many peers, so unknown peers cannot fill the heap. */
   private static final int MAX_ANNOUNCED_PEERS = 16_384;
 
   private record Peer(InetSocketAddress address, Map<Lane, OutboundConnection> connections) {

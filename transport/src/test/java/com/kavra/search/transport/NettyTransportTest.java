@@ -187,11 +187,11 @@ final class NettyTransportTest {
         .register(ECHO, (_, text) -> completedFuture(text));
 
     NettyTransport member = startClient(issueCertificate(directory, authority, authority));
-    NettyTransport stranger =
+    NettyTransport untrustedPeer =
         startClient(issueCertificate(directory, createAuthority(), authority));
 
     assertThat(member.send(SERVER, ECHO, "secret", TIMEOUT).join()).isEqualTo("secret");
-    assertFailsWith(stranger.send(SERVER, ECHO, "", TIMEOUT), Reason.UNREACHABLE);
+    assertFailsWith(untrustedPeer.send(SERVER, ECHO, "", TIMEOUT), Reason.UNREACHABLE);
     assertFailsWith(startClient(null).send(SERVER, ECHO, "", TIMEOUT), Reason.UNREACHABLE);
   }
 

@@ -30,12 +30,10 @@ final class IcecatIndex {
 
   /** Returns the directory with {@code icecat/} and {@code esci/}, or skips the test. */
   static Path requireDataDirectory() {
-    Path directory =
-        ApiTarget.getProjectDirectory()
-            .resolve(System.getProperty("data.directory", "../shared/data"));
-    assumeTrue(
-        Files.isDirectory(directory.resolve("icecat")),
-        directory + " has no icecat/; set -Ddata.directory");
+    String name = System.getProperty("data.directory");
+    assumeTrue(name != null, "-Ddata.directory is not set");
+    Path directory = ApiTarget.getProjectDirectory().resolve(name);
+    assertThat(directory.resolve("icecat")).isDirectory();
     return directory;
   }
 

@@ -94,7 +94,7 @@ final class CsvColumn {
     }
   }
 
-  /** Converts a cell that is not empty. The server judges one that does not fit the mapping. */
+  /** Converts a cell that is not empty. The server rejects one that does not fit the mapping. */
   JsonNode convertCell(String cell) {
     if (declaration != Declaration.STRING && isBoolean) {
       return BooleanNode.valueOf(Boolean.parseBoolean(cell));

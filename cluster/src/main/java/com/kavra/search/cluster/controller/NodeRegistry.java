@@ -155,11 +155,11 @@ final class NodeRegistry {
   private static List<MapChange> planRegistration(ClusterMap map, NodeInfo node) {
     List<MapChange> changes = new ArrayList<>();
     for (NodeInfo other : map.getNodes()) {
-      boolean isRival =
+      boolean hasSameNameOrAddress =
           !other.id().equals(node.id())
               && other.state() != NodeState.SUPERSEDED
               && (other.name().equals(node.name()) || other.hasSameAddress(node));
-      if (isRival) {
+      if (hasSameNameOrAddress) {
         if (other.reachable() && !other.hasSameAddress(node)) {
           throw ErrorType.ILLEGAL_ARGUMENT.createException(
               "node.name [%s] is in use by a running node at %s:%d",

@@ -128,8 +128,8 @@ final class DiskEpochMonitor {
   }
 
   /**
-   * Returns whether a majority of a group vouches for this disk, and the rest have had their
-   * chance.
+   * Returns whether a majority of a group has confirmed this disk, and the rest have answered or
+   * timed out.
    */
   boolean isConfirmedBy(GroupMembership group) {
     NodeId localNodeId = environment.getLocalNodeId();

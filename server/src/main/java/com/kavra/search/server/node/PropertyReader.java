@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.search.TimeValues;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -14,13 +16,10 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Reads typed values from configuration properties, and remembers which keys it was asked for. */
 final class PropertyReader {
   private static final int MAX_PORT = 65_535;
-  private static final Pattern DURATION_SYNTAX = Pattern.compile("(\\d{1,9})(ms|s|m|h)");
 
   private final Map<String, String> properties;
   private final SortedSet<String> knownKeys = new TreeSet<>();
@@ -66,20 +65,11 @@ final class PropertyReader {
   }
 
   Duration getDuration(String key, Duration defaultValue) {
-    String text = getString(key, defaultValue.toMillis() + "ms");
-    Matcher matcher = DURATION_SYNTAX.matcher(text);
-    checkArgument(
-        matcher.matches(),
-        "%s must be a duration such as 500ms, 30s, 5m or 1h, got [%s]",
-        key,
-        text);
-    long amount = Long.parseLong(matcher.group(1));
-    return switch (matcher.group(2)) {
-      case "ms" -> Duration.ofMillis(amount);
-      case "s" -> Duration.ofSeconds(amount);
-      case "m" -> Duration.ofMinutes(amount);
-      default -> Duration.ofHours(amount);
-    };
+    try {
+      return TimeValues.parse(key, getString(key, defaultValue.toMillis() + "ms"));
+    } catch (KavraException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 
   /** Returns the constant whose name, in lower case, is the value of {@code key}. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param directory holds {@code ca.crt}, {@code node.crt}, {@code node.key} and {@code
  *     api-keys.json}; null to run without authentication
  * @param https whether the REST API uses the node's certificate
- * @param trustedNetwork the operator's consent to listen beyond loopback without authentication
+ * @param trustedNetwork whether the node may listen beyond loopback without authentication
  * @param allowedHosts DNS names that clients without API keys may use, besides the advertised host
  */
 public record SecurityConfig(

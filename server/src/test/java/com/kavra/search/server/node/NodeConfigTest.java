@@ -43,7 +43,7 @@ class NodeConfigTest {
     "http.port, 70000, at most 65535",
     "http.prot, 9200, unknown configuration keys [http.prot]",
     "cluster.seeds, localhost, host:port",
-    "cluster.repair_delay, 60, a duration",
+    "cluster.repair_delay, 60, a time value",
     "replication.read_barrier, none, leaderless",
     "indexing.buffer_limit_mb, 999999999, two thirds of the heap",
     "node.name, <b>, node.name must match",
@@ -56,7 +56,7 @@ class NodeConfigTest {
   }
 
   @Test
-  void listensBeyondLoopbackWithConsent() {
+  void listensBeyondLoopbackOnATrustedNetwork() {
     NodeConfig config =
         parse(
             Map.of(

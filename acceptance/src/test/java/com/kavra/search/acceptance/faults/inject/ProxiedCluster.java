@@ -1,7 +1,6 @@
 package com.kavra.search.acceptance.faults.inject;
 
 import static java.util.stream.Collectors.joining;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
@@ -120,9 +119,7 @@ public final class ProxiedCluster implements AutoCloseable {
 
   /** Sends {@code signalName}, such as STOP or CONT, to a running node. */
   void sendSignal(LocalNode node, String signalName) throws IOException {
-    String command = "kill -%s %d".formatted(signalName, processes.get(node).pid());
-    Process kill = new ProcessBuilder("sh", "-c", command).start();
-    assertThat(kill.onExit().join().exitValue()).as("exit code of %s", command).isZero();
+    TestCluster.sendSignal(processes.get(node).toHandle(), signalName);
   }
 
   private void writeConfig(LocalNode node, List<String> sharedProperties) throws IOException {

@@ -29,7 +29,7 @@ public final class AnalyzeEndpoint {
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_FILTER_COUNT = 32;
 
-  /** An event loop analyzes this much text in well under a millisecond. */
+  /** An I/O thread analyzes this much text in well under a millisecond. */
   private static final int MAX_FAST_CHAR_COUNT = 1024;
 
   private record AnalyzeRequest(
@@ -84,7 +84,7 @@ public final class AnalyzeEndpoint {
             });
   }
 
-  /** The analysis runs while the response is rendered, not on the thread that confirms the map. */
+  /** The analysis runs while the response is rendered, so a slow one leaves the I/O threads. */
   private static RestResponse renderTokens(
       AnalyzeRequest request, Mapping mapping, AnalysisSettings settings) {
     RestResponse response =

@@ -28,7 +28,7 @@ public final class IndexEndpoints {
   /** The largest mapping or settings. They are parsed into a tree and sent to every node. */
   private static final int MAX_DEFINITION_BYTES = 4 << 20;
 
-  /** An event loop describes this many fields and setting values in well under a millisecond. */
+  /** An I/O thread describes this many fields and setting values in well under a millisecond. */
   private static final int MAX_FAST_ENTRY_COUNT = 500;
 
   private record Definition(JsonNode settings, JsonNode mappings, List<String> aliases) {}
@@ -188,7 +188,6 @@ public final class IndexEndpoints {
             description.set("settings", SettingsRenderer.render(index, isFlat)));
   }
 
-  /** The descriptions are built while the response is rendered, not on the control thread. */
   private CompletableFuture<RestResponse> describeIndices(
       RestRequest request, BiConsumer<IndexMetadata, ObjectNode> describer) {
     return IndexSelector.of(request)
