@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -71,14 +72,18 @@ public final class BufferChunk implements LeafContent {
     return chunk;
   }
 
-  /** Adds the tokens of a document. Documents get their tokens in increasing order. */
-  public void addTokens(int document, DocumentTokens tokens) {
+  /**
+   * Adds the tokens of a document. Documents get their tokens in increasing order.
+   *
+   * @param inversionExecutor runs tasks one at a time and in order, before the document is read
+   */
+  public void addTokens(int document, DocumentTokens tokens, Executor inversionExecutor) {
     for (DocumentTokens.Field range : tokens.getFields()) {
       BufferField field = getField(range.ordinal());
       if (field == null) {
         field = addField(range.ordinal(), range.hasPositions());
       }
-      field.addTokens(document, tokens, range);
+      field.addTokens(document, tokens, range, inversionExecutor);
     }
   }
 
@@ -91,7 +96,7 @@ public final class BufferChunk implements LeafContent {
   public void freeze() {
     for (BufferField field : fieldsByOrdinal) {
       if (field != null && maxTailTokenCount != UNLIMITED_TAIL) {
-        field.invertTail(getDocumentCount(), 0);
+        field.invertTail(getDocumentCount(), 0, Runnable::run);
       }
     }
   }

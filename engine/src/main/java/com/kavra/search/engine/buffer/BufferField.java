@@ -5,6 +5,7 @@ import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.postings.FieldLengths;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * which is moved into postings lists when it reaches its limit, so that the cost of reading a term
  * follows its own frequency and not the size of the chunk. See journal/write-buffer.md.
  *
- * <p>One thread at a time adds tokens, and any thread may read.
+ * <p>One thread at a time adds tokens, one moves full tails into the lists, and any thread may
+ * read.
  */
 public final class BufferField implements FieldLengths {
   private final boolean hasPositions;
@@ -28,7 +30,11 @@ public final class BufferField implements FieldLengths {
   private final BufferTermIds keywordIds = new BufferTermIds(terms);
   private final PostingsLists lists;
 
+  /** The oldest tail that is not in the lists. No later one holds a published document. */
   private volatile UnindexedTail tail = new UnindexedTail(0, 0);
+
+  /** The tail that takes new tokens. */
+  private UnindexedTail newestTail = tail;
 
   /** Each document's token count plus 1, and 0 if it lacks the field. */
   private volatile char[] lengths = new char[0];
@@ -53,9 +59,10 @@ public final class BufferField implements FieldLengths {
   /**
    * Adds the tokens that {@code document} has in this field. Documents come in increasing order.
    */
-  void addTokens(int document, DocumentTokens tokens, DocumentTokens.Field range) {
+  void addTokens(
+      int document, DocumentTokens tokens, DocumentTokens.Field range, Executor inversionExecutor) {
     terms.addRange(tokens.getTerms(), range.start(), range.end());
-    UnindexedTail currentTail = tail;
+    UnindexedTail currentTail = newestTail;
     for (int i = range.start(); i < range.end(); i++) {
       int termId = tokens.getTerms().getId(i);
       int position = hasPositions ? tokens.getPosition(i) : 0;
@@ -70,14 +77,22 @@ public final class BufferField implements FieldLengths {
     setLength(document, range.length());
     currentTail.publish();
     if (currentTail.getTokenCount() >= maxTailTokenCount) {
-      invertTail(document + 1, maxTailTokenCount + maxTailTokenCount / 2);
+      invertTail(document + 1, maxTailTokenCount + maxTailTokenCount / 2, inversionExecutor);
     }
   }
 
-  /** Gives the tail's tokens postings, and starts an empty tail at {@code nextDocument}. */
-  void invertTail(int nextDocument, int newCapacity) {
-    tail.invertInto(lists);
-    tail = new UnindexedTail(nextDocument, newCapacity);
+  /**
+   * Starts an empty tail at {@code nextDocument}, and has the previous one moved into the lists.
+   */
+  void invertTail(int nextDocument, int newCapacity, Executor inversionExecutor) {
+    UnindexedTail fullTail = newestTail;
+    UnindexedTail nextTail = new UnindexedTail(nextDocument, newCapacity);
+    newestTail = nextTail;
+    inversionExecutor.execute(
+        () -> {
+          fullTail.invertInto(lists);
+          tail = nextTail;
+        });
   }
 
   /** Loads what reading a range of {@code termIds} will need, with the cache misses overlapped. */
@@ -162,7 +177,8 @@ public final class BufferField implements FieldLengths {
         }
       }
     }
-    tail = new UnindexedTail(documentCount, 0);
+    newestTail = new UnindexedTail(documentCount, 0);
+    tail = newestTail;
   }
 
   private void setLength(int document, int length) {

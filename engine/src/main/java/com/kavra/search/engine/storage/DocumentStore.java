@@ -8,7 +8,6 @@ import com.kavra.search.engine.ColumnValue;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.buffer.BufferChunk;
-import com.kavra.search.engine.buffer.DocumentTokens;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.MutableColumn;
@@ -39,7 +38,7 @@ final class DocumentStore {
     EQUAL_LITERALS
   }
 
-  private final TokenQueue tokenQueue;
+  private final TokenPipeline tokenPipeline;
   private final LeafSet leaves;
   private final PartitionTotals totals;
   private final Runnable freezeListener;
@@ -47,13 +46,13 @@ final class DocumentStore {
   private long textChangeCount;
 
   DocumentStore(
-      TokenQueue tokenQueue,
+      TokenPipeline tokenPipeline,
       LeafSet leaves,
       PartitionTotals totals,
       IndexSchema schema,
       long textChangeCount,
       Runnable freezeListener) {
-    this.tokenQueue = tokenQueue;
+    this.tokenPipeline = tokenPipeline;
     this.leaves = leaves;
     this.totals = totals;
     this.freezeListener = freezeListener;
@@ -99,8 +98,7 @@ final class DocumentStore {
     int document = chunk.getDocumentCount();
     prepared.addColumnValues(leaf.getColumns(), document);
     chunk.addDocument(key, partitionOrdinal, prepared.sourceRecord());
-    DocumentTokens tokens = prepared.tokens();
-    tokenQueue.submit(() -> chunk.addTokens(document, tokens));
+    tokenPipeline.addTokens(chunk, document, prepared.tokens());
     totals.addDocument(chunk, document, 1);
     activate(leaf, document, DocumentStatus.LIVE, version, seqNo);
   }

@@ -17,7 +17,7 @@ record EngineContext(
     EngineSettings settings,
     WorkingDirectory workingDirectory,
     UndoLog undoLog,
-    TokenQueue tokenQueue,
+    TokenPipeline tokenPipeline,
     Executor writerExecutor,
     Executor helperExecutor,
     Executor indexingExecutor,

@@ -102,7 +102,7 @@ final class LeafSet {
         || ((hasFrozenChunk() || isChunkYoung()) && !isFull(chunk, MAX_CHUNK_SCALE))) {
       return false;
     }
-    context.tokenQueue().finishTasks();
+    context.tokenPipeline().finishTasks();
     chunk.freeze();
     growingLeaf.markFrozen();
     growingLeaf = null;
@@ -145,7 +145,7 @@ final class LeafSet {
 
   /** Removes and releases a leaf. */
   void remove(OpenLeaf leaf) {
-    context.tokenQueue().finishTasks();
+    context.tokenPipeline().finishTasks();
     leaves.remove(leaf);
 
     if (leaf == growingLeaf) {

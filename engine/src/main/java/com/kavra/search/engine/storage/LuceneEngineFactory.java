@@ -60,7 +60,7 @@ public final class LuceneEngineFactory implements EngineFactory {
             settings,
             new WorkingDirectory(workingDirectory),
             new UndoLog(),
-            new TokenQueue(helperExecutor),
+            new TokenPipeline(helperExecutor),
             writerExecutor,
             helperExecutor,
             indexingExecutor,

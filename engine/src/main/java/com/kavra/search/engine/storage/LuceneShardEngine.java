@@ -54,10 +54,10 @@ final class LuceneShardEngine implements ShardEngine {
       Runnable layoutListener) {
     this.context = context;
     leaves = new LeafSet(context);
-    totals = new PartitionTotals(context.tokenQueue());
+    totals = new PartitionTotals(context.tokenPipeline());
     store =
         new DocumentStore(
-            context.tokenQueue(),
+            context.tokenPipeline(),
             leaves,
             totals,
             schema,
@@ -111,7 +111,7 @@ final class LuceneShardEngine implements ShardEngine {
       mergeScheduler.startDueTasks();
     }
     verifier.checkUndamaged();
-    context.tokenQueue().finishTasks();
+    context.tokenPipeline().finishTasks();
     long version = context.undoLog().getPosition();
     List<LeafView> views = new ArrayList<>(leaves.getLeaves().size());
     for (OpenLeaf leaf : leaves.getLeaves()) {

@@ -9,16 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The counters of every partition, and their field totals over the whole shard. Confined to the
- * writer thread, except that field totals are changed by tasks of the {@link TokenQueue}.
+ * writer thread, except that field totals are changed by tasks of the {@link TokenPipeline}.
  */
 final class PartitionTotals {
   private final Int2ObjectMap<PartitionCounters> countersByOrdinal = new Int2ObjectOpenHashMap<>();
   private final FieldTotals shardTotals = new FieldTotals();
-  private final TokenQueue tokenQueue;
+  private final TokenPipeline tokenPipeline;
   private @Nullable FieldTotals publishedTotals;
 
-  PartitionTotals(TokenQueue tokenQueue) {
-    this.tokenQueue = tokenQueue;
+  PartitionTotals(TokenPipeline tokenPipeline) {
+    this.tokenPipeline = tokenPipeline;
   }
 
   @Nullable PartitionCounters find(int partitionOrdinal) {
@@ -40,14 +40,14 @@ final class PartitionTotals {
 
   /** Adds a partition that is not present. */
   void add(PartitionCounters counters) {
-    tokenQueue.finishTasks();
+    tokenPipeline.finishTasks();
     countersByOrdinal.put(counters.getPartitionOrdinal(), counters);
     shardTotals.addAll(counters.getFieldTotals(), 1);
     publishedTotals = null;
   }
 
   void remove(int partitionOrdinal) {
-    tokenQueue.finishTasks();
+    tokenPipeline.finishTasks();
     PartitionCounters counters = countersByOrdinal.remove(partitionOrdinal);
     if (counters != null) {
       shardTotals.addAll(counters.getFieldTotals(), -1);
@@ -59,7 +59,8 @@ final class PartitionTotals {
   void addDocument(LeafContent content, int document, int sign) {
     PartitionCounters counters = getOrCreate(content.getPartitionOrdinal(document));
     counters.addDocument(content.getSourceRecordLength(document), sign);
-    tokenQueue.submit(() -> addTokenCounts(content, document, sign, counters.getFieldTotals()));
+    tokenPipeline.runAfterTokens(
+        () -> addTokenCounts(content, document, sign, counters.getFieldTotals()));
     publishedTotals = null;
   }
 

@@ -72,7 +72,7 @@ final class PreparedWriteSequence implements WriteSequence {
                     operations.subList(starts.getInt(number), starts.getInt(number + 1))));
     firstGrowingLeafIndex = Math.max(0, preparer.leaves().size() - 1);
     for (int i = 0; i < Math.min(MAX_HELPER_COUNT, sliceCount / SLICES_PER_HELPER); i++) {
-      context.tokenQueue().enableHelper();
+      context.tokenPipeline().enableHelpers();
       context.helperExecutor().execute(this::prepareAsHelper);
     }
   }
