@@ -22,6 +22,11 @@ public final class DocumentBits implements Bits {
     words.gather(wordIndexes, count, values);
   }
 
+  /** Copies {@code count} words from {@code firstWord} to the start of {@code values}. */
+  public void readWords(int firstWord, int count, long[] values) {
+    words.readRange(firstWord, count, values);
+  }
+
   @Override
   public boolean get(int document) {
     return (words.get(document >>> 6) >>> document & 1) != 0;

@@ -5,7 +5,6 @@ import static com.kavra.search.engine.column.VersionedArray.ABSENT;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -48,14 +47,16 @@ public final class MutableColumn {
   /** Every live document below this number has a value. */
   private volatile int densePrefixLength;
 
-  /** Created when a search first asks for it. */
-  private final AtomicReference<@Nullable ValueIndex> valueIndex = new AtomicReference<>();
+  private final ColumnIndexSlot<ValueIndex> valueIndex;
+  private final ColumnIndexSlot<RangeIndex> rangeIndex;
 
   private MutableColumn(UndoLog undoLog, @Nullable SparseDocuments sparseDocuments, int capacity) {
     this.sparseDocuments = sparseDocuments;
     flatValues = new VersionedArray(undoLog, BLOCK_SHIFT, ABSENT);
     literalFormats = new VersionedArray(undoLog, FORMAT_BLOCK_SHIFT, 0);
     flatValues.ensureCapacity(capacity);
+    valueIndex = new ColumnIndexSlot<>(documentCount -> new ValueIndex(flatValues, documentCount));
+    rangeIndex = new ColumnIndexSlot<>(documentCount -> new RangeIndex(flatValues, documentCount));
   }
 
   /** Returns an empty column with room for {@code capacity} documents, which grows for more. */
@@ -133,10 +134,8 @@ public final class MutableColumn {
     literalFormats.set(entry / FORMATS_PER_WORD, computeFormatWord(entry, literalFormat));
     // Either this thread sees a new index, or the thread that builds it sees this value.
     VarHandle.fullFence();
-    ValueIndex index = valueIndex.get();
-    if (index != null && !index.recordUpdate(document, value)) {
-      valueIndex.set(null);
-    }
+    valueIndex.recordUpdate(document, value);
+    rangeIndex.recordUpdate(document, value);
   }
 
   /** Like {@link #update}, for a column that no snapshot reads yet. */
@@ -175,20 +174,17 @@ public final class MutableColumn {
     return sparseDocuments == null ? document : sparseDocuments.findNextDocument(document);
   }
 
-  /** Implements {@link NumericColumn#findValueIndex}. Thread-safe. */
-  @Nullable ValueIndex findValueIndex(long version, int documentCount, int buildBudget) {
-    ValueIndex index = valueIndex.get();
-    if (index == null) {
-      valueIndex.compareAndSet(null, new ValueIndex(flatValues, documentCount));
-      return null;
-    }
-    index.continueBuild(buildBudget);
-    return index.isUsable(version) ? index : null;
+  ColumnIndexSlot<ValueIndex> getValueIndex() {
+    return valueIndex;
+  }
+
+  ColumnIndexSlot<RangeIndex> getRangeIndex() {
+    return rangeIndex;
   }
 
   public long getMemoryBytes() {
-    ValueIndex index = valueIndex.get();
-    return (index == null ? 0 : index.getMemoryBytes())
+    return valueIndex.getMemoryBytes()
+        + rangeIndex.getMemoryBytes()
         + flatValues.getMemoryBytes()
         + literalFormats.getMemoryBytes()
         + overflow.getMemoryBytes()

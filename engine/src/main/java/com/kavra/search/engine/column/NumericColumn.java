@@ -138,9 +138,20 @@ public final class NumericColumn {
    * @param buildBudget how many documents the call may visit in order to build the index
    */
   public @Nullable ValueIndex findValueIndex(int documentCount, int buildBudget) {
-    return isMultiValued() || sparseDocuments != null
-        ? null
-        : column.findValueIndex(version, documentCount, buildBudget);
+    return isIndexable()
+        ? column.getValueIndex().findIndex(version, documentCount, buildBudget)
+        : null;
+  }
+
+  /** Like {@link #findValueIndex}, for the index that serves range filters. */
+  public @Nullable RangeIndex findRangeIndex(int documentCount, int buildBudget) {
+    return isIndexable()
+        ? column.getRangeIndex().findIndex(version, documentCount, buildBudget)
+        : null;
+  }
+
+  private boolean isIndexable() {
+    return !isMultiValued() && sparseDocuments == null;
   }
 
   /** Returns where the bounds of {@code block} start, or an index past all if it has no value. */

@@ -237,6 +237,29 @@ public final class VersionedArray {
       }
     }
 
+    /** Copies {@code count} entries from {@code start} to the start of {@code values}. */
+    public void readRange(int start, int count, long[] values) {
+      if (isWide && start + count <= capacity) {
+        System.arraycopy(wide, start, values, 0, count);
+      } else {
+        for (int i = 0; i < count; i++) {
+          values[i] = loadLatest(start + i);
+        }
+      }
+      if (array.getSettledVersion() <= version) {
+        return;
+      }
+      int end = Math.min(start + count, capacity);
+      for (int block = start >>> blockShift; block << blockShift < end; block++) {
+        if (heads[block] >= version) {
+          int blockEnd = Math.min(end, (block + 1) << blockShift);
+          for (int index = Math.max(start, block << blockShift); index < blockEnd; index++) {
+            values[index - start] = getReverted(index);
+          }
+        }
+      }
+    }
+
     /** Copies the entries of block number {@code block} to the start of {@code values}. */
     public void readBlock(int block, long[] values) {
       int blockSize = 1 << blockShift;

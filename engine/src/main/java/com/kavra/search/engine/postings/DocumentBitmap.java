@@ -1,5 +1,8 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.Scratch;
+
 /** A set with one bit for each document of the leaf. */
 public abstract sealed class DocumentBitmap extends DocumentSet permits HeapBitmap, StoredBitmap {
   DocumentBitmap(int size) {
@@ -21,30 +24,35 @@ public abstract sealed class DocumentBitmap extends DocumentSet permits HeapBitm
   /** Copies {@code count} words from {@code firstWord}. Bits past the leaf's end are arbitrary. */
   public abstract void copyWords(int firstWord, long[] target, int count);
 
-  /** Moves the members of a batch to its start, in order, and returns their number. */
-  public final int retainMembers(int[] documents, int count) {
-    int keptCount = 0;
+  /** Adds 1 to {@code marks[i]} for each {@code documents[i]} that is a member. */
+  public final void markMembers(int[] documents, int count, int[] marks) {
     for (int i = 0; i < count; i++) {
-      int document = documents[i];
-      documents[keptCount] = document;
-      keptCount += getBit(document);
+      marks[i] += getBit(documents[i]);
     }
+  }
+
+  @Override
+  public final int retainMembers(int[] documents, int count, Scratch scratch) {
+    int[] flags = scratch.borrowInts();
+    flagMembers(documents, count, flags);
+    int keptCount = Compaction.retainFlagged(documents, flags, count);
+    scratch.release(flags);
     return keptCount;
   }
 
   @Override
-  public final int findMembers(int[] documents, int count, int[] batchIndexes, int[] ranks) {
-    int memberCount = 0;
-    for (int i = 0; i < count; i++) {
-      batchIndexes[memberCount] = i;
-      memberCount += getBit(documents[i]);
-    }
+  public final int findMembers(int[] documents, int count, int[] batchIndexes, Scratch scratch) {
+    int[] flags = scratch.borrowInts();
+    flagMembers(documents, count, flags);
+    int memberCount = Compaction.listFlagged(flags, count, batchIndexes);
+    scratch.release(flags);
     return memberCount;
   }
 
   @Override
-  public final int findRanks(int[] documents, int count, int[] batchIndexes, int[] ranks) {
-    int memberCount = findMembers(documents, count, batchIndexes, ranks);
+  public final int findRanks(
+      int[] documents, int count, int[] batchIndexes, int[] ranks, Scratch scratch) {
+    int memberCount = findMembers(documents, count, batchIndexes, scratch);
     for (int i = 0; i < memberCount; i++) {
       ranks[i] = computeRank(documents[batchIndexes[i]]);
     }
@@ -73,6 +81,12 @@ public abstract sealed class DocumentBitmap extends DocumentSet permits HeapBitm
 
   /** Returns the number of members in the words below {@code wordIndex}. */
   abstract int countBelowWord(int wordIndex);
+
+  private void flagMembers(int[] documents, int count, int[] flags) {
+    for (int i = 0; i < count; i++) {
+      flags[i] = getBit(documents[i]);
+    }
+  }
 
   private int computeRank(int document) {
     return countBelowWord(document >>> 6)

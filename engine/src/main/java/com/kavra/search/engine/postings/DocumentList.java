@@ -1,5 +1,8 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.Scratch;
+
 /**
  * A sorted list with a directory for constant-time probes.
  *
@@ -15,6 +18,52 @@ public abstract sealed class DocumentList extends DocumentSet permits HeapList, 
   DocumentList(int size) {
     super(size);
   }
+
+  @Override
+  public final int findRanks(
+      int[] documents, int count, int[] batchIndexes, int[] ranks, Scratch scratch) {
+    int[] flags = scratch.borrowInts();
+    flagCandidates(documents, count, flags);
+    int memberCount = Compaction.listFlagged(flags, count, batchIndexes);
+    if (memberCount > 0) {
+      int[] candidates = scratch.borrowInts();
+      int candidateCount = Compaction.copyFlagged(documents, flags, count, candidates);
+      confirmCandidates(candidates, candidateCount, ranks, flags, scratch);
+      Compaction.retainFlagged(ranks, flags, candidateCount);
+      memberCount = Compaction.retainFlagged(batchIndexes, flags, candidateCount);
+      scratch.release(candidates);
+    }
+    scratch.release(flags);
+    return memberCount;
+  }
+
+  @Override
+  public final int findMembers(int[] documents, int count, int[] batchIndexes, Scratch scratch) {
+    int[] ranks = scratch.borrowInts();
+    int memberCount = findRanks(documents, count, batchIndexes, ranks, scratch);
+    scratch.release(ranks);
+    return memberCount;
+  }
+
+  @Override
+  public final int retainMembers(int[] documents, int count, Scratch scratch) {
+    int[] flags = scratch.borrowInts();
+    int[] ranks = scratch.borrowInts();
+    flagCandidates(documents, count, flags);
+    int candidateCount = Compaction.retainFlagged(documents, flags, count);
+    confirmCandidates(documents, candidateCount, ranks, flags, scratch);
+    int memberCount = Compaction.retainFlagged(documents, flags, candidateCount);
+    scratch.release(ranks);
+    scratch.release(flags);
+    return memberCount;
+  }
+
+  /** Sets {@code flags[i]} to whether the cell of {@code documents[i]} has a member. */
+  abstract void flagCandidates(int[] documents, int count, int[] flags);
+
+  /** Sets {@code flags[i]} to whether {@code candidates[i]} is a member, and if so, its rank. */
+  abstract void confirmCandidates(
+      int[] candidates, int count, int[] ranks, int[] flags, Scratch scratch);
 
   /** Returns the largest shift that leaves at least {@code minCellsPerMember}. */
   static int computeCellShift(int size, int maxDocument, int minCellsPerMember) {

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
@@ -9,7 +10,7 @@ import org.apache.lucene.util.FixedBitSet;
  */
 public abstract sealed class DocumentSet permits DocumentBitmap, DocumentList {
   @SuppressWarnings("ClassInitializationDeadlock") // HeapList has no static initializer.
-  public static final DocumentSet EMPTY = new HeapList(new int[0], 0, 1);
+  public static final DocumentSet EMPTY = new HeapList(new int[0], 0, Integer.MAX_VALUE);
 
   /** A set on the heap with at least one document in this many is a bitmap. */
   private static final int BITMAP_INVERSE_DENSITY = 64;
@@ -56,12 +57,14 @@ public abstract sealed class DocumentSet permits DocumentBitmap, DocumentList {
    * @param batchIndexes receives the index in {@code documents} of each member, ascending
    * @param ranks receives the rank of each member
    */
-  public abstract int findRanks(int[] documents, int count, int[] batchIndexes, int[] ranks);
+  public abstract int findRanks(
+      int[] documents, int count, int[] batchIndexes, int[] ranks, Scratch scratch);
 
-  /** Like {@link #findRanks}, but may be faster, and leaves {@code ranks} undefined. */
-  public int findMembers(int[] documents, int count, int[] batchIndexes, int[] ranks) {
-    return findRanks(documents, count, batchIndexes, ranks);
-  }
+  /** Lists the index in {@code documents} of each member, and returns their number. */
+  public abstract int findMembers(int[] documents, int count, int[] batchIndexes, Scratch scratch);
+
+  /** Moves the members of a batch to its start, in order, and returns their number. */
+  public abstract int retainMembers(int[] documents, int count, Scratch scratch);
 
   /** Returns the number of members below {@code document}, which is at most the leaf's end. */
   public abstract int countBelow(int document);

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -29,27 +30,22 @@ final class HeapList extends DocumentList {
   }
 
   @Override
-  public int findRanks(int[] documents, int count, int[] batchIndexes, int[] ranks) {
-    if (getSize() == 0) {
-      return 0;
-    }
+  void flagCandidates(int[] documents, int count, int[] flags) {
     long[] entries = getDirectory();
-    int candidateCount = 0;
     for (int i = 0; i < count; i++) {
       int cell = documents[i] >>> cellShift;
-      batchIndexes[candidateCount] = i;
-      candidateCount += getCellBit(entries[cell >>> BUCKET_SHIFT], cell);
+      flags[i] = getCellBit(entries[cell >>> BUCKET_SHIFT], cell);
     }
-    int memberCount = 0;
-    for (int i = 0; i < candidateCount; i++) {
-      int document = documents[batchIndexes[i]];
-      int cell = document >>> cellShift;
-      int rank = findNearestRank(document, estimateRank(entries[cell >>> BUCKET_SHIFT], cell));
-      batchIndexes[memberCount] = batchIndexes[i];
-      ranks[memberCount] = rank;
-      memberCount += ((members[rank] ^ document) - 1) >>> 31;
+  }
+
+  @Override
+  void confirmCandidates(int[] candidates, int count, int[] ranks, int[] flags, Scratch scratch) {
+    long[] entries = getDirectory();
+    for (int i = 0; i < count; i++) {
+      int cell = candidates[i] >>> cellShift;
+      ranks[i] = findNearestRank(candidates[i], estimateRank(entries[cell >>> BUCKET_SHIFT], cell));
+      flags[i] = ((members[ranks[i]] ^ candidates[i]) - 1) >>> 31;
     }
-    return memberCount;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 
@@ -63,17 +64,11 @@ final class StoredList extends DocumentList {
   }
 
   @Override
-  public int findRanks(int[] documents, int count, int[] batchIndexes, int[] ranks) {
-    // One loop for each level of dependent loads, so that the cache misses of a level overlap.
-    int candidateCount = 0;
+  void flagCandidates(int[] documents, int count, int[] flags) {
     for (int i = 0; i < count; i++) {
       int cell = documents[i] >>> cellShift;
-      long entry = getEntry(cell >>> BUCKET_SHIFT);
-      batchIndexes[candidateCount] = i;
-      ranks[candidateCount] = estimateRank(entry, cell);
-      candidateCount += getCellBit(entry, cell);
+      flags[i] = getCellBit(getEntry(cell >>> BUCKET_SHIFT), cell);
     }
-    return confirmCandidates(documents, candidateCount, batchIndexes, ranks);
   }
 
   @Override
@@ -111,30 +106,33 @@ final class StoredList extends DocumentList {
     }
   }
 
-  /** Keeps the candidates that are members, and replaces their estimated ranks by exact ones. */
-  private int confirmCandidates(int[] documents, int count, int[] batchIndexes, int[] ranks) {
-    int memberCount = 0;
+  @Override
+  void confirmCandidates(int[] candidates, int count, int[] ranks, int[] flags, Scratch scratch) {
+    // The loads have a loop without branches, so that their cache misses overlap.
+    long[] lanes = scratch.borrowLongs();
     for (int i = 0; i < count; i++) {
-      int document = documents[batchIndexes[i]];
-      int estimate = ranks[i];
-      int endRank = getStartRank(getEntry((document >>> cellShift >>> BUCKET_SHIFT) + 1));
-      // Compares four members at once. The lowest flag marks the first lane that is equal.
-      long lanes = getLanes(estimate);
-      long difference = lanes ^ (char) document * LANE_LOW_BITS;
-      long flags = (difference - LANE_LOW_BITS) & ~difference & LANE_HIGH_BITS;
-      int lane = Long.numberOfTrailingZeros(flags) >>> 4;
-      int rank = estimate + lane;
-      int isMember = ((lane - LANE_COUNT) & (rank - endRank)) >>> 31;
-      int lastLaneOrder = (int) (lanes >>> 48) - (char) document;
-      if ((lastLaneOrder & (estimate + LANE_COUNT - endRank)) < 0) {
-        rank = findCeiling(document, estimate + LANE_COUNT, endRank);
-        isMember = rank < endRank && (char) getLanes(rank) == (char) document ? 1 : 0;
-      }
-      batchIndexes[memberCount] = batchIndexes[i];
-      ranks[memberCount] = rank;
-      memberCount += isMember;
+      int cell = candidates[i] >>> cellShift;
+      ranks[i] = estimateRank(getEntry(cell >>> BUCKET_SHIFT), cell);
+      lanes[i] = getLanes(ranks[i]);
     }
-    return memberCount;
+    for (int i = 0; i < count; i++) {
+      char lowBits = (char) candidates[i];
+      int estimate = ranks[i];
+      int endRank = getStartRank(getEntry((candidates[i] >>> cellShift >>> BUCKET_SHIFT) + 1));
+      // Compares four members at once. The lowest set bit marks the first lane that is equal.
+      long difference = lanes[i] ^ (lowBits * LANE_LOW_BITS);
+      int lane =
+          Long.numberOfTrailingZeros((difference - LANE_LOW_BITS) & ~difference & LANE_HIGH_BITS)
+              >>> 4;
+      ranks[i] = estimate + lane;
+      flags[i] = ((lane - LANE_COUNT) & (estimate + lane - endRank)) >>> 31;
+      int lastLaneOrder = (int) (lanes[i] >>> 48) - lowBits;
+      if ((lastLaneOrder & (estimate + LANE_COUNT - endRank)) < 0) {
+        ranks[i] = findCeiling(candidates[i], estimate + LANE_COUNT, endRank);
+        flags[i] = ranks[i] < endRank && (char) getLanes(ranks[i]) == lowBits ? 1 : 0;
+      }
+    }
+    scratch.release(lanes);
   }
 
   /**

@@ -1,11 +1,11 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.aggregation.AggregationSet;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.LiveMatcher;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.score.Scorer;

@@ -1,12 +1,12 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.aggregation.AggregationSet;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.LiveMatcher;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.rank.LeafRanker;

@@ -2,10 +2,10 @@ package com.kavra.search.engine.search;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.aggregation.AggregationSet;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.rank.LeafRanker;

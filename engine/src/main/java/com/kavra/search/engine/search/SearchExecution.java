@@ -1,9 +1,9 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.SearchCache;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.score.Scorer;

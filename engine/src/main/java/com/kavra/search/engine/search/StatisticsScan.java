@@ -2,6 +2,7 @@ package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.MergedTermIterator;
@@ -9,7 +10,6 @@ import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.PartitionId;

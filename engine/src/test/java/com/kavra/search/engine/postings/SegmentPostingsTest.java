@@ -2,6 +2,7 @@ package com.kavra.search.engine.postings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.engine.batch.Scratch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -162,7 +163,8 @@ class SegmentPostingsTest {
                 maxDocument));
     int[] batchIndexes = new int[probes.length];
     int[] ranks = new int[probes.length];
-    int memberCount = set.findRanks(probes, probes.length, batchIndexes, ranks);
+    int memberCount =
+        set.findRanks(probes, probes.length, batchIndexes, ranks, Scratch.acquireForThread());
     int member = 0;
     for (int i = 0; i < probes.length; i++) {
       int index = Arrays.binarySearch(members, probes[i]);

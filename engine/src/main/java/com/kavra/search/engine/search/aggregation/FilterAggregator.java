@@ -1,7 +1,7 @@
 package com.kavra.search.engine.search.aggregation;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;

@@ -1,6 +1,6 @@
 package com.kavra.search.engine.search.aggregation;
 
-import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;

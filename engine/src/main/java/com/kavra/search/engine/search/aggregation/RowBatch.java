@@ -1,6 +1,6 @@
 package com.kavra.search.engine.search.aggregation;
 
-import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.batch.Scratch;
 
 /**
  * Collects rows of (document, bucket, value) in borrowed arrays, and passes them on whenever the

@@ -3,8 +3,8 @@ package com.kavra.search.engine.search.aggregation;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.TermIds;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;

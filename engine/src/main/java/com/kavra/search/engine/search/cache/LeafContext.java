@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
-import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;

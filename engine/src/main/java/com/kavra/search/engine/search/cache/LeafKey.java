@@ -1,6 +1,6 @@
 package com.kavra.search.engine.search.cache;
 
-import com.kavra.search.engine.search.match.Scratch;
+import com.kavra.search.engine.batch.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /** The key of a value that is loaded whenever it is needed and not cached. */

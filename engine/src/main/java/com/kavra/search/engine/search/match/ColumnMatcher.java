@@ -2,28 +2,50 @@ package com.kavra.search.engine.search.match;
 
 import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
 
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.column.RangeIndex;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The documents whose single value in a column lies in a range. Not thread-safe. */
 public final class ColumnMatcher extends Matcher {
   /** A probe is a load from an array that is too large for the processor's caches. */
   public static final float PROBE_NANOS = 5;
 
+  /** In a smaller leaf, the column itself is about as cheap to read as an index. */
+  private static final int MIN_INDEXED_DOCUMENTS = 256;
+
+  /** The documents that each search adds to an index that is being built: about 50 microseconds. */
+  private static final int BUILD_BUDGET = 8192;
+
+  /** The cost of reading and combining the bitmaps of an index, for each document. */
+  private static final float INDEX_WORD_NANOS = 4 * WORD_OPERATION_NANOS;
+
   private final NumericColumn column;
   private final long minimum;
   private final long maximum;
+  private final RangeIndex.@Nullable Selection selection;
 
-  private ColumnMatcher(NumericColumn column, long minimum, long maximum) {
-    super(minimum == maximum ? 0.2f : 0.6f, PROBE_NANOS, 0.8f);
+  private ColumnMatcher(
+      NumericColumn column, long minimum, long maximum, RangeIndex.@Nullable Selection selection) {
+    super(
+        selection != null ? selection.estimateDensity() : minimum == maximum ? 0.2f : 0.6f,
+        PROBE_NANOS,
+        selection != null
+            ? INDEX_WORD_NANOS + selection.estimateUncertainShare() * PROBE_NANOS
+            : 0.8f);
     this.column = column;
     this.minimum = minimum;
     this.maximum = maximum;
+    this.selection = selection;
   }
 
   /** Returns the documents that have a value from {@code minimum} to {@code maximum}, inclusive. */
-  public static Matcher matchRange(NumericColumn column, long minimum, long maximum) {
+  public static Matcher matchRange(Leaf leaf, NumericColumn column, long minimum, long maximum) {
     if (minimum == Long.MIN_VALUE && maximum == Long.MAX_VALUE && column.isDense()) {
       return ALL;
     }
@@ -31,7 +53,18 @@ public final class ColumnMatcher extends Matcher {
       return matchAny(column, value -> value >= minimum && value <= maximum);
     }
     long presentMinimum = Math.max(minimum, NumericColumn.ABSENT + 1);
-    return presentMinimum > maximum ? NONE : new ColumnMatcher(column, presentMinimum, maximum);
+    if (presentMinimum > maximum) {
+      return NONE;
+    }
+    RangeIndex index =
+        leaf.isGrowing() || leaf.getMaxDocument() < MIN_INDEXED_DOCUMENTS
+            ? null
+            : column.findRangeIndex(leaf.getMaxDocument(), BUILD_BUDGET);
+    return new ColumnMatcher(
+        column,
+        presentMinimum,
+        maximum,
+        index == null ? null : index.selectRange(presentMinimum, maximum, column.isDense()));
   }
 
   /** Returns the documents that have one of {@code sortedValues}. */
@@ -70,20 +103,67 @@ public final class ColumnMatcher extends Matcher {
   }
 
   @Override
+  float getAndWordNanos() {
+    return selection == null ? getWordNanos() : INDEX_WORD_NANOS;
+  }
+
+  @Override
   public int retain(int[] documents, int count, Scratch scratch) {
-    long[] values = scratch.borrowLongs();
-    column.gather(documents, count, values);
-    int keptCount = 0;
-    for (int i = 0; i < count; i++) {
-      documents[keptCount] = documents[i];
-      keptCount += (int) testValue(values[i]);
-    }
-    scratch.release(values);
+    int[] flags = scratch.borrowInts();
+    flagMatches(documents, count, flags, scratch);
+    int keptCount = Compaction.retainFlagged(documents, flags, count);
+    scratch.release(flags);
     return keptCount;
   }
 
   @Override
   void fillWords(int from, int to, long[] words, Scratch scratch) {
+    if (selection == null) {
+      fillWordsFromColumn(from, to, words, scratch);
+    } else {
+      Arrays.fill(words, 0, countWords(to - from), -1L);
+      andWords(from, to, words, scratch);
+    }
+  }
+
+  @Override
+  void andWords(int from, int to, long[] words, Scratch scratch) {
+    if (selection == null) {
+      super.andWords(from, to, words, scratch);
+      return;
+    }
+    int wordCount = countWords(to - from);
+    long[] uncertain = scratch.borrowLongs();
+    selection.intersectWords(from >>> 6, wordCount, words, uncertain, scratch);
+    uncertain[wordCount - 1] &= -1L >>> -to;
+    WordExtractor extractor =
+        new WordExtractor(
+            scratch, (documents, count) -> clearMismatches(documents, count, from, words, scratch));
+    extractor.addWords(uncertain, wordCount, from);
+    extractor.finish();
+    scratch.release(uncertain);
+  }
+
+  private void clearMismatches(
+      int[] documents, int count, int firstDocument, long[] words, Scratch scratch) {
+    int[] flags = scratch.borrowInts();
+    flagMatches(documents, count, flags, scratch);
+    for (int i = 0; i < count; i++) {
+      words[(documents[i] - firstDocument) >>> 6] &= ~((flags[i] ^ 1L) << documents[i]);
+    }
+    scratch.release(flags);
+  }
+
+  private void flagMatches(int[] documents, int count, int[] flags, Scratch scratch) {
+    long[] values = scratch.borrowLongs();
+    column.gather(documents, count, values);
+    for (int i = 0; i < count; i++) {
+      flags[i] = (int) testValue(values[i]);
+    }
+    scratch.release(values);
+  }
+
+  private void fillWordsFromColumn(int from, int to, long[] words, Scratch scratch) {
     long[] values = scratch.borrowLongs();
     for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
       int block = (from >>> 6) + i;
@@ -99,9 +179,13 @@ public final class ColumnMatcher extends Matcher {
     scratch.release(values);
   }
 
-  /** Returns 1 if {@code value} is in the range, else 0, without a branch. */
+  /** Returns 1 if {@code value} is in the range, else 0, in operations that the JIT vectorizes. */
   private long testValue(long value) {
-    return ~(long) Long.compareUnsigned(maximum - minimum, value - minimum) >>> 63;
+    long width = maximum - minimum;
+    long offset = value - minimum;
+    // The borrow of the unsigned subtraction width - offset.
+    long borrow = (~width & offset) | (~(width ^ offset) & (width - offset));
+    return ~borrow >>> 63;
   }
 
   private static Matcher matchAny(NumericColumn column, LongPredicate predicate) {

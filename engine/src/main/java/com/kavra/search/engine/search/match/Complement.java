@@ -2,6 +2,8 @@ package com.kavra.search.engine.search.match;
 
 import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
 
+import com.kavra.search.engine.batch.Scratch;
+
 /** The documents that another matcher does not match. */
 public final class Complement extends Matcher {
   private final Matcher excluded;

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.match;
 
+import com.kavra.search.engine.batch.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +22,9 @@ public final class Conjunction extends Matcher {
         density,
         scanNanos,
         estimateProbeNanos(clauses),
-        scanNanos + WORD_OPERATION_NANOS + density);
+        probedClauses.length == 0
+            ? lead.getWordNanos()
+            : scanNanos + WORD_OPERATION_NANOS + density);
     this.clauses = clauses;
     this.lead = lead;
     this.probedClauses = probedClauses;
@@ -72,6 +75,30 @@ public final class Conjunction extends Matcher {
   }
 
   @Override
+  public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
+    markByIndexes(documents, count, marks, scratch);
+  }
+
+  @Override
+  public int findMatches(int[] documents, int count, int[] batchIndexes, Scratch scratch) {
+    int[] survivors = scratch.borrowInts();
+    int[] survivorIndexes = scratch.borrowInts();
+    int matchCount = clauses[0].findMatches(documents, count, batchIndexes, scratch);
+    for (int clause = 1; clause < clauses.length && matchCount > 0; clause++) {
+      for (int i = 0; i < matchCount; i++) {
+        survivors[i] = documents[batchIndexes[i]];
+      }
+      matchCount = clauses[clause].findMatches(survivors, matchCount, survivorIndexes, scratch);
+      for (int i = 0; i < matchCount; i++) {
+        batchIndexes[i] = batchIndexes[survivorIndexes[i]];
+      }
+    }
+    scratch.release(survivorIndexes);
+    scratch.release(survivors);
+    return matchCount;
+  }
+
+  @Override
   public void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
     lead.scan(
         from,
@@ -87,7 +114,11 @@ public final class Conjunction extends Matcher {
 
   @Override
   void fillWords(int from, int to, long[] words, Scratch scratch) {
-    fillWordsByScan(from, to, words, scratch);
+    if (probedClauses.length == 0) {
+      lead.fillWords(from, to, words, scratch);
+    } else {
+      fillWordsByScan(from, to, words, scratch);
+    }
   }
 
   private static int retainAll(Matcher[] clauses, int[] documents, int count, Scratch scratch) {
@@ -133,7 +164,7 @@ public final class Conjunction extends Matcher {
     for (Matcher clause : clauses) {
       if (clause == lead && !isLeadSkipped) {
         isLeadSkipped = true;
-      } else if (clause.getWordNanos() + setupNanos < leadDensity * clause.getProbeNanos()) {
+      } else if (clause.getAndWordNanos() + setupNanos < leadDensity * clause.getProbeNanos()) {
         wordClauses = wordClauses == null ? new ArrayList<>(List.of(lead)) : wordClauses;
         wordClauses.add(clause);
         leadDensity *= clause.getDensity();
@@ -144,9 +175,7 @@ public final class Conjunction extends Matcher {
     }
     if (wordClauses != null) {
       lead = WordIntersection.create(wordClauses, leadDensity);
-      if (probedCount == 0) {
-        return lead;
-      }
+
       probed = Arrays.copyOf(probed, probedCount);
     }
     float scanNanos = lead.getScanNanos() + leadDensity * estimateProbeNanos(probed);
@@ -177,9 +206,9 @@ public final class Conjunction extends Matcher {
     }
 
     static Matcher create(List<Matcher> clauses, float density) {
-      float wordNanos = 0;
-      for (Matcher clause : clauses) {
-        wordNanos += clause.getWordNanos();
+      float wordNanos = clauses.getFirst().getWordNanos();
+      for (int i = 1; i < clauses.size(); i++) {
+        wordNanos += clauses.get(i).getAndWordNanos();
       }
       return new WordIntersection(clauses.toArray(Matcher[]::new), density, wordNanos);
     }

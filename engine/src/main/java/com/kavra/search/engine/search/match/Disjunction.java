@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.match;
 
+import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.Scratch;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -81,6 +83,16 @@ public final class Disjunction extends Matcher {
   }
 
   @Override
+  public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
+    int[] clauseCounts = scratch.borrowInts();
+    countMatchingClauses(clauses, documents, count, clauseCounts, scratch);
+    for (int i = 0; i < count; i++) {
+      marks[i] += Math.min(clauseCounts[i], 1);
+    }
+    scratch.release(clauseCounts);
+  }
+
+  @Override
   public void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
     if (isScannedByWords) {
       super.scan(from, to, scratch, consumer);
@@ -115,17 +127,21 @@ public final class Disjunction extends Matcher {
   private static int retainAtLeast(
       Matcher[] clauses, int minimumCount, int[] documents, int count, Scratch scratch) {
     int[] marks = scratch.borrowInts();
-    Arrays.fill(marks, 0, count, 0);
-    for (Matcher clause : clauses) {
-      clause.mark(documents, count, marks, scratch);
+    countMatchingClauses(clauses, documents, count, marks, scratch);
+    for (int i = 0; minimumCount > 1 && i < count; i++) {
+      marks[i] = (minimumCount - 1 - marks[i]) >>> 31;
     }
-    int keptCount = 0;
-    for (int i = 0; i < count; i++) {
-      documents[keptCount] = documents[i];
-      keptCount += (minimumCount - 1 - marks[i]) >>> 31;
-    }
+    int keptCount = Compaction.retainFlagged(documents, marks, count);
     scratch.release(marks);
     return keptCount;
+  }
+
+  private static void countMatchingClauses(
+      Matcher[] clauses, int[] documents, int count, int[] clauseCounts, Scratch scratch) {
+    Arrays.fill(clauseCounts, 0, count, 0);
+    for (Matcher clause : clauses) {
+      clause.mark(documents, count, clauseCounts, scratch);
+    }
   }
 
   private static Matcher[] listNonEmpty(Matcher[] matchers) {

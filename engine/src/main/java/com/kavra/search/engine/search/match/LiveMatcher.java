@@ -3,6 +3,8 @@ package com.kavra.search.engine.search.match;
 import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
 
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.model.PartitionId;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -14,7 +16,10 @@ public final class LiveMatcher extends Matcher {
   private final DocumentBits liveDocuments;
 
   private LiveMatcher(Leaf leaf) {
-    super((float) leaf.getLiveDocumentCount() / leaf.getMaxDocument(), 2f, 1f / Long.SIZE);
+    super(
+        (float) leaf.getLiveDocumentCount() / leaf.getMaxDocument(),
+        2f,
+        1.5f * WORD_OPERATION_NANOS);
     this.liveDocuments = leaf.getLiveDocuments();
   }
 
@@ -50,12 +55,10 @@ public final class LiveMatcher extends Matcher {
       wordIndexes[i] = documents[i] >>> 6;
     }
     liveDocuments.gatherWords(wordIndexes, count, words);
-    int keptCount = 0;
     for (int i = 0; i < count; i++) {
-      int document = documents[i];
-      documents[keptCount] = document;
-      keptCount += (int) (words[i] >>> document) & 1;
+      wordIndexes[i] = (int) (words[i] >>> documents[i]) & 1;
     }
+    int keptCount = Compaction.retainFlagged(documents, wordIndexes, count);
     scratch.release(words);
     scratch.release(wordIndexes);
     return keptCount;
@@ -63,12 +66,6 @@ public final class LiveMatcher extends Matcher {
 
   @Override
   void fillWords(int from, int to, long[] words, Scratch scratch) {
-    int[] wordIndexes = scratch.borrowInts();
-    int wordCount = countWords(to - from);
-    for (int i = 0; i < wordCount; i++) {
-      wordIndexes[i] = (from >>> 6) + i;
-    }
-    liveDocuments.gatherWords(wordIndexes, wordCount, words);
-    scratch.release(wordIndexes);
+    liveDocuments.readWords(from >>> 6, countWords(to - from), words);
   }
 }

@@ -2,6 +2,8 @@ package com.kavra.search.engine.search.match;
 
 import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
 
+import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.Scratch;
 import java.util.Arrays;
 
 /**
@@ -68,6 +70,11 @@ public abstract class Matcher {
     return wordNanos;
   }
 
+  /** Returns the cost of {@link #andWords} on a sparse bitmap, for each document of the range. */
+  float getAndWordNanos() {
+    return wordNanos;
+  }
+
   /** Returns a number of documents that certainly match, without enumerating any. */
   public int getMinimumCount(int maxDocument) {
     return this == ALL ? maxDocument : 0;
@@ -79,31 +86,11 @@ public abstract class Matcher {
   /** Passes each match in the range to {@code consumer} once. */
   public void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
     long[] words = scratch.borrowLongs();
-    int[] documents = scratch.borrowInts();
-    int[] wordIndexes = scratch.borrowInts();
-    int count = 0;
+    WordExtractor extractor = new WordExtractor(scratch, consumer);
     for (int start = from; start < to; start += WINDOW_DOCUMENTS) {
-      int wordCount = fillWindow(start, to, words, scratch);
-      // Listing the non-zero words first avoids a mispredicted branch for each word.
-      int nonZeroCount = 0;
-      for (int i = 0; i < wordCount; i++) {
-        wordIndexes[nonZeroCount] = i;
-        nonZeroCount += (int) ((words[i] | -words[i]) >>> 63);
-      }
-      for (int i = 0; i < nonZeroCount; i++) {
-        if (count > Scratch.BATCH_SIZE - Long.SIZE) {
-          consumer.accept(documents, count);
-          count = 0;
-        }
-        int wordIndex = wordIndexes[i];
-        count = extractBits(words[wordIndex], start + wordIndex * Long.SIZE, documents, count);
-      }
+      extractor.addWords(words, fillWindow(start, to, words, scratch), start);
     }
-    if (count > 0) {
-      consumer.accept(documents, count);
-    }
-    scratch.release(wordIndexes);
-    scratch.release(documents);
+    extractor.finish();
     scratch.release(words);
   }
 
@@ -137,16 +124,35 @@ public abstract class Matcher {
     scratch.release(matches);
   }
 
+  /** Lists the index in {@code documents} of each match, ascending, and returns their number. */
+  public int findMatches(int[] documents, int count, int[] batchIndexes, Scratch scratch) {
+    int[] marks = scratch.borrowInts();
+    Arrays.fill(marks, 0, count, 0);
+    mark(documents, count, marks, scratch);
+    int matchCount = Compaction.listFlagged(marks, count, batchIndexes);
+    scratch.release(marks);
+    return matchCount;
+  }
+
+  /** Implements {@link #mark} for a matcher that has its own {@link #findMatches}. */
+  final void markByIndexes(int[] documents, int count, int[] marks, Scratch scratch) {
+    int[] batchIndexes = scratch.borrowInts();
+    int matchCount = findMatches(documents, count, batchIndexes, scratch);
+    for (int i = 0; i < matchCount; i++) {
+      marks[batchIndexes[i]]++;
+    }
+    scratch.release(batchIndexes);
+  }
+
   /** The complement of {@link #retain}. */
   final int remove(int[] documents, int count, Scratch scratch) {
     int[] marks = scratch.borrowInts();
     Arrays.fill(marks, 0, count, 0);
     mark(documents, count, marks, scratch);
-    int keptCount = 0;
     for (int i = 0; i < count; i++) {
-      documents[keptCount] = documents[i];
-      keptCount += 1 - marks[i];
+      marks[i] ^= 1;
     }
+    int keptCount = Compaction.retainFlagged(documents, marks, count);
     scratch.release(marks);
     return keptCount;
   }
@@ -207,7 +213,7 @@ public abstract class Matcher {
   }
 
   /** Returns 1 if the non-negative {@code value} is 0, else 0, without a branch. */
-  static int isZero(int value) {
+  private static int isZero(int value) {
     return (value - 1) >>> 31;
   }
 
@@ -222,25 +228,6 @@ public abstract class Matcher {
     int wordCount = countWords(end - start);
     words[wordCount - 1] &= -1L >>> -end;
     return wordCount;
-  }
-
-  /** Appends the documents of a non-zero word, and may write three more elements after them. */
-  private static int extractBits(long word, int firstDocument, int[] documents, int count) {
-    int end = count + Long.bitCount(word);
-    long remainingBits = word;
-    // Three at a time: most words then take one iteration, and the branch is predictable.
-    documents[count] = firstDocument + Long.numberOfTrailingZeros(remainingBits);
-    int position = count + 1;
-    do {
-      remainingBits &= remainingBits - 1;
-      documents[position] = firstDocument + Long.numberOfTrailingZeros(remainingBits);
-      remainingBits &= remainingBits - 1;
-      documents[position + 1] = firstDocument + Long.numberOfTrailingZeros(remainingBits);
-      remainingBits &= remainingBits - 1;
-      documents[position + 2] = firstDocument + Long.numberOfTrailingZeros(remainingBits);
-      position += 3;
-    } while (position < end);
-    return end;
   }
 
   private static final class Constant extends Matcher {

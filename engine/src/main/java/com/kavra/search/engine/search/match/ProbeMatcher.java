@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.match;
 
+import com.kavra.search.engine.batch.Scratch;
 import java.util.function.IntPredicate;
 
 /** A matcher that can only test documents, and so is enumerated by testing all of them. */

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.match;
 
 import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.DocumentBitmap;
 import com.kavra.search.engine.postings.DocumentSet;
 
@@ -37,15 +38,13 @@ public abstract sealed class SetMatcher extends Matcher {
   }
 
   @Override
-  public final void mark(int[] documents, int count, int[] marks, Scratch scratch) {
-    int[] batchIndexes = scratch.borrowInts();
-    int[] ranks = scratch.borrowInts();
-    int memberCount = set.findMembers(documents, count, batchIndexes, ranks);
-    for (int i = 0; i < memberCount; i++) {
-      marks[batchIndexes[i]]++;
-    }
-    scratch.release(ranks);
-    scratch.release(batchIndexes);
+  public final int retain(int[] documents, int count, Scratch scratch) {
+    return set.retainMembers(documents, count, scratch);
+  }
+
+  @Override
+  public final int findMatches(int[] documents, int count, int[] batchIndexes, Scratch scratch) {
+    return set.findMembers(documents, count, batchIndexes, scratch);
   }
 
   private static final class OfBitmap extends SetMatcher {
@@ -62,8 +61,8 @@ public abstract sealed class SetMatcher extends Matcher {
     }
 
     @Override
-    public int retain(int[] documents, int count, Scratch scratch) {
-      return bitmap.retainMembers(documents, count);
+    public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
+      bitmap.markMembers(documents, count, marks);
     }
 
     @Override
@@ -78,16 +77,8 @@ public abstract sealed class SetMatcher extends Matcher {
     }
 
     @Override
-    public int retain(int[] documents, int count, Scratch scratch) {
-      int[] batchIndexes = scratch.borrowInts();
-      int[] ranks = scratch.borrowInts();
-      int memberCount = set.findMembers(documents, count, batchIndexes, ranks);
-      for (int i = 0; i < memberCount; i++) {
-        documents[i] = documents[batchIndexes[i]];
-      }
-      scratch.release(ranks);
-      scratch.release(batchIndexes);
-      return memberCount;
+    public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
+      markByIndexes(documents, count, marks, scratch);
     }
 
     @Override

@@ -64,7 +64,7 @@ public final class LeafBinder {
         NumericColumn column = context.getLeaf().getColumn(field);
         yield column == null
             ? Matcher.NONE
-            : ColumnMatcher.matchRange(column, range.min(), range.max());
+            : ColumnMatcher.matchRange(context.getLeaf(), column, range.min(), range.max());
       }
       case QueryPlan.Sum sum -> {
         Matcher required = bindIntersection(sum.required());

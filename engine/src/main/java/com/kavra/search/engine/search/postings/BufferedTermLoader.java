@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.postings;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.GrowingPostings;
@@ -11,7 +12,6 @@ import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.cache.LeafValue;
-import com.kavra.search.engine.search.match.Scratch;
 import org.apache.lucene.util.BytesRef;
 
 /**

@@ -1,9 +1,9 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.ImpactTiers;
-import com.kavra.search.engine.search.match.Scratch;
 
 /**
  * The postings of a phrase or a pattern, which a search computed from those of its terms.
@@ -25,7 +25,7 @@ record ComputedPostings(DocumentSet documents, float[] frequencies, ImpactTiers 
   public void gatherFrequencies(int[] members, int count, float[] target, Scratch scratch) {
     int[] batchIndexes = scratch.borrowInts();
     int[] ranks = scratch.borrowInts();
-    documents.findRanks(members, count, batchIndexes, ranks);
+    documents.findRanks(members, count, batchIndexes, ranks, scratch);
     for (int i = 0; i < count; i++) {
       target[i] = frequencies[ranks[i]];
     }

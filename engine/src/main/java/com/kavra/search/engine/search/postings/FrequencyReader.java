@@ -1,7 +1,7 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.DocumentSetReader;
-import com.kavra.search.engine.search.match.Scratch;
 
 /** Reads documents in ascending order, each with a frequency. Not thread-safe. */
 @FunctionalInterface

@@ -1,11 +1,11 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.postings.IntSequence;
 import com.kavra.search.engine.postings.TermPostings;
-import com.kavra.search.engine.search.match.Scratch;
 import java.util.Arrays;
 
 /** The postings of one term, as its leaf has them. */
@@ -24,7 +24,7 @@ record IndexedPostings(TermPostings term) implements Postings {
     }
     int[] batchIndexes = scratch.borrowInts();
     int[] ranks = scratch.borrowInts();
-    int repeatingCount = repeating.findRanks(members, count, batchIndexes, ranks);
+    int repeatingCount = repeating.findRanks(members, count, batchIndexes, ranks, scratch);
     if (repeatingCount > 0) {
       IntSequence starts = term.getLaterStarts();
       for (int i = 0; i < repeatingCount; i++) {

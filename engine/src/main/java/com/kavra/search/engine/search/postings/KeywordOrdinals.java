@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.TermIds;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.DocumentSetReader;
 import com.kavra.search.engine.postings.FieldTerms;
@@ -9,7 +10,6 @@ import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.cache.LeafValue;
-import com.kavra.search.engine.search.match.Scratch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntConsumer;
 import org.apache.lucene.util.BytesRef;

@@ -1,11 +1,11 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.match.SetMatcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;

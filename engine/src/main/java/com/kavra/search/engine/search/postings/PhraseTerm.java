@@ -1,8 +1,8 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.IntSequence;
 import com.kavra.search.engine.postings.TermPostings;
-import com.kavra.search.engine.search.match.Scratch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
@@ -39,11 +39,12 @@ final class PhraseTerm {
     batchRepeatRanks = ArrayUtil.growNoCopy(batchRepeatRanks, count);
     int[] batchIndexes = scratch.borrowInts();
     int[] values = scratch.borrowInts();
-    int memberCount = postings.getDocuments().findRanks(documents, count, batchIndexes, values);
+    int memberCount =
+        postings.getDocuments().findRanks(documents, count, batchIndexes, values, scratch);
     firstPositions.gather(values, memberCount, values);
     scatter(values, batchIndexes, memberCount, batchFirstPositions, count);
     memberCount =
-        postings.getRepeatingDocuments().findRanks(documents, count, batchIndexes, values);
+        postings.getRepeatingDocuments().findRanks(documents, count, batchIndexes, values, scratch);
     scatter(values, batchIndexes, memberCount, batchRepeatRanks, count);
     scratch.release(values);
     scratch.release(batchIndexes);

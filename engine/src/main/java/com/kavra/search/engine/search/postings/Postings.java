@@ -1,11 +1,11 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.cache.LeafValue;
-import com.kavra.search.engine.search.match.Scratch;
 
 /**
  * The documents of one leaf that match a term, a phrase or a pattern, live or not, with what BM25

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.postings;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.FieldStatistics;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.FieldLengths;
@@ -10,7 +11,6 @@ import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.postings.ImpactTiersBuilder;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
-import com.kavra.search.engine.search.match.Scratch;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.TermPostings;
-import com.kavra.search.engine.search.match.Scratch;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

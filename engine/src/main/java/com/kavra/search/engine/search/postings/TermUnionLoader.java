@@ -1,10 +1,10 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.DocumentBitmap;
 import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.DocumentSetReader;
 import com.kavra.search.engine.search.cache.LeafKey;
-import com.kavra.search.engine.search.match.Scratch;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 

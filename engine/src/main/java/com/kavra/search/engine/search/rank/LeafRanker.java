@@ -1,16 +1,15 @@
 package com.kavra.search.engine.search.rank;
 
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.match.ColumnMatcher;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.LiveMatcher;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.score.ConstantScorer;
 import com.kavra.search.engine.search.score.Scorer;
-import com.kavra.search.engine.search.score.TermScorer;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.engine.search.sort.TopHits;
@@ -138,10 +137,12 @@ public final class LeafRanker {
     int count = Math.min(currentTier.remaining(), Scratch.BATCH_SIZE);
     currentTier.get(documents, 0, count);
     count = earlyFilter.retain(documents, count, scratch);
-    if (scorer != null && !(scorer instanceof TermScorer)) {
-      count = scorer.getMatcher().retain(documents, count, scratch);
+    float[] scores = scratch.borrowFloats();
+    if (scorer != null) {
+      scorer.score(documents, count, scores, scratch);
     }
-    rank(documents, count, lateFilter, scratch);
+    offerScored(documents, count, scores, lateFilter, scratch);
+    scratch.release(scores);
     scratch.release(documents);
     return true;
   }
@@ -175,10 +176,16 @@ public final class LeafRanker {
 
   private void rank(int[] documents, int count, Matcher filter, Scratch scratch) {
     float[] scores = scratch.borrowFloats();
-    long[] keys = scratch.borrowLongs();
     if (scorer != null) {
-      scorer.score(documents, count, scores, scratch);
+      scorer.scoreCandidates(documents, count, scores, scratch);
     }
+    offerScored(documents, count, scores, filter, scratch);
+    scratch.release(scores);
+  }
+
+  private void offerScored(
+      int[] documents, int count, float[] scores, Matcher filter, Scratch scratch) {
+    long[] keys = scratch.borrowLongs();
     for (int i = 0; tracksMaxScore && i < count; i++) {
       maxScore = Math.max(maxScore, scores[i]);
     }
@@ -189,7 +196,6 @@ public final class LeafRanker {
       start = offerPart(documents, start, count, scores, keys, filter, scratch);
     }
     scratch.release(keys);
-    scratch.release(scores);
   }
 
   /**

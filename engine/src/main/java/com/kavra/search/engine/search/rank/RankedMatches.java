@@ -1,10 +1,10 @@
 package com.kavra.search.engine.search.rank;
 
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.cache.LeafValue;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.result.RankedHit;

@@ -1,7 +1,7 @@
 package com.kavra.search.engine.search.score;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import java.util.Arrays;
 
 /** Gives every match the same score. */

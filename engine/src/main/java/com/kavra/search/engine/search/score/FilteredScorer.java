@@ -1,8 +1,8 @@
 package com.kavra.search.engine.search.score;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /** Restricts a scorer to the documents of a filter. */

@@ -1,9 +1,9 @@
 package com.kavra.search.engine.search.score;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.query.ScoreFunction;

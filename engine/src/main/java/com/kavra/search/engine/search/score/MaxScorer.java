@@ -1,8 +1,8 @@
 package com.kavra.search.engine.search.score;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

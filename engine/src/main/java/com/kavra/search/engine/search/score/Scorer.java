@@ -1,7 +1,7 @@
 package com.kavra.search.engine.search.score;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +33,14 @@ public abstract class Scorer {
   /** Sets {@code scores[i]} to the score of {@code documents[i]}, or to {@link #NO_MATCH}. */
   public abstract void score(int[] documents, int count, float[] scores, Scratch scratch);
 
+  /**
+   * Like {@link #score}, for documents that {@link #getMatcher} or {@link #matchCompetitive} has
+   * matched, which need fewer tests.
+   */
+  public void scoreCandidates(int[] documents, int count, float[] scores, Scratch scratch) {
+    score(documents, count, scores, scratch);
+  }
+
   /** Returns an upper bound of the score of the remaining documents. */
   public abstract float getUpperBound();
 
@@ -44,6 +52,27 @@ public abstract class Scorer {
   /** Returns the term whose next tier lowers the bound most for its size, if any has a tier. */
   public @Nullable TermScorer selectTerm() {
     return null;
+  }
+
+  /** Implements {@link #score} for a scorer that has its own {@link #scoreCandidates}. */
+  final void scoreMatchesOnly(int[] documents, int count, float[] scores, Scratch scratch) {
+    int[] batchIndexes = scratch.borrowInts();
+    int matchCount = matcher.findMatches(documents, count, batchIndexes, scratch);
+    Arrays.fill(scores, 0, count, NO_MATCH);
+    if (matchCount > 0) {
+      int[] matches = scratch.borrowInts();
+      float[] matchScores = scratch.borrowFloats();
+      for (int i = 0; i < matchCount; i++) {
+        matches[i] = documents[batchIndexes[i]];
+      }
+      scoreCandidates(matches, matchCount, matchScores, scratch);
+      for (int i = 0; i < matchCount; i++) {
+        scores[batchIndexes[i]] = matchScores[i];
+      }
+      scratch.release(matchScores);
+      scratch.release(matches);
+    }
+    scratch.release(batchIndexes);
   }
 
   /** Sets the scores of the documents that {@code filter} does not match to {@link #NO_MATCH}. */

@@ -1,9 +1,9 @@
 package com.kavra.search.engine.search.score;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +45,19 @@ public final class SumScorer extends Scorer {
 
   @Override
   public void score(int[] documents, int count, float[] scores, Scratch scratch) {
+    if (required.length == 0 && minimumOptionalCount <= 1) {
+      scoreCandidates(documents, count, scores, scratch);
+    } else {
+      scoreMatchesOnly(documents, count, scores, scratch);
+    }
+  }
+
+  @Override
+  public void scoreCandidates(int[] documents, int count, float[] scores, Scratch scratch) {
     float[] clauseScores = scratch.borrowFloats();
     Arrays.fill(scores, 0, count, 0);
     for (Scorer clause : required) {
-      clause.score(documents, count, clauseScores, scratch);
+      clause.scoreCandidates(documents, count, clauseScores, scratch);
       for (int i = 0; i < count; i++) {
         scores[i] += clauseScores[i];
       }

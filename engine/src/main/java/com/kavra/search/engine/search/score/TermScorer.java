@@ -1,13 +1,12 @@
 package com.kavra.search.engine.search.score;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.ImpactTiers;
-import com.kavra.search.engine.search.match.Scratch;
 import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.postings.Postings;
 import java.nio.IntBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Scores one term or phrase with BM25. */
@@ -35,27 +34,24 @@ public final class TermScorer extends Scorer {
 
   @Override
   public void score(int[] documents, int count, float[] scores, Scratch scratch) {
-    int[] batchIndexes = scratch.borrowInts();
-    int[] matches = scratch.borrowInts();
+    scoreMatchesOnly(documents, count, scores, scratch);
+  }
+
+  @Override
+  public void scoreCandidates(int[] documents, int count, float[] scores, Scratch scratch) {
     int[] tokenCounts = scratch.borrowInts();
     float[] frequencies = scratch.borrowFloats();
-    int matchCount = postings.getDocuments().findMembers(documents, count, batchIndexes, matches);
-    for (int i = 0; i < matchCount; i++) {
-      matches[i] = documents[batchIndexes[i]];
+    lengths.gather(documents, count, tokenCounts);
+    postings.gatherFrequencies(documents, count, frequencies, scratch);
+    for (int i = 0; i < count; i++) {
+      scores[i] = bm25.computeSaturation(1, Bm25.encodeLength(tokenCounts[i]));
     }
-    lengths.gather(matches, matchCount, tokenCounts);
-    postings.gatherFrequencies(matches, matchCount, frequencies, scratch);
-    if (matchCount < count) {
-      Arrays.fill(scores, 0, count, NO_MATCH);
-    }
-    for (int i = 0; i < matchCount; i++) {
-      float saturation = bm25.computeSaturation(frequencies[i], Bm25.encodeLength(tokenCounts[i]));
-      scores[batchIndexes[i]] = Bm25.computeScore(weight, saturation);
+    // A loop of its own, which the JIT vectorizes.
+    for (int i = 0; i < count; i++) {
+      scores[i] = Bm25.computeScore(weight, frequencies[i] * scores[i]);
     }
     scratch.release(frequencies);
     scratch.release(tokenCounts);
-    scratch.release(matches);
-    scratch.release(batchIndexes);
   }
 
   @Override

@@ -1,7 +1,7 @@
-package com.kavra.search.engine.search.match;
+package com.kavra.search.engine.batch;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * A thread's temporary arrays, so that a search allocates none for its batches. Arrays are borrowed
@@ -13,9 +13,9 @@ public final class Scratch {
 
   private static final ThreadLocal<Scratch> INSTANCES = ThreadLocal.withInitial(Scratch::new);
 
-  private final List<int[]> intArrays = new ArrayList<>();
-  private final List<long[]> longArrays = new ArrayList<>();
-  private final List<float[]> floatArrays = new ArrayList<>();
+  private int[][] intArrays = {};
+  private long[][] longArrays = {};
+  private float[][] floatArrays = {};
   private int borrowedIntCount;
   private int borrowedLongCount;
   private int borrowedFloatCount;
@@ -33,43 +33,52 @@ public final class Scratch {
 
   /** Returns an array with arbitrary content. */
   public int[] borrowInts() {
-    if (borrowedIntCount == intArrays.size()) {
-      intArrays.add(new int[BATCH_SIZE]);
+    if (borrowedIntCount == intArrays.length) {
+      intArrays = appendArrays(intArrays, () -> new int[BATCH_SIZE]);
     }
-    return intArrays.get(borrowedIntCount++);
+    return intArrays[borrowedIntCount++];
   }
 
   /** Returns an array with arbitrary content. */
   public long[] borrowLongs() {
-    if (borrowedLongCount == longArrays.size()) {
-      longArrays.add(new long[BATCH_SIZE]);
+    if (borrowedLongCount == longArrays.length) {
+      longArrays = appendArrays(longArrays, () -> new long[BATCH_SIZE]);
     }
-    return longArrays.get(borrowedLongCount++);
+    return longArrays[borrowedLongCount++];
   }
 
   /** Returns an array with arbitrary content. */
   public float[] borrowFloats() {
-    if (borrowedFloatCount == floatArrays.size()) {
-      floatArrays.add(new float[BATCH_SIZE]);
+    if (borrowedFloatCount == floatArrays.length) {
+      floatArrays = appendArrays(floatArrays, () -> new float[BATCH_SIZE]);
     }
-    return floatArrays.get(borrowedFloatCount++);
+    return floatArrays[borrowedFloatCount++];
   }
 
   /** Releases the int array that was borrowed last. */
   public void release(int[] array) {
     borrowedIntCount--;
-    assert intArrays.get(borrowedIntCount) == array;
+    assert intArrays[borrowedIntCount] == array;
   }
 
   /** Releases the long array that was borrowed last. */
   public void release(long[] array) {
     borrowedLongCount--;
-    assert longArrays.get(borrowedLongCount) == array;
+    assert longArrays[borrowedLongCount] == array;
   }
 
   /** Releases the float array that was borrowed last. */
   public void release(float[] array) {
     borrowedFloatCount--;
-    assert floatArrays.get(borrowedFloatCount) == array;
+    assert floatArrays[borrowedFloatCount] == array;
+  }
+
+  /** Adds several arrays at once, since compiled code that first grows a pool is discarded. */
+  private static <T> T[] appendArrays(T[] arrays, Supplier<T> factory) {
+    T[] grown = Arrays.copyOf(arrays, arrays.length + 16);
+    for (int i = arrays.length; i < grown.length; i++) {
+      grown[i] = factory.get();
+    }
+    return grown;
   }
 }

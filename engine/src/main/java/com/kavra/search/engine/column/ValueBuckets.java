@@ -1,0 +1,51 @@
+package com.kavra.search.engine.column;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/** Divides the values of a column into ranges with about equal numbers of documents. Immutable. */
+final class ValueBuckets {
+  /** The lowest value of each bucket, strictly ascending from {@link VersionedArray#ABSENT}. */
+  private final long[] lowestValues;
+
+  /**
+   * Samples the latest {@code values}. Documents without a value have bucket 0 to themselves, and a
+   * value that fills a bucket alone gets one.
+   */
+  ValueBuckets(VersionedArray values, int documentCount, int bucketCount, int samplesPerBucket) {
+    long[] samples = new long[bucketCount * samplesPerBucket];
+    Arrays.setAll(samples, i -> values.get((int) ((long) i * documentCount / samples.length)));
+    Arrays.sort(samples);
+    LongArrayList bounds = LongArrayList.of(VersionedArray.ABSENT, VersionedArray.ABSENT + 1);
+    for (int i = samplesPerBucket; i < samples.length; i += samplesPerBucket) {
+      boolean isFrequent =
+          samples[i] == samples[i - samplesPerBucket] && samples[i] < Long.MAX_VALUE;
+      long bound = isFrequent ? samples[i] + 1 : samples[i];
+      if (bound > bounds.getLong(bounds.size() - 1)) {
+        bounds.add(bound);
+      }
+    }
+    lowestValues = bounds.toLongArray();
+  }
+
+  int getCount() {
+    return lowestValues.length;
+  }
+
+  long getLowestValue(int bucket) {
+    return lowestValues[bucket];
+  }
+
+  /** Returns the bucket that {@code value} belongs to. */
+  int findBucket(long value) {
+    int bucket = 0;
+    for (int length = lowestValues.length; length > 1; length -= length >>> 1) {
+      int middle = bucket + (length >>> 1);
+      // An arithmetic comparison: a branch here would be mispredicted half of the time.
+      int order =
+          Long.compareUnsigned(value ^ Long.MIN_VALUE, lowestValues[middle] ^ Long.MIN_VALUE);
+      bucket = middle - ((length >>> 1) & (order >> 31));
+    }
+    return bucket;
+  }
+}
