@@ -35,6 +35,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -169,6 +170,7 @@ public final class BenchCommand implements Callable<Integer> {
     TrafficRunner runner;
     ScalingResult scaling = null;
     ScenarioResult isolation = null;
+    target.getShutdownLock().lock();
     try (LoadGenerator generator =
         new LoadGenerator(settings, state, checks, target::startMonitor, seed)) {
       runner = new TrafficRunner(generator, trafficOptions, configuration, target, this::printLine);
@@ -180,8 +182,14 @@ public final class BenchCommand implements Callable<Integer> {
         isolation =
             runner.measureIsolation(trafficOptions.scenario, target.createScenarioCluster());
       }
+      index.saveState(state);
+    } catch (CancellationException e) {
+      // The interrupted run has settled every listing, so the next command can reuse the index.
+      index.saveState(state);
+      throw e;
+    } finally {
+      target.getShutdownLock().unlock();
     }
-    index.saveState(state);
     if (!trafficOptions.skipsModel) {
       printLine("Comparing the index with the naive model");
       index.refreshIndex();

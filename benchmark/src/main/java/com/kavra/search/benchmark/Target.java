@@ -2,6 +2,7 @@ package com.kavra.search.benchmark;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.kavra.search.benchmark.deployment.ClusterDirectory;
 import com.kavra.search.benchmark.deployment.CoreList;
 import com.kavra.search.benchmark.deployment.KavraCluster;
@@ -17,22 +18,28 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.UUID;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster under test. Closing it, or ending the JVM, stops the nodes that it launched. */
 final class Target implements AutoCloseable {
   private static final Path TEMPORARY_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(45);
 
   private final TargetOptions options;
   private final ClusterDirectory directory;
   private final ClusterClient client;
   private final SearchSystem system;
   private final @Nullable LaunchedCluster cluster;
-  private final Thread shutdownHook = new Thread(this::stopCluster, "stop-cluster");
+  private final Thread shutdownHook = new Thread(this::handleShutdown, "stop-cluster");
+  private final Lock shutdownLock = new ReentrantLock();
+  private volatile boolean isShuttingDown;
 
   Target(TargetOptions options, Configuration configuration) {
     this.options = options;
@@ -106,8 +113,10 @@ final class Target implements AutoCloseable {
   /** Stops the nodes. After a failure this keeps a temporary directory, for the nodes' logs. */
   @Override
   public void close() {
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
-    stopCluster();
+    if (!isShuttingDown) {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      stopCluster();
+    }
   }
 
   /** Deletes the directory of a launched cluster unless the user named it. Call after closing. */
@@ -119,6 +128,27 @@ final class Target implements AutoCloseable {
 
   Path getDirectory() {
     return directory.path();
+  }
+
+  /** Returns whether the JVM has received a signal to end. */
+  boolean isShuttingDown() {
+    return isShuttingDown;
+  }
+
+  /**
+   * Returns a lock whose holder delays the end of the nodes and of the JVM after a signal, for at
+   * most {@link #SHUTDOWN_TIMEOUT}. The holder polls {@link #isShuttingDown}.
+   */
+  Lock getShutdownLock() {
+    return shutdownLock;
+  }
+
+  private void handleShutdown() {
+    isShuttingDown = true;
+    if (Uninterruptibles.tryLockUninterruptibly(shutdownLock, SHUTDOWN_TIMEOUT)) {
+      shutdownLock.unlock();
+    }
+    stopCluster();
   }
 
   private void stopCluster() {

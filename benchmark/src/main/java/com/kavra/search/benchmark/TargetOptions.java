@@ -94,7 +94,7 @@ final class TargetOptions {
 
   @Option(
       names = "--reuse",
-      description = "Keep the index that the last completed command left, if there is one.")
+      description = "Keep the index that the last command left, if there is one.")
   boolean reusesIndex;
 
   @Option(

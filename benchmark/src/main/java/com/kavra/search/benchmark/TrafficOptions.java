@@ -6,6 +6,7 @@ import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.isolation.ScenarioKind;
 import com.kavra.search.benchmark.load.Freshness;
 import com.kavra.search.benchmark.load.LoadSettings;
+import com.kavra.search.benchmark.load.RateSearch;
 import com.kavra.search.benchmark.load.Variant;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import picocli.CommandLine.Option;
 /** The options that shape the traffic. */
 final class TrafficOptions {
   private static final Duration LEAD_IN = Duration.ofSeconds(2);
+  private static final int DEFAULT_STEP_COUNT = 18;
+  private static final int DEFAULT_CONFIRMATION_COUNT = 3;
 
   @Option(
       names = "--variant",
@@ -77,8 +80,16 @@ final class TrafficOptions {
   @Option(
       names = "--step-seconds",
       paramLabel = "N",
-      description = "The length of a step of the rate search. Default: 10.")
+      description =
+          "The length of a step of the rate search; 0 confirms --start-rate directly. Default: 10.")
   int stepSeconds = 10;
+
+  @Option(
+      names = "--search-seconds",
+      paramLabel = "N",
+      description =
+          "The time limit of each variant's rate search. Default: 18 steps and 3 measured runs.")
+  @Nullable Integer searchSeconds;
 
   @Option(
       names = "--warm-up-seconds",
@@ -134,7 +145,11 @@ final class TrafficOptions {
     checkMinimum("--start-rate", startRate, 0.1);
     checkMinimum("--update-rate", updateRate, 0);
     checkMinimum("--seconds", seconds, 0);
-    checkMinimum("--step-seconds", stepSeconds, 1);
+    checkMinimum("--step-seconds", stepSeconds, 0);
+    checkArgument(
+        stepSeconds > 0 || seconds == null || seconds > 0,
+        "--step-seconds and --seconds must not both be 0");
+    checkMinimum("--search-seconds", searchSeconds, 1);
     checkMinimum("--warm-up-seconds", warmUpSeconds, 0);
     checkMinimum("--window-seconds", windowSeconds, 1);
     checkMinimum("--bulk-size", bulkSize, 1);
@@ -172,6 +187,17 @@ final class TrafficOptions {
   Duration getRunDuration(Configuration configuration) {
     return Duration.ofSeconds(
         Objects.requireNonNullElse(seconds, configuration.isScaling() ? 30 : 120));
+  }
+
+  RateSearch.Durations getSearchDurations(Configuration configuration) {
+    Duration step = Duration.ofSeconds(stepSeconds);
+    Duration confirmation = getRunDuration(configuration);
+    Duration limit =
+        searchSeconds == null
+            ? step.multipliedBy(DEFAULT_STEP_COUNT)
+                .plus(confirmation.multipliedBy(DEFAULT_CONFIRMATION_COUNT))
+            : Duration.ofSeconds(searchSeconds);
+    return new RateSearch.Durations(step, confirmation, limit);
   }
 
   Duration getWarmUpDuration(SearchSystem system) {

@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark;
 
+import com.google.common.base.Ticker;
 import com.kavra.search.benchmark.deployment.LaunchedCluster;
 import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.deployment.SearchSystem;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -82,8 +84,8 @@ final class TrafficRunner {
         RateSearch search =
             new RateSearch(
                 variant,
-                Duration.ofSeconds(options.stepSeconds),
-                duration,
+                options.getSearchDurations(configuration),
+                Ticker.systemTicker(),
                 plan -> runPlan(plan, () -> false).isSustained());
         highestRates.put(variant, search.findRate(getFirstRate(variant)).orElse(0));
       } else if (!duration.isZero()) {
@@ -169,7 +171,11 @@ final class TrafficRunner {
   }
 
   private RunResult runPlan(TrafficPlan plan, ClusterClient client, BooleanSupplier shouldStop) {
-    RunResult run = generator.runPlan(plan, client, shouldStop);
+    RunResult run =
+        generator.runPlan(plan, client, () -> target.isShuttingDown() || shouldStop.getAsBoolean());
+    if (target.isShuttingDown()) {
+      throw new CancellationException("interrupted during a run at %.0f/s".formatted(plan.rate()));
+    }
     runs.add(run);
     progress.accept(TextReport.formatProgressLine(run));
     return run;

@@ -32,6 +32,7 @@ public final class ServerMonitor {
   private long shardCpuNanos;
   private long peakResidentBytes;
   private long peakAnonymousBytes;
+  private final long firstSampleNanos;
   private long lastSampleNanos;
 
   public ServerMonitor(ClusterDirectory directory, ClusterClient client, SearchSystem system) {
@@ -40,6 +41,7 @@ public final class ServerMonitor {
     int nodeCount = system == SearchSystem.KAVRA ? MAX_STATISTICS_NODE_COUNT : 0;
     this.statisticsUrls = client.getUrls().stream().limit(nodeCount).toList();
     takeSample();
+    firstSampleNanos = lastSampleNanos;
     cpu = Duration.ZERO;
   }
 
@@ -53,6 +55,7 @@ public final class ServerMonitor {
     takeSample();
     boolean coversEveryUrl = statisticsUrls.size() == client.getUrls().size();
     return new ServerUsage(
+        (lastSampleNanos - firstSampleNanos) / 1e9,
         cpu.toNanos() / 1e9,
         peakResidentBytes,
         peakAnonymousBytes,

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -52,17 +53,7 @@ public final class BacklogBenchCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
-  @Option(
-      names = "--dir",
-      required = true,
-      description = "Keeps the loaded listings for later runs.")
-  private Path directory = Path.of("");
-
-  @Option(names = "--listings", description = "The number of listings in segments.")
-  private int listingCount = 2_000_000;
-
-  @Option(names = "--seed", description = "The seed of the listings and of the searches.")
-  private long seed = 1;
+  @Mixin private CorpusOptions corpus = new CorpusOptions();
 
   @Option(names = "--backlog", description = "The number of listings to add.")
   private int backlogCount = 3_000_000;
@@ -102,13 +93,15 @@ public final class BacklogBenchCommand implements Callable<Integer> {
 
   /** Returns the search times with an empty buffer, then those during each step. */
   private List<Histogram> measureDesign(Design design) throws IOException {
-    ListingGenerator listings = new ListingGenerator(seed, listingCount);
-    SearchGenerator searches = new SearchGenerator(listings, seed);
+    ListingGenerator listings = corpus.createListings();
+    SearchGenerator searches = new SearchGenerator(listings, corpus.seed);
     EngineSettings settings = EmbeddedShard.SETTINGS.withBufferLimitBytes(Long.MAX_VALUE);
     List<Histogram> steps = new ArrayList<>();
     try (EmbeddedShard shard =
         EmbeddedShard.openLoaded(
-            directory, listings, design == Design.SCAN ? settings.withPlainScan() : settings)) {
+            corpus.directory,
+            listings,
+            design == Design.SCAN ? settings.withPlainScan() : settings)) {
       EngineSnapshot initial = shard.createSnapshot();
       EmbeddedSearcher searcher = new EmbeddedSearcher(initial);
       initial.release();
@@ -123,7 +116,7 @@ public final class BacklogBenchCommand implements Callable<Integer> {
         for (;
             addedCount < (long) backlogCount * step / stepCount;
             addedCount += LISTINGS_PER_SNAPSHOT) {
-          shard.loadListings(listings, listingCount + addedCount, LISTINGS_PER_SNAPSHOT);
+          shard.loadListings(listings, corpus.listingCount + addedCount, LISTINGS_PER_SNAPSHOT);
           timeSearches(design.searchesPerSnapshot, shard, searcher, searches, nanos);
         }
         printStep(design, addedCount, shard, nanos);

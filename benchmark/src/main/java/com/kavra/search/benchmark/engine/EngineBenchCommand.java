@@ -10,10 +10,10 @@ import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.cache.SearchCache;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -39,17 +39,7 @@ public final class EngineBenchCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
-  @Option(
-      names = "--dir",
-      required = true,
-      description = "Keeps the loaded listings for later runs.")
-  private Path directory = Path.of("");
-
-  @Option(names = "--listings", description = "The number of listings.")
-  private int listingCount = 2_000_000;
-
-  @Option(names = "--seed", description = "The seed of the listings and of the traffic.")
-  private long seed = 1;
+  @Mixin private CorpusOptions corpus = new CorpusOptions();
 
   @Option(names = "--mix", description = "The searches: ${COMPLETION-CANDIDATES}.")
   private Mix mix = Mix.MAIN;
@@ -67,11 +57,11 @@ public final class EngineBenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ListingGenerator listings = new ListingGenerator(seed, listingCount);
-    SearchGenerator searches = new SearchGenerator(listings, seed);
-    UpdateGenerator updates = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, seed);
+    ListingGenerator listings = corpus.createListings();
+    SearchGenerator searches = new SearchGenerator(listings, corpus.seed);
+    UpdateGenerator updates = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, corpus.seed);
     try (EmbeddedShard shard =
-        EmbeddedShard.openLoaded(directory, listings, EmbeddedShard.SETTINGS)) {
+        EmbeddedShard.openLoaded(corpus.directory, listings, EmbeddedShard.SETTINGS)) {
       EngineSnapshot snapshot = shard.createSnapshot();
       EmbeddedSearcher searcher = new EmbeddedSearcher(snapshot);
       for (int round = 1; round <= roundCount; round++) {

@@ -8,10 +8,10 @@ import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.storage.EngineSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -27,33 +27,30 @@ import picocli.CommandLine.Spec;
 public final class StorageBenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
 
-  @Option(names = "--dir", required = true, description = "Holds the engine's temporary files.")
-  private Path directory = Path.of("");
-
-  @Option(names = "--listings", description = "The number of listings.")
-  private int listingCount = 2_000_000;
-
-  @Option(names = "--seed", description = "The seed of the listings and of the updates.")
-  private long seed = 1;
+  @Mixin private CorpusOptions corpus = new CorpusOptions();
 
   @Option(names = "--rounds", description = "Rounds of mixed updates, one for each listing.")
   private int roundCount = 3;
 
   @Override
   public Integer call() throws IOException {
-    ListingGenerator listings = new ListingGenerator(seed, listingCount);
-    RowDirectory rows = RowDirectory.createSequential(listingCount);
-    UpdateGenerator numeric = new UpdateGenerator(listings, UpdateMix.PRICE_AND_STOCK, seed, rows);
-    UpdateGenerator mixed = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, seed, rows);
-    try (EmbeddedShard shard = new EmbeddedShard(directory, null, EngineSettings.createDefault())) {
-      printPhase("load", shard.loadListings(listings, 0, listingCount), shard);
+    ListingGenerator listings = corpus.createListings();
+    RowDirectory rows = RowDirectory.createSequential(corpus.listingCount);
+    UpdateGenerator numeric =
+        new UpdateGenerator(listings, UpdateMix.PRICE_AND_STOCK, corpus.seed, rows);
+    UpdateGenerator mixed = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, corpus.seed, rows);
+    try (EmbeddedShard shard =
+        new EmbeddedShard(corpus.directory, null, EngineSettings.createDefault())) {
+      printPhase("load", shard.loadListings(listings, 0, corpus.listingCount), shard);
       // The first round of price and stock updates includes their compilation.
       for (int round = 0; round < 2; round++) {
         printPhase(
-            "price and stock", shard.applyUpdates(listingCount, numeric::generateUpdate), shard);
+            "price and stock",
+            shard.applyUpdates(corpus.listingCount, numeric::generateUpdate),
+            shard);
       }
       for (int round = 0; round < roundCount; round++) {
-        printPhase("mixed", shard.applyUpdates(listingCount, mixed::generateUpdate), shard);
+        printPhase("mixed", shard.applyUpdates(corpus.listingCount, mixed::generateUpdate), shard);
         shard.getEngine().expireTombstones(_ -> true, Long.MAX_VALUE);
       }
       long startNanos = EmbeddedShard.getThreadCpuNanos();
@@ -76,9 +73,9 @@ public final class StorageBenchCommand implements Callable<Integer> {
         cost.applyMicros(),
         cost.indexingMicros(),
         statistics.segmentCount(),
-        statistics.columnBytes() / listingCount,
-        statistics.bufferBytes() / listingCount,
-        statistics.diskBytes() / listingCount);
+        statistics.columnBytes() / corpus.listingCount,
+        statistics.bufferBytes() / corpus.listingCount,
+        statistics.diskBytes() / corpus.listingCount);
     output.flush();
   }
 }

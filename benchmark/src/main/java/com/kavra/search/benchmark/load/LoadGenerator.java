@@ -5,6 +5,7 @@ import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.deployment.ServerMonitor;
 import com.kavra.search.benchmark.http.ClusterClient;
+import com.kavra.search.benchmark.deployment.ServerUsage;
 import com.kavra.search.benchmark.http.ConnectionPool;
 import com.kavra.search.benchmark.load.TrafficPlan.Purpose;
 import com.kavra.search.benchmark.workload.ListingGenerator;
@@ -28,8 +29,10 @@ public final class LoadGenerator implements AutoCloseable {
   private static final int MAX_QUEUED_CHECKS = 2_000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  private final LoadSettings settings;
+  /** Process CPU time has a resolution of 10 ms, so a shorter run has no usable CPU figure. */
+  private static final Duration MIN_RUN_DURATION = Duration.ofSeconds(1);
 
+  private final LoadSettings settings;
   private final ExpectedState state;
   private final CheckResults checks;
   private final Supplier<ServerMonitor> monitorFactory;
@@ -44,7 +47,6 @@ public final class LoadGenerator implements AutoCloseable {
       Supplier<ServerMonitor> monitorFactory,
       long seed) {
     this.settings = settings;
-
     this.state = state;
     this.checks = checks;
     this.monitorFactory = monitorFactory;
@@ -92,18 +94,23 @@ public final class LoadGenerator implements AutoCloseable {
       monitor.sampleIfDue();
       isCutShort =
           shouldStop.getAsBoolean()
-              || (stopsOnMiss && RateLimits.isCertainToMiss(context))
+              || (stopsOnMiss
+                  && context.getOffsetNanos() >= MIN_RUN_DURATION.toNanos()
+                  && RateLimits.isCertainToMiss(context))
               || Stream.of(completions).anyMatch(CompletableFuture::isCompletedExceptionally);
     }
     double seconds = Math.min(context.getOffsetNanos(), plan.duration().toNanos()) / 1e9;
     if (seconds < plan.duration().toNanos() / 1e9) {
       workers.forEach(LoadWorker::stopSending);
     }
-    CompletableFuture.allOf(completions).join();
-
+    // CPU is read before the outstanding requests drain, which takes seconds after an overload.
+    Recorder recorder = context.recorder();
+    RunResult.Completions completedOperations = recorder.countCompletions();
     double cpuCores =
         getOwnCpuTime().minus(cpuAtStart).toNanos() / (double) context.getOffsetNanos();
-    Recorder recorder = context.recorder();
+    ServerUsage server = monitor.finishMonitoring();
+    CompletableFuture.allOf(completions).join();
+
     return new RunResult(
         plan.variant(),
         plan.purpose(),
@@ -112,7 +119,8 @@ public final class LoadGenerator implements AutoCloseable {
         recorder.summarizeTraffic(),
         recorder.summarizeWindows((long) (seconds * 1e9)),
         new RunResult.GeneratorUsage(cpuCores, settings.threadCount(), recorder.summarizeSendLag()),
-        monitor.finishMonitoring(),
+        server,
+        completedOperations,
         List.of());
   }
 

@@ -13,7 +13,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Collects the outcomes of one run. Thread-safe; times are offsets from the run's start. A request
- * that was due in the lead-in, at a negative offset, counts only if it fails.
+ * that was due in the lead-in, at a negative offset, has no latency recorded.
  */
 final class Recorder {
   private static final int SIGNIFICANT_DIGITS = 2;
@@ -35,10 +35,13 @@ final class Recorder {
   /** Records a response in which {@code successCount} operations succeeded. */
   synchronized void recordSuccess(
       RequestClass requestClass, long intendedNanos, long completedNanos, int successCount) {
+    Series target = getSeries(requestClass);
+    if (completedNanos >= 0) {
+      target.completedCount += successCount;
+    }
     if (intendedNanos < 0) {
       return;
     }
-    Series target = getSeries(requestClass);
     long micros = (completedNanos - intendedNanos) / 1_000;
     target.total.addSuccess(micros, successCount);
     target.getWindow(getWindowIndex(intendedNanos)).addSuccess(micros, successCount);
@@ -55,6 +58,14 @@ final class Recorder {
   synchronized long countSlowerThan(RequestClass requestClass, double millis) {
     Histogram micros = getSeries(requestClass).total.micros;
     return micros.getTotalCount() - micros.getCountBetweenValues(0, (long) (millis * 1_000));
+  }
+
+  /** Returns the successes since the run's start, including those that were due in the lead-in. */
+  synchronized RunResult.Completions countCompletions() {
+    return new RunResult.Completions(
+        getSeries(RequestClass.SIMPLE_SEARCH).completedCount
+            + getSeries(RequestClass.EXPENSIVE_SEARCH).completedCount,
+        getSeries(RequestClass.WRITE).completedCount);
   }
 
   synchronized Latency summarizeSendLag() {
@@ -101,6 +112,7 @@ final class Recorder {
   private static final class Series {
     final Outcomes total = new Outcomes();
     final List<Outcomes> windows = new ArrayList<>();
+    long completedCount;
 
     Outcomes getWindow(int index) {
       while (windows.size() <= index) {

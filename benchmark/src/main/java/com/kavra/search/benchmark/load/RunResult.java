@@ -20,6 +20,7 @@ public record RunResult(
     List<Window> windows,
     GeneratorUsage generator,
     ServerUsage server,
+    Completions completions,
     List<String> missedLimits) {
 
   /** Percentiles in milliseconds, all 0 if {@code count} is 0. */
@@ -58,6 +59,12 @@ public record RunResult(
   }
 
   /**
+   * The operations that succeeded while the server was monitored, whenever they were due. Under
+   * overload these differ from the operations that were due in that interval.
+   */
+  public record Completions(long searchCount, long updateCount) {}
+
+  /**
    * The load generator's own cost.
    *
    * @param sendLag from the intended send time until the generator reached the request
@@ -68,16 +75,19 @@ public record RunResult(
     return Objects.requireNonNull(traffic.get(requestClass));
   }
 
-  public long getSearchCount() {
-    return getTraffic(RequestClass.SIMPLE_SEARCH).successCount()
-        + getTraffic(RequestClass.EXPENSIVE_SEARCH).successCount();
-  }
-
   /** Returns server CPU a search, its share of updates included, or a lone update. */
   public double getServerCpuMicrosPerOperation() {
-    long operationCount =
-        variant.hasSearches() ? getSearchCount() : getTraffic(RequestClass.WRITE).successCount();
-    return server.cpuSeconds() * 1e6 / Math.max(1, operationCount);
+    return divideIntoMicros(
+        server.cpuSeconds(),
+        variant.hasSearches() ? completions.searchCount() : completions.updateCount());
+  }
+
+  public double getShardCpuMicrosPerSearch() {
+    return divideIntoMicros(server.shardSearchCpuSeconds(), completions.searchCount());
+  }
+
+  private static double divideIntoMicros(double seconds, long operationCount) {
+    return operationCount == 0 ? 0 : seconds * 1e6 / operationCount;
   }
 
   public boolean isSustained() {
@@ -86,6 +96,6 @@ public record RunResult(
 
   RunResult withMissedLimits(List<String> limits) {
     return new RunResult(
-        variant, purpose, rate, seconds, traffic, windows, generator, server, limits);
+        variant, purpose, rate, seconds, traffic, windows, generator, server, completions, limits);
   }
 }

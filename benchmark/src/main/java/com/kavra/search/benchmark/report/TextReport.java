@@ -40,8 +40,7 @@ public final class TextReport {
     }
     parts.add(
         "server %.1f cores %.0f us/op"
-            .formatted(
-                run.server().cpuSeconds() / run.seconds(), run.getServerCpuMicrosPerOperation()));
+            .formatted(run.server().getCpuCores(), run.getServerCpuMicrosPerOperation()));
     parts.add(
         "generator %.1f cores lag p99 %.1f ms"
             .formatted(run.generator().cpuCores(), run.generator().sendLag().p99()));
@@ -147,11 +146,9 @@ public final class TextReport {
           "| %s | %.1f | %.1f | %.0f | %.2f / %.2f / %.2f | %.1f | %.1f | %s |"
               .formatted(
                   formatRunName(run),
-                  server.cpuSeconds() / run.seconds(),
+                  server.getCpuCores(),
                   run.getServerCpuMicrosPerOperation(),
-                  run.getSearchCount() == 0
-                      ? 0
-                      : server.shardSearchCpuSeconds() * 1e6 / run.getSearchCount(),
+                  run.getShardCpuMicrosPerSearch(),
                   server.residentBytes() / GIGABYTE,
                   server.anonymousBytes() / GIGABYTE,
                   server.diskBytes() / GIGABYTE,

@@ -71,7 +71,8 @@ class RateLimitsTest {
             recorder.summarizeTraffic(),
             recorder.summarizeWindows(Duration.ofSeconds(5).toNanos()),
             new RunResult.GeneratorUsage(0, 1, recorder.summarizeSendLag()),
-            new ServerUsage(0, 0, 0, 0, 0, List.of()),
+            new ServerUsage(1, 0, 0, 0, 0, 0, List.of()),
+            new RunResult.Completions(0, 0),
             List.of());
     return RateLimits.findMissedLimits(run, freshness);
   }

@@ -2,16 +2,24 @@ package com.kavra.search.benchmark.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
+import com.kavra.search.benchmark.load.RateSearch.Durations;
 import com.kavra.search.benchmark.load.TrafficPlan.Purpose;
 import java.time.Duration;
 import java.util.OptionalDouble;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RateSearchTest {
+  private static final Duration STEP = Duration.ofSeconds(10);
+  private static final Duration CONFIRMATION = Duration.ofMinutes(2);
+
+  private final AtomicLong clockNanos = new AtomicLong();
+
   @ParameterizedTest
   @ValueSource(doubles = {90, 1_000, 37_000})
   void findsTheCapacityFromEitherSide(double capacity) {
@@ -37,8 +45,43 @@ class RateSearchTest {
     assertThat(findRate(plan -> plan.purpose() == Purpose.STEP && plan.rate() < 5_000)).isEmpty();
   }
 
-  private static OptionalDouble findRate(Predicate<TrafficPlan> runner) {
-    return new RateSearch(Variant.MAIN, Duration.ofSeconds(10), Duration.ofSeconds(120), runner)
-        .findRate(1_000);
+  @Test
+  void endsWithinTheTimeLimitAndKeepsTimeForAConfirmation() {
+    Duration limit = Duration.ofSeconds(200);
+
+    OptionalDouble rate = findRate(new Durations(STEP, CONFIRMATION, limit), _ -> true);
+
+    assertThat(rate.orElseThrow()).isGreaterThan(1_000);
+    assertThat(Duration.ofNanos(clockNanos.get())).isBetween(CONFIRMATION, limit);
+  }
+
+  @Test
+  void confirmsTheStartRateIfStepsHaveNoLength() {
+    OptionalDouble rate =
+        findRate(
+            new Durations(Duration.ZERO, CONFIRMATION, Duration.ofHours(1)),
+            plan -> plan.purpose() == Purpose.CONFIRMATION && plan.rate() < 950);
+
+    assertThat(rate).hasValue(900);
+  }
+
+  private OptionalDouble findRate(Predicate<TrafficPlan> runner) {
+    return findRate(new Durations(STEP, CONFIRMATION, Duration.ofHours(1)), runner);
+  }
+
+  private OptionalDouble findRate(Durations durations, Predicate<TrafficPlan> runner) {
+    Ticker ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return clockNanos.get();
+          }
+        };
+    Predicate<TrafficPlan> timedRunner =
+        plan -> {
+          clockNanos.addAndGet(plan.duration().toNanos());
+          return runner.test(plan);
+        };
+    return new RateSearch(Variant.MAIN, durations, ticker, timedRunner).findRate(1_000);
   }
 }
