@@ -40,6 +40,8 @@ The coordinator renders the value in the candidate format and compares the resul
 
 Equal column values do not prove a no-op: a long field stores 2 for both `2.7` and `2`. In that case the source decides. That read was 17% of the time of price and stock updates, because stock is often set to 0 again, so an equal value with an equal format now answers without it.
 
-## Rejected
+## Sparse fields
 
-Storing a field that few documents have as a sorted list would save memory. But whether an update is applied in place would then depend on how a replica happened to merge, and the replicas' counters would drift apart. Only values that the document itself puts in an array are stored that way.
+A flat column costs 4 or 8 bytes for every document of a leaf, so 500 attributes that each belong to one category took 2 KB a listing. Storing such a field like array values, as an immutable sorted list, was rejected: whether an update is applied in place would depend on how a replica happened to merge, and the replicas' counters would drift apart.
+
+Instead a segment in which fewer than one document in eight has the field keeps a sorted list of those documents, and the same versioned arrays with one entry for each. Updates and snapshots work as before, after a binary search. Memory breaks even at one in two, but the search makes reads several times slower, so the threshold is lower. With 300 fields and one value a document, `SparseColumnTest` requires under 30 bytes a document, where flat columns take over 1,200.

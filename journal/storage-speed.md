@@ -57,3 +57,59 @@ Deleting three 700 MB files at once held the small syncs for 57 and 70 ms, again
 ## Checkpoints
 
 Encoding each value as a variable-length integer took 600 ns a document, and a checkpoint is due every few seconds under heavy writes. Columns are now written in packed groups of 64. A checkpoint of 1M listings with a full buffer chunk takes 550 ms of CPU, against 640 ms: less gain than we expected, and the rest was not profiled.
+
+## Second round: the writer thread, merges and stalls
+
+A profile of `updates-alone` at 120,000 a second (3 nodes, 12 cores, 2M listings, a busy machine) gave 60 µs of CPU an update. Flushes and merges were 31%, the writer 24% and the analysis thread 15%. The writer needed 4.8 µs an update, and a burst at the target rate leaves it 2.4. GC pauses were 10 to 20 ms, and no log sync took over 40 ms. So the misses were queueing behind the writer, not one stall.
+
+The host's other guests change these figures more than most steps below do: the same build took 30 and 41 µs an update in two consecutive runs.
+
+### Preparing writes ahead
+
+Half of the writer's time went to finding ids and half to patching and parsing documents, and neither changes anything. Options:
+
+| Option | Verdict |
+|---|---|
+| More shards | Each gives a node another writer, and makes every search dearer. |
+| Prepare on the coordinator, once for three replicas | It does not have the document that a patch applies to, and tokens are three times the size of their text in the log. |
+| Defer patching and parsing, as analysis was | The outcome (`noop`, or a 400) depends on them, and it only moves the limit to the other thread. |
+| Prepare when the entry is appended, during its sync | Needs a hook through the log, and hot ids would change more often in between. |
+| Prepare slices of an entry on helpers, and check each result when it is applied | Chosen. |
+
+A patched document is used if the id is still at the same place with the same `_seq_no`; otherwise the writer patches it again. A lookup stays valid because a document never becomes current again. The writer never waits for a helper: if its next slice is not ready it prepares another, and at the end it repeats the helper's. `WriteSequenceTest` compares helpers that run first, never, and concurrently with writes applied one by one.
+
+Helpers start only for an entry of 16 slices. The main job's entries have about 10, and its cores are busy, so there a wake-up would add CPU and a wait for the scheduler.
+
+Term lookup and inversion then limited a bulk load: 9 of each entry's 14.5 ms were spent waiting for them. They are now two stages on two threads, which cut that wait to 5.5 ms.
+
+### A title change still rewrites the document
+
+Title changes are 10% of updates and about 45% of the CPU, and the title is a tenth of the tokens. Keeping the document in its segment with an overlay of title postings would remove most of that. It was not built. Every title term of every search would have to merge the overlay and mask the replaced postings, and the stored impact tiers and cached rankings of the segment would no longer hold. That charges the main job, where all write work is 16% of the CPU, to speed up a workload without searches.
+
+### Merges link source files
+
+Sources are 60% of a segment and a merge only copied them. A segment now has several source files, and a row names the file of its record. A merge links a file that has 16,384 selected records and at most 20% dead bytes. A bulk load then writes each source once. Under updates, large merges start at 30% dead and still rewrite everything, which is what frees the space.
+
+### Smaller steps
+
+| Step | Before | After |
+|---|---|---|
+| Own postings format (journal/query-execution.md), together with linked sources and prepared writes. `kavra bench storage --listings 1000000`, µs a listing to apply / to flush and merge | 24 / 66 | 17 / 24 |
+| Source compression with one probe and no branch; share of the CPU of a load | 9.8% of the in-process load | 6.3% of the cluster's; not timed alone |
+| Chunks of up to four times the size while they are under 3 s old. Share of flushes and merges in `updates-alone`, with the step above | 30% | 20% |
+| `retry_on_conflict` of more than one digit stays on the fast path of the bulk parser | 1.2% of the CPU | 0 |
+
+### Deleting log files stalled the log
+
+After a checkpoint the log's own thread deleted 16 files. The file system discards blocks inside `unlink`, and a script measured 137 ms for those 16 files. All replicas reach the checkpoint at the same entry, so no majority hid it. That was the stall every 10 s at 300,000 price updates a second. The log's thread now only renames them. While another thread deleted them, the script's slowest sync took 23 ms.
+
+Reusing log files would also avoid zeroing new ones. It was not built, because the log would keep its peak size on disk.
+
+### The disk figure was wrong
+
+The benchmark reported 12 to 19 GB after a load, and we had explained that by merges and checkpoints. `du` said 7.8 GB when the benchmark said 14.3: it counted each segment twice, once for the checkpoint's hard link.
+
+### Tried without a gain
+
+- Longer kernel time slices for background threads (`sched_setattr`, 20 and 100 ms), so that waking threads preempt them. In a test of three spinning and four waking threads on three cores, the p99 wake-up delay of a 1.5 ms task stayed at 5.6 to 6.0 ms.
+- A checkpoint that waits for a running flush instead of storing its chunk. The chunk files were 3.2% of the CPU of a load, too little for the coupling, so it was not built.
