@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.acceptance.storage.StoredFormatFixture.Answer;
 import com.kavra.search.client.RestClient;
-import com.kavra.search.engine.storage.EngineSettings;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import com.kavra.search.benchmark.report.SvgChart.Series;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.SearchGenerator;
 import com.kavra.search.engine.EngineSnapshot;
-import com.kavra.search.engine.storage.EngineSettings;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -12,8 +12,8 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
-import com.kavra.search.engine.storage.EngineSettings;
-import com.kavra.search.engine.storage.LuceneEngineFactory;
+import com.kavra.search.engine.storage.LeafEngineFactory;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
@@ -71,7 +71,7 @@ final class EmbeddedShard implements AutoCloseable {
       throws IOException {
     workingDirectory = Files.createTempDirectory(Files.createDirectories(directory), "working-");
     engine =
-        new LuceneEngineFactory(Runnable::run, indexingTasks::add, otherTasks::add, settings)
+        new LeafEngineFactory(Runnable::run, indexingTasks::add, otherTasks::add, settings)
             .open(
                 workingDirectory.resolve("engine"), checkpoint, SCHEMA, otherTasks::add, () -> {});
   }

@@ -5,7 +5,7 @@ import com.kavra.search.benchmark.workload.RowDirectory;
 import com.kavra.search.benchmark.workload.UpdateGenerator;
 import com.kavra.search.benchmark.workload.UpdateMix;
 import com.kavra.search.engine.EngineStatistics;
-import com.kavra.search.engine.storage.EngineSettings;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Locale;

@@ -2,6 +2,9 @@ package com.kavra.search.engine.storage;
 
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.segment.Segment;
+import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.OpenLeaf;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

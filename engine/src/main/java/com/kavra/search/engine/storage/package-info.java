@@ -1,4 +1,4 @@
-/** The shard engine: applying writes, snapshots, background indexing and checkpoints. */
+/** The shard engine, which connects the parts in the subpackages. */
 @NullMarked
 package com.kavra.search.engine.storage;
 

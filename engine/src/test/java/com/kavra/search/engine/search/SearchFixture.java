@@ -9,7 +9,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.storage.EngineHarness;
-import com.kavra.search.engine.storage.EngineSettings;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Json;

@@ -18,7 +18,7 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.storage.EngineHarness;
-import com.kavra.search.engine.storage.EngineSettings;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;

@@ -45,7 +45,7 @@ final class ConcurrentSnapshotTest {
   void everySnapshotIsConsistent(@TempDir Path directory) throws Exception {
     try (ExecutorService threads = Executors.newFixedThreadPool(6);
         ShardEngine engine =
-            new LuceneEngineFactory(threads, threads, threads, EngineHarness.createSettings(500))
+            new LeafEngineFactory(threads, threads, threads, EngineHarness.createSettings(500))
                 .open(directory, null, EngineHarness.SCHEMA, writerTasks::add, () -> {})) {
       for (int number = 0; number < DOCUMENT_COUNT; number++) {
         addStock(number, INITIAL_STOCK, /* isRewritten= */ true);

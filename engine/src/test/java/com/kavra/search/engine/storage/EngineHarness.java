@@ -8,6 +8,7 @@ import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
@@ -41,7 +42,7 @@ public final class EngineHarness implements AutoCloseable {
   final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
   final Queue<Runnable> writerTasks = new ArrayDeque<>();
   private final Path directory;
-  private final LuceneEngineFactory factory;
+  private final LeafEngineFactory factory;
   private IndexSchema schema = SCHEMA;
   private ShardEngine engine;
   private int directoryCount;
@@ -49,7 +50,7 @@ public final class EngineHarness implements AutoCloseable {
   public EngineHarness(Path directory, EngineSettings settings) throws IOException {
     this.directory = directory;
     this.factory =
-        new LuceneEngineFactory(
+        new LeafEngineFactory(
             backgroundTasks::add, indexingTasks::add, backgroundTasks::add, settings);
     this.engine = factory.open(getWorkingDirectory(), null, schema, writerTasks::add, () -> {});
   }
@@ -87,7 +88,7 @@ public final class EngineHarness implements AutoCloseable {
     return engine;
   }
 
-  LuceneEngineFactory getFactory() {
+  LeafEngineFactory getFactory() {
     return factory;
   }
 

@@ -8,6 +8,7 @@ import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
 import java.io.UncheckedIOException;

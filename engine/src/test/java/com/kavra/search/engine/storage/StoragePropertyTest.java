@@ -10,6 +10,7 @@ import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.storage.StorageModel.ExpectedState;
 import com.kavra.search.engine.storage.StorageModel.PartitionedId;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.WriteResult;
 import java.io.IOException;

@@ -9,6 +9,7 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
@@ -56,7 +57,7 @@ final class WriteSequenceTest {
     EngineSettings settings = EngineHarness.createSettings(300);
     try (EngineHarness reference = new EngineHarness(directory.resolve("reference"), settings);
         ShardEngine engine =
-            new LuceneEngineFactory(helpers, Runnable::run, Runnable::run, settings)
+            new LeafEngineFactory(helpers, Runnable::run, Runnable::run, settings)
                 .open(
                     directory.resolve("engine"),
                     null,

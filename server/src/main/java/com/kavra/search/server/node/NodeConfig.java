@@ -7,7 +7,7 @@ import com.kavra.search.cluster.membership.NodeDescription;
 import com.kavra.search.cluster.node.NodeSettings;
 import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.write.WriteSettings;
-import com.kavra.search.engine.storage.EngineSettings;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.scheduler.SchedulerConfig;
 import java.net.InetAddress;

@@ -7,7 +7,7 @@ import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.node.NodeResources;
 import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.cache.SearchCache;
-import com.kavra.search.engine.storage.LuceneEngineFactory;
+import com.kavra.search.engine.storage.LeafEngineFactory;
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.server.admin.ClusterEndpoints;
 import com.kavra.search.server.console.ConsoleRoutes;
@@ -88,7 +88,7 @@ final class NodeInstance implements Closeable {
             fileExecutor,
             scheduler,
             config.logLibrary().createLogFactory(transport, executors, fileExecutor, random),
-            new LuceneEngineFactory(
+            new LeafEngineFactory(
                 writeHelperExecutor,
                 scheduler.getIndexingExecutor(),
                 scheduler.getBackgroundExecutor(),

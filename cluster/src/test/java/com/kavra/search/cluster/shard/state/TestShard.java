@@ -20,8 +20,8 @@ import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteOperation;
-import com.kavra.search.engine.storage.EngineSettings;
-import com.kavra.search.engine.storage.LuceneEngineFactory;
+import com.kavra.search.engine.storage.LeafEngineFactory;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -207,7 +207,7 @@ final class TestShard implements AutoCloseable {
 
   private ShardStateMachine openStateMachine() {
     EngineFactory engineFactory =
-        new LuceneEngineFactory(
+        new LeafEngineFactory(
             Runnable::run, tasks::add, tasks::add, EngineSettings.createDefault());
     return awaitResult(ShardStateMachine.open(directory, engineFactory, tasks::add, tasks::add));
   }

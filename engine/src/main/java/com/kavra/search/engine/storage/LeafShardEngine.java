@@ -1,0 +1,306 @@
+package com.kavra.search.engine.storage;
+
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.EngineStatistics;
+import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.engine.PreparedImport;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.engine.leaf.ReferenceCount;
+import com.kavra.search.engine.storage.checkpoint.CheckpointReader;
+import com.kavra.search.engine.storage.checkpoint.CheckpointReader.LoadedContent;
+import com.kavra.search.engine.storage.checkpoint.CheckpointWriter;
+import com.kavra.search.engine.storage.merge.MergeScheduler;
+import com.kavra.search.engine.storage.merge.SegmentVerifier;
+import com.kavra.search.engine.storage.state.CurrentDocument;
+import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.LeafSnapshot;
+import com.kavra.search.engine.storage.state.LeafView;
+import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.engine.storage.state.PartitionCounters;
+import com.kavra.search.engine.storage.state.PartitionTotals;
+import com.kavra.search.engine.storage.write.DocumentStore;
+import com.kavra.search.engine.storage.write.PreparedWriteSequence;
+import com.kavra.search.engine.storage.write.WritePreparer;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ShardEngine} of a running node. docs/storage.md describes its parts. Confined to the
+ * shard's writer thread, except where the interface says otherwise.
+ */
+final class LeafShardEngine implements ShardEngine {
+  /** Enough to know when a snapshot is closed, without keeping its leaves reachable. */
+  private record OpenVersion(long version, ReferenceCount references) {}
+
+  private final EngineContext context;
+  private final LeafSet leaves;
+  private final PartitionTotals totals;
+  private final DocumentStore store;
+  private final MergeScheduler mergeScheduler;
+  private final ResourceMeter meter;
+  private final SegmentVerifier verifier;
+
+  /** The snapshots that may still be open, oldest first. */
+  private final Deque<OpenVersion> openVersions = new ArrayDeque<>();
+
+  /** False until the first snapshot, because the constructor may run on another thread. */
+  private boolean hasStartedTasks;
+
+  LeafShardEngine(
+      EngineContext context,
+      LoadedContent content,
+      IndexSchema schema,
+      AtomicLong nodeBacklogBytes,
+      Runnable layoutListener) {
+    this.context = context;
+    leaves = new LeafSet(context);
+    totals = new PartitionTotals(context.tokenPipeline());
+    store =
+        new DocumentStore(
+            context.tokenPipeline(),
+            leaves,
+            totals,
+            schema,
+            content.textChangeCount(),
+            this::onLayoutChange);
+    meter = new ResourceMeter(context, leaves, nodeBacklogBytes);
+    verifier = new SegmentVerifier(context, leaves);
+    mergeScheduler =
+        new MergeScheduler(
+            context,
+            leaves,
+            totals,
+            verifier,
+            () -> {
+              onLayoutChange();
+              layoutListener.run();
+            });
+    addContent(content);
+    meter.recordCheckpoint();
+    meter.measure();
+  }
+
+  @Override
+  public void setSchema(IndexSchema schema) {
+    store.setSchema(schema);
+  }
+
+  @Override
+  public WriteSequence startWrites(List<WriteOperation> operations, long timestampMillis) {
+    List<OpenLeaf> retainedLeaves = List.copyOf(leaves.getLeaves());
+    retainedLeaves.forEach(OpenLeaf::retain);
+    ReferenceCount references = new ReferenceCount(() -> retainedLeaves.forEach(OpenLeaf::release));
+    long version = context.undoLog().getPosition();
+    keepVersion(version, references);
+    WritePreparer preparer = new WritePreparer(retainedLeaves, version, store.getPreparer());
+    return new PreparedWriteSequence(
+        context, store, preparer, references, operations, timestampMillis);
+  }
+
+  @Override
+  public void expireTombstones(Predicate<PartitionId> partitions, long limitMillis) {
+    store.expireTombstones(
+        ordinal -> partitions.test(PartitionId.fromOrdinal(ordinal)), limitMillis);
+    onLayoutChange();
+  }
+
+  @Override
+  public LeafSnapshot createSnapshot() {
+    if (!hasStartedTasks) {
+      hasStartedTasks = true;
+      mergeScheduler.startDueTasks();
+    }
+    verifier.checkUndamaged();
+    context.tokenPipeline().finishTasks();
+    long version = context.undoLog().getPosition();
+    List<LeafView> views = new ArrayList<>(leaves.getLeaves().size());
+    for (OpenLeaf leaf : leaves.getLeaves()) {
+      views.add(new LeafView(leaf, store.getMapping(), version, leaves.isGrowing(leaf)));
+    }
+    LeafSnapshot snapshot =
+        new LeafSnapshot(
+            views,
+            store.getMapping(),
+            version,
+            totals.publishShardTotals(),
+            store.getTextChangeCount());
+    keepVersion(version, snapshot.getReferences());
+    meter.measure();
+    return snapshot;
+  }
+
+  @Override
+  public void runPeriodicChecks(long nowNanos) {
+    verifier.checkUndamaged();
+    verifier.startDueVerification(nowNanos);
+    onLayoutChange();
+  }
+
+  @Override
+  public PartitionStatistics getPartitionStatistics(PartitionId partition) {
+    PartitionCounters counters = totals.find(partition.toOrdinal());
+    return counters == null ? PartitionStatistics.EMPTY : counters.getStatistics();
+  }
+
+  @Override
+  public EngineStatistics getStatistics() {
+    return meter.getStatistics();
+  }
+
+  @Override
+  public boolean isBufferFull() {
+    return meter.isBufferFull();
+  }
+
+  @Override
+  public CompletableFuture<Void> writeCheckpoint(Path directory, byte[] state) {
+    meter.recordCheckpoint();
+    LeafSnapshot snapshot = createSnapshot();
+    List<PartitionCounters> partitions =
+        totals.getAll().stream().map(PartitionCounters::copy).toList();
+    return write(CheckpointWriter.forShard(context, snapshot, partitions, state), directory);
+  }
+
+  @Override
+  public boolean isCheckpointWasteful() {
+    return meter.isCheckpointWasteful();
+  }
+
+  @Override
+  public CompletableFuture<Void> exportPartition(PartitionId partition, Path directory) {
+    LeafSnapshot snapshot = createSnapshot();
+    PartitionCounters counters = totals.getOrCreate(partition.toOrdinal()).copy();
+    return write(
+        CheckpointWriter.forPartition(
+            context, snapshot, counters, mergeScheduler.findSharedDictionary()),
+        directory);
+  }
+
+  @Override
+  public CompletableFuture<PreparedImport> prepareImport(Path directory) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return CheckpointReader.load(context, directory);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        context.backgroundExecutor());
+  }
+
+  @Override
+  public void attachPartition(PreparedImport preparedImport) {
+    LoadedContent content = (LoadedContent) preparedImport;
+    content.partitions().forEach(counters -> removePartition(counters.getPartitionOrdinal()));
+    addContent(content);
+    onLayoutChange();
+  }
+
+  @Override
+  public void dropPartition(PartitionId partition) {
+    removePartition(partition.toOrdinal());
+    onLayoutChange();
+  }
+
+  @Override
+  public @Nullable DocumentState getDocumentState(PartitionId partition, String id) {
+    CurrentDocument current = store.find(DocumentKey.of(id), partition.toOrdinal());
+    if (current == null) {
+      return null;
+    }
+    boolean isLive = current.isLive();
+    return new DocumentState(
+        id,
+        current.getVersion(),
+        current.getSequenceNumber(),
+        isLive ? current.readSource(store.getMapping()) : null,
+        isLive ? 0 : current.leaf().getContent().getDeletedAtMillis(current.document()));
+  }
+
+  @Override
+  public void putDocumentState(PartitionId partition, DocumentState state) {
+    store.putState(partition.toOrdinal(), state);
+    advanceSequenceNumber(partition, state.sequenceNumber() + 1);
+  }
+
+  @Override
+  public long getNextSequenceNumber(PartitionId partition) {
+    PartitionCounters counters = totals.find(partition.toOrdinal());
+    return counters == null ? 0 : counters.getNextSequenceNumber();
+  }
+
+  @Override
+  public void advanceSequenceNumber(PartitionId partition, long sequenceNumber) {
+    totals.getOrCreate(partition.toOrdinal()).advanceSequenceNumber(sequenceNumber);
+  }
+
+  @Override
+  public void close() {
+    context.closed().set(true);
+    List.copyOf(leaves.getLeaves()).forEach(leaves::remove);
+    meter.measure();
+  }
+
+  /**
+   * Keeps the undo log from {@code version} on while {@code references} is open, and frees the
+   * rest.
+   */
+  private void keepVersion(long version, ReferenceCount references) {
+    openVersions.addLast(new OpenVersion(version, references));
+    while (openVersions.getFirst().references.isClosed()) {
+      openVersions.removeFirst();
+    }
+    context.undoLog().truncate(openVersions.getFirst().version);
+  }
+
+  private void onLayoutChange() {
+    leaves.freezeIfFull();
+    mergeScheduler.startDueTasks();
+    meter.measure();
+  }
+
+  private void addContent(LoadedContent content) {
+    // A leaf is added before those that rank equal, so this keeps the order of buffer chunks.
+    content.leaves().reversed().forEach(leaves::add);
+    content.partitions().forEach(totals::add);
+  }
+
+  private void removePartition(int partitionOrdinal) {
+    for (OpenLeaf leaf : List.copyOf(leaves.getLeaves())) {
+      if (leaf.hasPartition(partitionOrdinal) && leaf.getPartitions().size() == 1) {
+        leaves.remove(leaf);
+      } else {
+        leaf.removePartition(partitionOrdinal);
+      }
+    }
+    totals.remove(partitionOrdinal);
+  }
+
+  private CompletableFuture<Void> write(CheckpointWriter writer, Path directory) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            writer.write(directory);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        context.backgroundExecutor());
+  }
+}

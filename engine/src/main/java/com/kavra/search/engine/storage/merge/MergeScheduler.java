@@ -1,0 +1,177 @@
+package com.kavra.search.engine.storage.merge;
+
+import com.kavra.search.engine.segment.Segment;
+import com.kavra.search.engine.source.SourceDictionary;
+import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.engine.storage.state.PartitionTotals;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.lucene.index.CorruptIndexException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts flushes and merges, and installs their results. A failed one loses nothing: its inputs
+ * stay, and it is tried again later. Confined to the writer thread.
+ */
+public final class MergeScheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MergeScheduler.class);
+  private static final int MAX_FLUSH_COUNT = 2;
+
+  /** Two, so that a long merge of large segments does not let small ones pile up. */
+  private static final int MAX_MERGE_COUNT = 2;
+
+  /** Bounds how long a backlog's memory stays held before the first of it is freed. */
+  private static final int MAX_CHUNKS_PER_FLUSH = 2;
+
+  private static final int MAX_DEFERRED_SEGMENT_COUNT = 16;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EngineContext context;
+  private final LeafSet leaves;
+  private final PartitionTotals totals;
+  private final SegmentVerifier verifier;
+  private final MergePolicy policy;
+  private final Runnable installListener;
+  private int flushCount;
+  private int mergeCount;
+  private boolean isRetryPending;
+  private long failureNanos;
+
+  /** Measured after each task, because the writer thread does no file I/O. */
+  private volatile long freeDiskBytes = Long.MAX_VALUE;
+
+  public MergeScheduler(
+      EngineContext context,
+      LeafSet leaves,
+      PartitionTotals totals,
+      SegmentVerifier verifier,
+      Runnable installListener) {
+    this.context = context;
+    this.leaves = leaves;
+    this.totals = totals;
+    this.verifier = verifier;
+    this.policy = new MergePolicy(context.settings());
+    this.installListener = installListener;
+  }
+
+  /** Starts whatever is due, unless the delay after a failure is still running. */
+  public void startDueTasks() {
+    if (isRetryPending && System.nanoTime() - failureNanos < RETRY_DELAY_NANOS) {
+      return;
+    }
+    isRetryPending = false;
+    for (MergePolicy.Merge flush = findFlush(); flush != null; flush = findFlush()) {
+      flushCount++;
+      start(flush);
+    }
+    for (MergePolicy.Merge merge = findMerge(); merge != null; merge = findMerge()) {
+      mergeCount++;
+      start(merge);
+    }
+  }
+
+  /** Returns the dictionary of the largest segment, so that merges copy records undecoded. */
+  public @Nullable SourceDictionary findSharedDictionary() {
+    List<OpenLeaf> current = leaves.getLeaves();
+    return !current.isEmpty() && current.getFirst().getContent() instanceof Segment largest
+        ? largest.getDictionary()
+        : null;
+  }
+
+  private MergePolicy.@Nullable Merge findFlush() {
+    List<OpenLeaf> chunks = new ArrayList<>();
+    for (OpenLeaf leaf : leaves.getLeaves()) {
+      if (leaf.isBuffered()
+          && !leaf.isMerging()
+          && !leaves.isGrowing(leaf)
+          && chunks.size() < MAX_CHUNKS_PER_FLUSH) {
+        chunks.add(leaf);
+      }
+    }
+    return chunks.isEmpty() || flushCount == MAX_FLUSH_COUNT
+        ? null
+        : new MergePolicy.Merge(chunks, null);
+  }
+
+  private MergePolicy.@Nullable Merge findMerge() {
+    // While flushes are more than one chunk behind, as in a bulk load, they get the CPU. One merge
+    // of many segments afterwards is also less work than several tiers of merges meanwhile.
+    boolean isDeferred =
+        2 * leaves.getBacklogBytes() > 3 * context.settings().chunkBytes()
+            && flushCount > 0
+            && leaves.getLeaves().stream()
+                    .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
+                    .count()
+                < MAX_DEFERRED_SEGMENT_COUNT;
+    return isDeferred || mergeCount == MAX_MERGE_COUNT
+        ? null
+        : policy.findMerge(leaves.getLeaves(), totals, freeDiskBytes);
+  }
+
+  private void start(MergePolicy.Merge merge) {
+    MergeTask task = new MergeTask(context, merge, findSharedDictionary());
+    context.indexingExecutor().execute(() -> runInBackground(task));
+  }
+
+  private void runInBackground(MergeTask task) {
+    Exception failure = tryBuildSegment(task);
+    if (context.closed().get()) {
+      task.release();
+      return;
+    }
+    try {
+      context.writerExecutor().execute(() -> finish(task, failure));
+    } catch (RejectedExecutionException _) {
+      task.release();
+    }
+  }
+
+  private @Nullable Exception tryBuildSegment(MergeTask task) {
+    try {
+      try {
+        task.buildSegment();
+      } finally {
+        freeDiskBytes = context.workingDirectory().readFreeBytes();
+      }
+      return null;
+    } catch (IOException | RuntimeException e) {
+      return e;
+    }
+  }
+
+  private void finish(MergeTask task, @Nullable Exception failure) {
+    if (context.closed().get()) {
+      task.release();
+      return;
+    }
+    if (failure instanceof CorruptIndexException damage) {
+      verifier.recordDamage(damage);
+      task.release();
+      return;
+    }
+    if (task.isFlush()) {
+      flushCount--;
+    } else {
+      mergeCount--;
+    }
+    if (task.isObsolete()) {
+      task.abort();
+    } else if (failure == null) {
+      task.install(leaves);
+    } else {
+      LOGGER.error("Could not write a segment; its documents stay where they are", failure);
+      task.abort();
+      isRetryPending = true;
+      failureNanos = System.nanoTime();
+    }
+    task.release();
+    installListener.run();
+  }
+}

@@ -1,0 +1,160 @@
+package com.kavra.search.engine.storage.merge;
+
+import static com.kavra.search.engine.column.VersionedArray.LATEST;
+
+import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.segment.DocumentSelection;
+import com.kavra.search.engine.segment.DocumentSelection.Input;
+import com.kavra.search.engine.segment.Segment;
+import com.kavra.search.engine.segment.SegmentWriter;
+import com.kavra.search.engine.source.SourceDictionary;
+import com.kavra.search.engine.storage.state.ChangedDocuments;
+import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.model.PartitionId;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One flush or merge. It is created on the writer thread, {@link #buildSegment builds} on an
+ * indexing thread, and is {@link #install installed} on the writer thread.
+ *
+ * <p>Writes continue on the input leaves meanwhile. The task holds no snapshot, which would keep
+ * every overwritten value for its whole duration. It copies the columns last, then copies again the
+ * documents that changed, until few enough remain for the writer thread to finish (I8).
+ */
+final class MergeTask {
+  private static final int MAX_CATCH_UP_ROUNDS = 8;
+  private static final int MAX_CHANGES_FOR_WRITER = 1_000;
+
+  private record Output(OpenLeaf leaf, DocumentSelection selection) {}
+
+  private final EngineContext context;
+  private final List<OpenLeaf> inputLeaves;
+  private final @Nullable PartitionId extractedPartition;
+  private final @Nullable SourceDictionary dictionary;
+  private final List<ChangedDocuments> changedDocuments;
+  private @Nullable Output output;
+
+  MergeTask(EngineContext context, MergePolicy.Merge merge, @Nullable SourceDictionary dictionary) {
+    this.context = context;
+    this.inputLeaves = merge.leaves();
+    this.extractedPartition = merge.extractedPartition();
+    this.dictionary = dictionary;
+    this.changedDocuments = inputLeaves.stream().map(OpenLeaf::startMerge).toList();
+    inputLeaves.forEach(OpenLeaf::retain);
+  }
+
+  boolean isFlush() {
+    return inputLeaves.getFirst().isBuffered();
+  }
+
+  /** Returns whether an input is gone, because its partition was dropped or the engine closed. */
+  boolean isObsolete() {
+    for (OpenLeaf input : inputLeaves) {
+      if (input.isRemoved()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Writes the new segment, unless nothing in the inputs is current. */
+  void buildSegment() throws IOException {
+    checkNotObsolete();
+    DocumentSelection selection =
+        new DocumentSelection(
+            inputLeaves.stream().map(MergeTask::createInput).toList(),
+            LATEST,
+            ordinal -> extractedPartition == null || ordinal == extractedPartition.toOrdinal());
+    if (selection.getDocumentCount() == 0) {
+      return;
+    }
+    Segment segment =
+        SegmentWriter.write(
+            context.workingDirectory(),
+            selection,
+            dictionary,
+            context.settings().getMinLinkedRecordCount(),
+            this::checkNotObsolete);
+    changedDocuments.forEach(changed -> changed.drain(_ -> {}));
+    LeafColumns columns = selection.copyColumns(context.undoLog(), LATEST);
+    OpenLeaf leaf =
+        new OpenLeaf(
+            segment, columns, selection.getPartitionOrdinals(), context.backgroundExecutor());
+    output = new Output(leaf, selection);
+    int round = 0;
+    while (copyChanges(output) > MAX_CHANGES_FOR_WRITER && round < MAX_CATCH_UP_ROUNDS) {
+      round++;
+    }
+  }
+
+  /** Replaces the inputs with the new segment, in one step between two snapshots. */
+  void install(LeafSet leaves) {
+    if (output != null) {
+      copyChanges(output);
+      OpenLeaf leaf = output.leaf;
+      for (PartitionId partition : leaf.getPartitions()) {
+        int ordinal = partition.toOrdinal();
+        if (inputLeaves.stream().noneMatch(input -> input.hasPartition(ordinal))) {
+          leaf.forgetPartition(ordinal);
+        }
+      }
+      leaf.retain();
+      leaves.add(leaf);
+    }
+    for (OpenLeaf input : inputLeaves) {
+      input.finishMerge();
+      if (extractedPartition == null) {
+        leaves.remove(input);
+      } else {
+        input.removePartition(extractedPartition.toOrdinal());
+      }
+    }
+  }
+
+  /** Makes the inputs available to another task. Writer thread only. */
+  void abort() {
+    inputLeaves.forEach(OpenLeaf::finishMerge);
+  }
+
+  /** Releases this task's references. Called once, on any thread. */
+  void release() {
+    inputLeaves.forEach(OpenLeaf::release);
+    if (output != null) {
+      output.leaf.release();
+    }
+  }
+
+  private void checkNotObsolete() {
+    if (isObsolete()) {
+      throw new CancellationException("an input of the merge was removed");
+    }
+  }
+
+  private int copyChanges(Output target) {
+    LeafColumns columns = target.leaf.getColumns();
+    int changeCount = 0;
+    for (int i = 0; i < inputLeaves.size(); i++) {
+      Input input = target.selection.getInputs().get(i);
+      changeCount +=
+          changedDocuments
+              .get(i)
+              .drain(
+                  document -> {
+                    int newDocument = input.documentMap()[document];
+                    if (newDocument != DocumentSelection.SKIPPED) {
+                      columns.refreshDocument(input.columns(), document, newDocument);
+                    }
+                  });
+    }
+    return changeCount;
+  }
+
+  private static Input createInput(OpenLeaf leaf) {
+    return Input.create(leaf.getContent(), leaf.getColumns(), leaf.getContent().getDocumentCount());
+  }
+}

@@ -1,0 +1,44 @@
+package com.kavra.search.engine.storage.state;
+
+import static com.kavra.search.engine.column.VersionedArray.LATEST;
+
+import com.kavra.search.engine.column.DocumentStatus;
+import com.kavra.search.engine.source.SourceRecords;
+import com.kavra.search.model.mapping.Mapping;
+
+/** The live document or the tombstone of an id. The next write may make it dead. */
+public record CurrentDocument(OpenLeaf leaf, int document) {
+  public boolean isLive() {
+    return leaf.getColumns().getStatus(document, LATEST) == DocumentStatus.LIVE;
+  }
+
+  public boolean isDead() {
+    return leaf.getColumns().getStatus(document, LATEST) == DocumentStatus.DEAD;
+  }
+
+  public long getVersion() {
+    return leaf.getColumns().getDocumentVersion(document, LATEST);
+  }
+
+  public long getSequenceNumber() {
+    return leaf.getColumns().getSequenceNumber(document, LATEST);
+  }
+
+  public int getPartitionOrdinal() {
+    return leaf.getContent().getPartitionOrdinal(document);
+  }
+
+  public byte[] readSource(Mapping mapping) {
+    return readSource(mapping, LATEST);
+  }
+
+  /** Returns the JSON as of undo log position {@code version}. Thread-safe. */
+  public byte[] readSource(Mapping mapping, long version) {
+    return SourceRecords.decode(
+        leaf.getContent().readSourceRecord(document),
+        mapping,
+        leaf.getColumns(),
+        document,
+        version);
+  }
+}

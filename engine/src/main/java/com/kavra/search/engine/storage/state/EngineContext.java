@@ -1,0 +1,33 @@
+package com.kavra.search.engine.storage.state;
+
+import com.kavra.search.engine.column.UndoLog;
+import com.kavra.search.engine.leaf.WorkingDirectory;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * What the parts of one engine share.
+ *
+ * @param helperExecutor runs the helpers of the writer
+ * @param indexingExecutor runs flushes and merges, and may be paused
+ * @param backgroundExecutor runs checkpoints, exports, imports and file deletion
+ */
+public record EngineContext(
+    EngineSettings settings,
+    WorkingDirectory workingDirectory,
+    UndoLog undoLog,
+    TokenPipeline tokenPipeline,
+    Executor writerExecutor,
+    Executor helperExecutor,
+    Executor indexingExecutor,
+    Executor backgroundExecutor,
+    AtomicBoolean closed) {
+
+  /** Throws if the engine was closed, to stop background work. */
+  public void checkNotClosed() {
+    if (closed.get()) {
+      throw new CancellationException("the engine was closed");
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package com.kavra.search.engine.storage.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.kavra.search.engine.buffer.BufferChunk;
+import java.time.Duration;
+
+/**
+ * The limits of a node's engines. None of them changes a result.
+ *
+ * @param chunkDocumentCount the documents at which a buffer chunk is frozen, to be flushed
+ * @param chunkBytes the heap bytes at which a buffer chunk is frozen
+ * @param minChunkAge a younger chunk may grow to several times those limits
+ * @param bufferLimitBytes the heap that frozen chunks may hold, over all engines of the node,
+ *     before writes that need the buffer are refused
+ * @param maxTailTokenCount the unindexed tokens of one field that a search may have to scan
+ * @param mergeFactor how many segments of similar size are merged into one
+ * @param dedicatedDocumentCount the documents from which a partition gets segments of its own
+ */
+public record EngineSettings(
+    int chunkDocumentCount,
+    long chunkBytes,
+    Duration minChunkAge,
+    long bufferLimitBytes,
+    int maxTailTokenCount,
+    int mergeFactor,
+    int dedicatedDocumentCount) {
+  private static final long MEBIBYTE = 1 << 20;
+
+  public EngineSettings {
+    checkArgument(
+        chunkDocumentCount > 0 && chunkDocumentCount <= BufferChunk.MAX_DOCUMENT_COUNT,
+        "chunkDocumentCount must be from 1 to %s, got %s",
+        BufferChunk.MAX_DOCUMENT_COUNT,
+        chunkDocumentCount);
+    checkArgument(mergeFactor >= 2, "mergeFactor must be at least 2, got %s", mergeFactor);
+  }
+
+  /** Returns the defaults for this process's maximum heap size. */
+  public static EngineSettings createDefault() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long chunkBytes = Math.clamp(heapBytes / 24, 2 * MEBIBYTE, 96 * MEBIBYTE);
+    return new EngineSettings(
+        32_768, chunkBytes, Duration.ofSeconds(3), heapBytes / 3, 512, 4, 1_000_000);
+  }
+
+  /**
+   * Returns settings under which buffered documents never get postings. That saves a third of the
+   * writer's time on a document, and is off because a search then scans the whole backlog. Use it
+   * only to repeat the comparison in journal/write-buffer.md.
+   */
+  public EngineSettings withPlainScan() {
+    return new EngineSettings(
+        chunkDocumentCount,
+        chunkBytes,
+        minChunkAge,
+        bufferLimitBytes,
+        BufferChunk.UNLIMITED_TAIL,
+        mergeFactor,
+        dedicatedDocumentCount);
+  }
+
+  /** Returns the records from which a merge links a source file, as it does for most flushes. */
+  public int getMinLinkedRecordCount() {
+    return Math.ceilDiv(chunkDocumentCount, 2);
+  }
+
+  public EngineSettings withMinChunkAge(Duration age) {
+    return new EngineSettings(
+        chunkDocumentCount,
+        chunkBytes,
+        age,
+        bufferLimitBytes,
+        maxTailTokenCount,
+        mergeFactor,
+        dedicatedDocumentCount);
+  }
+
+  public EngineSettings withBufferLimitBytes(long limitBytes) {
+    return new EngineSettings(
+        chunkDocumentCount,
+        chunkBytes,
+        minChunkAge,
+        limitBytes,
+        maxTailTokenCount,
+        mergeFactor,
+        dedicatedDocumentCount);
+  }
+}

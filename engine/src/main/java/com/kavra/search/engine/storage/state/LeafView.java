@@ -1,0 +1,156 @@
+package com.kavra.search.engine.storage.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.kavra.search.engine.CacheScope;
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.TermIds;
+import com.kavra.search.engine.buffer.BufferField;
+import com.kavra.search.engine.column.DocumentBits;
+import com.kavra.search.engine.column.DocumentStatus;
+import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.column.MutableColumn;
+import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.postings.FieldLengths;
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.source.SourceRecords;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link OpenLeaf} as of one undo log position. Created on the writer thread. Immutable. */
+public final class LeafView implements Leaf {
+  private final OpenLeaf leaf;
+  private final LeafContent content;
+  private final LeafColumns columns;
+  private final Mapping mapping;
+  private final long version;
+  private final boolean isGrowing;
+  private final int documentCount;
+  private final int liveCount;
+  private final Set<PartitionId> partitions;
+
+  public LeafView(OpenLeaf leaf, Mapping mapping, long version, boolean isGrowing) {
+    this.leaf = leaf;
+    this.content = leaf.getContent();
+    this.columns = leaf.getColumns();
+    this.mapping = mapping;
+    this.version = version;
+    this.isGrowing = isGrowing;
+    this.documentCount = content.getDocumentCount();
+    this.liveCount = columns.getLiveCount();
+    this.partitions = leaf.getPartitions();
+  }
+
+  public OpenLeaf getOpenLeaf() {
+    return leaf;
+  }
+
+  /** Returns the live document with {@code key} in an accepted partition, or NOT_FOUND. */
+  int findLiveDocument(DocumentKey key, Predicate<PartitionId> partitionFilter) {
+    return content.findDocument(
+        key,
+        documentCount,
+        document ->
+            columns.getStatus(document, version) == DocumentStatus.LIVE
+                && partitionFilter.test(getPartition(document)));
+  }
+
+  DocumentState getDocumentState(int document) {
+    return new DocumentState(
+        getId(document), getVersion(document), getSequenceNumber(document), getSource(document), 0);
+  }
+
+  @Override
+  public @Nullable FieldTerms getTerms(String fieldName) {
+    FieldMapping field = mapping.findField(fieldName);
+    return field == null ? null : content.getTerms(field.ordinal(), documentCount);
+  }
+
+  @Override
+  public @Nullable FieldLengths getFieldLengths(String fieldName) {
+    FieldMapping field = mapping.findField(fieldName);
+    return field == null ? null : content.getFieldLengths(field.ordinal());
+  }
+
+  @Override
+  public @Nullable TermIds findTermIds(String fieldName) {
+    return getFieldLengths(fieldName) instanceof BufferField field ? field.findTermIds() : null;
+  }
+
+  @Override
+  public CacheScope getCacheScope() {
+    return leaf;
+  }
+
+  @Override
+  public boolean isGrowing() {
+    return isGrowing;
+  }
+
+  @Override
+  public int getMaxDocument() {
+    return documentCount;
+  }
+
+  @Override
+  public int getLiveDocumentCount() {
+    return liveCount;
+  }
+
+  @Override
+  public DocumentBits getLiveDocuments() {
+    return columns.getLiveDocuments().openReader(version, documentCount);
+  }
+
+  @Override
+  public @Nullable NumericColumn getColumn(String fieldName) {
+    FieldMapping field = mapping.findField(fieldName);
+    MutableColumn column = field == null ? null : columns.getColumn(field.ordinal());
+    return column == null
+        ? null
+        : column.openReader(version, content.getLiveDocumentLimit(documentCount));
+  }
+
+  @Override
+  public long getTieKey(int document) {
+    return content.getIdHash(document);
+  }
+
+  @Override
+  public int getPartitionOrdinal(int document) {
+    return content.getPartitionOrdinal(document);
+  }
+
+  @Override
+  public Set<PartitionId> getPartitions() {
+    return partitions;
+  }
+
+  @Override
+  public String getId(int document) {
+    return new String(content.getId(document), UTF_8);
+  }
+
+  @Override
+  public long getVersion(int document) {
+    return columns.getDocumentVersion(document, version);
+  }
+
+  @Override
+  public long getSequenceNumber(int document) {
+    return columns.getSequenceNumber(document, version);
+  }
+
+  @Override
+  public byte[] getSource(int document) {
+    return SourceRecords.decode(
+        content.readSourceRecord(document), mapping, columns, document, version);
+  }
+}

@@ -1,0 +1,217 @@
+package com.kavra.search.engine.storage.state;
+
+import static com.kavra.search.engine.column.VersionedArray.LATEST;
+
+import com.google.common.collect.ImmutableSet;
+import com.kavra.search.engine.CacheScope;
+import com.kavra.search.engine.buffer.BufferChunk;
+import com.kavra.search.engine.column.DocumentStatus;
+import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.ReferenceCount;
+import com.kavra.search.model.PartitionId;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A buffer chunk or a segment, with its columns. Its files are deleted when the engine, the last
+ * snapshot and the last background task have released it.
+ *
+ * <p>The content, the columns and the reference count are thread-safe to read. The rest belongs to
+ * the writer thread.
+ */
+public final class OpenLeaf implements CacheScope {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OpenLeaf.class);
+
+  private final LeafContent content;
+  private final LeafColumns columns;
+  private final ReferenceCount references;
+  private final Queue<Runnable> closeListeners = new ConcurrentLinkedQueue<>();
+
+  /** A superset of the partitions that have a document or tombstone here. */
+  private final IntSet partitionOrdinals;
+
+  private @Nullable Set<PartitionId> cachedPartitions;
+
+  private volatile boolean isRemoved;
+  private long frozenNanos = System.nanoTime();
+  private long verifiedNanos = System.nanoTime();
+
+  /** Not null while a flush or merge copies this leaf. */
+  private @Nullable ChangedDocuments changedDocuments;
+
+  public OpenLeaf(
+      LeafContent content, LeafColumns columns, IntSet partitionOrdinals, Executor closeExecutor) {
+    this.content = content;
+    this.columns = columns;
+    this.partitionOrdinals = new IntOpenHashSet(partitionOrdinals);
+    this.references = new ReferenceCount(() -> closeOn(closeExecutor));
+  }
+
+  public LeafContent getContent() {
+    return content;
+  }
+
+  public LeafColumns getColumns() {
+    return columns;
+  }
+
+  /** Returns the document or tombstone with {@code key} in an accepted partition. Thread-safe. */
+  public @Nullable CurrentDocument findCurrent(DocumentKey key, IntPredicate partitionFilter) {
+    int document =
+        content.findDocument(
+            key,
+            Integer.MAX_VALUE,
+            candidate ->
+                columns.getStatus(candidate, LATEST) != DocumentStatus.DEAD
+                    && partitionFilter.test(content.getPartitionOrdinal(candidate)));
+    return document == LeafContent.NOT_FOUND ? null : new CurrentDocument(this, document);
+  }
+
+  public boolean isBuffered() {
+    return content instanceof BufferChunk;
+  }
+
+  public long getMemoryBytes() {
+    return content.getMemoryBytes() + columns.getMemoryBytes();
+  }
+
+  /** Returns the number of live documents and tombstones. */
+  public int getCurrentCount() {
+    return columns.getLiveCount() + columns.getTombstoneCount();
+  }
+
+  /** Returns an immutable superset of the partitions that have a document or tombstone here. */
+  public Set<PartitionId> getPartitions() {
+    if (cachedPartitions == null) {
+      cachedPartitions =
+          partitionOrdinals
+              .intStream()
+              .sorted()
+              .mapToObj(PartitionId::fromOrdinal)
+              .collect(ImmutableSet.toImmutableSet());
+    }
+    return cachedPartitions;
+  }
+
+  public boolean hasPartition(int partitionOrdinal) {
+    return partitionOrdinals.contains(partitionOrdinal);
+  }
+
+  public void addPartition(int partitionOrdinal) {
+    if (partitionOrdinals.add(partitionOrdinal)) {
+      cachedPartitions = null;
+    }
+  }
+
+  /** Marks every document and tombstone of a partition as dead. */
+  public void removePartition(int partitionOrdinal) {
+    if (hasPartition(partitionOrdinal)) {
+      forgetPartition(partitionOrdinal);
+      for (int document = 0; document < content.getDocumentCount(); document++) {
+        if (content.getPartitionOrdinal(document) == partitionOrdinal) {
+          markDead(document);
+        }
+      }
+    }
+  }
+
+  /** Records that a partition has no document or tombstone here. */
+  public void forgetPartition(int partitionOrdinal) {
+    partitionOrdinals.remove(partitionOrdinal);
+    cachedPartitions = null;
+  }
+
+  public long getFrozenNanos() {
+    return frozenNanos;
+  }
+
+  /** Records that this buffer chunk now waits for a flush. */
+  void markFrozen() {
+    frozenNanos = System.nanoTime();
+  }
+
+  /** Records a verification and returns true, if the last one was {@code intervalNanos} ago. */
+  public boolean startVerificationIfDue(long nowNanos, long intervalNanos) {
+    boolean isDue = nowNanos - verifiedNanos >= intervalNanos;
+    verifiedNanos = isDue ? nowNanos : verifiedNanos;
+    return isDue;
+  }
+
+  public void markDead(int document) {
+    columns.setStatus(document, DocumentStatus.DEAD);
+    recordChange(document);
+  }
+
+  /** Must follow every change to a document's columns, so that a running merge keeps it (I8). */
+  public void recordChange(int document) {
+    if (changedDocuments != null) {
+      changedDocuments.add(document);
+    }
+  }
+
+  public boolean isMerging() {
+    return changedDocuments != null;
+  }
+
+  /** Starts to record changes for a flush or merge. The leaf must no longer grow. */
+  public ChangedDocuments startMerge() {
+    changedDocuments = new ChangedDocuments(content.getDocumentCount());
+    return changedDocuments;
+  }
+
+  public void finishMerge() {
+    changedDocuments = null;
+  }
+
+  /** Returns whether the engine no longer has this leaf. Thread-safe. */
+  public boolean isRemoved() {
+    return isRemoved;
+  }
+
+  void markRemoved() {
+    isRemoved = true;
+  }
+
+  public void retain() {
+    references.retain();
+  }
+
+  public void release() {
+    references.release();
+  }
+
+  @Override
+  public void addCloseListener(Runnable listener) {
+    closeListeners.add(listener);
+  }
+
+  /** Unmapping and deleting large files takes too long for a search worker or the writer. */
+  private void closeOn(Executor executor) {
+    try {
+      executor.execute(this::close);
+    } catch (RejectedExecutionException _) {
+      close();
+    }
+  }
+
+  private void close() {
+    closeListeners.forEach(Runnable::run);
+    try {
+      content.delete();
+    } catch (IOException e) {
+      LOGGER.warn("Could not delete the files of an unused leaf; the next start removes them", e);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package com.kavra.search.engine.storage.state;
+
+import com.kavra.search.engine.PartitionStatistics;
+import java.io.IOException;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+
+/** The sizes and the {@code _seq_no} counter of one partition. Confined to the writer thread. */
+public final class PartitionCounters {
+  private final int partitionOrdinal;
+  private final FieldTotals fieldTotals;
+  private long nextSequenceNumber;
+  private long documentCount;
+  private long tombstoneCount;
+  private long sourceBytes;
+
+  PartitionCounters(int partitionOrdinal, FieldTotals fieldTotals) {
+    this.partitionOrdinal = partitionOrdinal;
+    this.fieldTotals = fieldTotals;
+  }
+
+  public int getPartitionOrdinal() {
+    return partitionOrdinal;
+  }
+
+  FieldTotals getFieldTotals() {
+    return fieldTotals;
+  }
+
+  public long getNextSequenceNumber() {
+    return nextSequenceNumber;
+  }
+
+  public long takeSequenceNumber() {
+    return nextSequenceNumber++;
+  }
+
+  public void advanceSequenceNumber(long sequenceNumber) {
+    nextSequenceNumber = Math.max(nextSequenceNumber, sequenceNumber);
+  }
+
+  /** Adds ({@code sign} 1) or subtracts (-1) one live document. */
+  public void addDocument(int sourceRecordLength, int sign) {
+    documentCount += sign;
+    sourceBytes += (long) sign * sourceRecordLength;
+  }
+
+  /** Adds ({@code sign} 1) or subtracts (-1) one tombstone. */
+  public void addTombstone(int sign) {
+    tombstoneCount += sign;
+  }
+
+  public PartitionStatistics getStatistics() {
+    return new PartitionStatistics(documentCount, tombstoneCount, sourceBytes);
+  }
+
+  public PartitionCounters copy() {
+    PartitionCounters copy = new PartitionCounters(partitionOrdinal, fieldTotals.copy());
+    copy.nextSequenceNumber = nextSequenceNumber;
+    copy.documentCount = documentCount;
+    copy.tombstoneCount = tombstoneCount;
+    copy.sourceBytes = sourceBytes;
+    return copy;
+  }
+
+  public void writeTo(DataOutput output) throws IOException {
+    output.writeVInt(partitionOrdinal);
+    fieldTotals.writeTo(output);
+    output.writeVLong(nextSequenceNumber);
+    output.writeVLong(documentCount);
+    output.writeVLong(tombstoneCount);
+    output.writeVLong(sourceBytes);
+  }
+
+  public static PartitionCounters readFrom(DataInput input) throws IOException {
+    PartitionCounters counters =
+        new PartitionCounters(input.readVInt(), FieldTotals.readFrom(input));
+    counters.nextSequenceNumber = input.readVLong();
+    counters.documentCount = input.readVLong();
+    counters.tombstoneCount = input.readVLong();
+    counters.sourceBytes = input.readVLong();
+    return counters;
+  }
+}

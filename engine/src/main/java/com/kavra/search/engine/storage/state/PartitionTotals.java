@@ -1,0 +1,85 @@
+package com.kavra.search.engine.storage.state;
+
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.postings.FieldLengths;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counters of every partition, and their field totals over the whole shard. Confined to the
+ * writer thread, except that field totals are changed by tasks of the {@link TokenPipeline}.
+ */
+public final class PartitionTotals {
+  private final Int2ObjectMap<PartitionCounters> countersByOrdinal = new Int2ObjectOpenHashMap<>();
+  private final FieldTotals shardTotals = new FieldTotals();
+  private final TokenPipeline tokenPipeline;
+  private @Nullable FieldTotals publishedTotals;
+
+  public PartitionTotals(TokenPipeline tokenPipeline) {
+    this.tokenPipeline = tokenPipeline;
+  }
+
+  public @Nullable PartitionCounters find(int partitionOrdinal) {
+    return countersByOrdinal.get(partitionOrdinal);
+  }
+
+  public PartitionCounters getOrCreate(int partitionOrdinal) {
+    PartitionCounters counters = find(partitionOrdinal);
+    if (counters == null) {
+      counters = new PartitionCounters(partitionOrdinal, new FieldTotals());
+      countersByOrdinal.put(partitionOrdinal, counters);
+    }
+    return counters;
+  }
+
+  public Collection<PartitionCounters> getAll() {
+    return countersByOrdinal.values();
+  }
+
+  /** Adds a partition that is not present. */
+  public void add(PartitionCounters counters) {
+    tokenPipeline.finishTasks();
+    countersByOrdinal.put(counters.getPartitionOrdinal(), counters);
+    shardTotals.addAll(counters.getFieldTotals(), 1);
+    publishedTotals = null;
+  }
+
+  public void remove(int partitionOrdinal) {
+    tokenPipeline.finishTasks();
+    PartitionCounters counters = countersByOrdinal.remove(partitionOrdinal);
+    if (counters != null) {
+      shardTotals.addAll(counters.getFieldTotals(), -1);
+      publishedTotals = null;
+    }
+  }
+
+  /** Adds ({@code sign} 1) or subtracts (-1) one live document. */
+  public void addDocument(LeafContent content, int document, int sign) {
+    PartitionCounters counters = getOrCreate(content.getPartitionOrdinal(document));
+    counters.addDocument(content.getSourceRecordLength(document), sign);
+    tokenPipeline.runAfterTokens(
+        () -> addTokenCounts(content, document, sign, counters.getFieldTotals()));
+    publishedTotals = null;
+  }
+
+  private void addTokenCounts(LeafContent content, int document, int sign, FieldTotals totals) {
+    for (int fieldOrdinal : content.getInvertedFields()) {
+      FieldLengths lengths = content.getFieldLengths(fieldOrdinal);
+      int tokenCount = lengths == null ? 0 : lengths.get(document);
+      if (tokenCount > 0) {
+        totals.addDocument(fieldOrdinal, tokenCount, sign);
+        shardTotals.addDocument(fieldOrdinal, tokenCount, sign);
+      }
+    }
+  }
+
+  /** Returns a copy of the shard's totals that is never modified. No task may be pending. */
+  public FieldTotals publishShardTotals() {
+    if (publishedTotals == null) {
+      publishedTotals = shardTotals.copy();
+    }
+    return publishedTotals;
+  }
+}

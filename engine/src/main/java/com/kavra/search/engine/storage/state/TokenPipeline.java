@@ -1,0 +1,50 @@
+package com.kavra.search.engine.storage.state;
+
+import com.kavra.search.engine.buffer.BufferChunk;
+import com.kavra.search.engine.buffer.DocumentTokens;
+import java.util.concurrent.Executor;
+
+/**
+ * The part of applying a write that no outcome depends on. One stage gives tokens their term ids
+ * and counts them, and a second appends them to their postings. In a large log entry each stage has
+ * a helper thread while the writer continues; in a small one the writer runs both itself.
+ *
+ * <p>Confined to the writer thread, which calls {@link #finishTasks} before it publishes or reads
+ * what the stages change. See journal/storage-speed.md.
+ */
+public final class TokenPipeline {
+  // Each is about half a millisecond of work.
+  private static final int TERM_TASKS_PER_WAKE_UP = 128;
+  private static final int POSTINGS_TASKS_PER_WAKE_UP = 24;
+
+  private final DeferredTasks termStage;
+
+  /** Gets its tasks from those of {@link #termStage}. */
+  private final DeferredTasks postingsStage;
+
+  public TokenPipeline(Executor helperExecutor) {
+    termStage = new DeferredTasks(helperExecutor, TERM_TASKS_PER_WAKE_UP);
+    postingsStage = new DeferredTasks(helperExecutor, POSTINGS_TASKS_PER_WAKE_UP);
+  }
+
+  /** Lets helper threads run the stages until the next {@link #finishTasks}. */
+  public void enableHelpers() {
+    termStage.enableHelper();
+    postingsStage.enableHelper();
+  }
+
+  public void addTokens(BufferChunk chunk, int document, DocumentTokens tokens) {
+    termStage.submit(() -> chunk.addTokens(document, tokens, postingsStage::submit));
+  }
+
+  /** Runs {@code task} once the documents added so far have their field lengths. */
+  void runAfterTokens(Runnable task) {
+    termStage.submit(task);
+  }
+
+  /** Returns when every document added so far is searchable. */
+  public void finishTasks() {
+    termStage.finishTasks();
+    postingsStage.finishTasks();
+  }
+}

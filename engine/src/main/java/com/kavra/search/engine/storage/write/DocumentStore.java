@@ -1,0 +1,234 @@
+package com.kavra.search.engine.storage.write;
+
+import static com.kavra.search.engine.column.VersionedArray.ABSENT;
+import static com.kavra.search.engine.column.VersionedArray.LATEST;
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.ColumnValue;
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.buffer.BufferChunk;
+import com.kavra.search.engine.column.DocumentStatus;
+import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.column.MutableColumn;
+import com.kavra.search.engine.column.VersionedBits;
+import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.source.SourceDifference;
+import com.kavra.search.engine.storage.state.CurrentDocument;
+import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.engine.storage.state.PartitionCounters;
+import com.kavra.search.engine.storage.state.PartitionTotals;
+import com.kavra.search.engine.storage.state.TokenPipeline;
+import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds, updates and removes documents and tombstones unconditionally, and keeps the partition
+ * totals in step. Confined to the writer thread.
+ */
+public final class DocumentStore {
+  /** How the values of a column update relate to the document's. */
+  enum ColumnComparison {
+    /** The document has no single value to overwrite in one of the fields. */
+    NOT_UPDATABLE,
+    DIFFERENT,
+
+    /** The values are equal, but the JSON that they came from may not be. */
+    EQUAL_VALUES,
+    EQUAL_LITERALS
+  }
+
+  private final TokenPipeline tokenPipeline;
+  private final LeafSet leaves;
+  private final PartitionTotals totals;
+  private final Runnable freezeListener;
+  private DocumentPreparer preparer;
+  private long textChangeCount;
+
+  public DocumentStore(
+      TokenPipeline tokenPipeline,
+      LeafSet leaves,
+      PartitionTotals totals,
+      IndexSchema schema,
+      long textChangeCount,
+      Runnable freezeListener) {
+    this.tokenPipeline = tokenPipeline;
+    this.leaves = leaves;
+    this.totals = totals;
+    this.freezeListener = freezeListener;
+    this.preparer = new DocumentPreparer(schema);
+    this.textChangeCount = textChangeCount;
+  }
+
+  public void setSchema(IndexSchema schema) {
+    preparer = new DocumentPreparer(schema);
+  }
+
+  public Mapping getMapping() {
+    return preparer.getMapping();
+  }
+
+  public DocumentPreparer getPreparer() {
+    return preparer;
+  }
+
+  PartitionCounters getCounters(int partitionOrdinal) {
+    return totals.getOrCreate(partitionOrdinal);
+  }
+
+  public long getTextChangeCount() {
+    return textChangeCount;
+  }
+
+  public @Nullable CurrentDocument find(DocumentKey key, int partitionOrdinal) {
+    return leaves.find(key, ordinal -> ordinal == partitionOrdinal, 0);
+  }
+
+  /** See {@link LeafSet#find}. */
+  public @Nullable CurrentDocument find(
+      DocumentKey key, IntPredicate partitionFilter, int firstLeafIndex) {
+    return leaves.find(key, partitionFilter, firstLeafIndex);
+  }
+
+  /** Adds a document for an id that has neither a document nor a tombstone in the partition. */
+  public void addDocument(
+      DocumentKey key, int partitionOrdinal, PreparedDocument prepared, long version, long seqNo) {
+    OpenLeaf leaf = leaves.getGrowingLeaf();
+    BufferChunk chunk = (BufferChunk) leaf.getContent();
+    int document = chunk.getDocumentCount();
+    prepared.addColumnValues(leaf.getColumns(), document);
+    chunk.addDocument(key, partitionOrdinal, prepared.sourceRecord());
+    tokenPipeline.addTokens(chunk, document, prepared.tokens());
+    totals.addDocument(chunk, document, 1);
+    activate(leaf, document, DocumentStatus.LIVE, version, seqNo);
+  }
+
+  /** Adds a tombstone for an id that has neither a document nor a tombstone in the partition. */
+  void addTombstone(
+      DocumentKey key, int partitionOrdinal, long deletedAtMillis, long version, long seqNo) {
+    OpenLeaf leaf = leaves.getGrowingLeaf();
+    BufferChunk chunk = (BufferChunk) leaf.getContent();
+    int document = chunk.getDocumentCount();
+    chunk.addTombstone(key, partitionOrdinal, deletedAtMillis);
+    leaf.getColumns().skipDocument(document);
+    totals.getOrCreate(partitionOrdinal).addTombstone(1);
+    activate(leaf, document, DocumentStatus.TOMBSTONE, version, seqNo);
+  }
+
+  /** Removes a document or tombstone, if {@code current} is not null. */
+  public void remove(@Nullable CurrentDocument current) {
+    if (current == null) {
+      return;
+    }
+    if (current.isLive()) {
+      totals.addDocument(current.leaf().getContent(), current.document(), -1);
+    } else {
+      totals.getOrCreate(current.getPartitionOrdinal()).addTombstone(-1);
+    }
+    current.leaf().markDead(current.document());
+  }
+
+  ColumnComparison compareColumns(CurrentDocument current, List<ColumnValue> values) {
+    LeafColumns columns = current.leaf().getColumns();
+    boolean hasEqualValues = true;
+    boolean hasEqualFormats = true;
+    for (ColumnValue value : values) {
+      MutableColumn column = columns.getColumn(value.fieldOrdinal());
+      long oldValue = column == null ? ABSENT : column.getFlatValue(current.document(), LATEST);
+      if (column == null || oldValue == ABSENT) {
+        return ColumnComparison.NOT_UPDATABLE;
+      }
+      hasEqualValues &= oldValue == value.value();
+      hasEqualFormats &=
+          column.getLiteralFormat(current.document(), LATEST) == value.literalFormat();
+    }
+    if (!hasEqualValues) {
+      return ColumnComparison.DIFFERENT;
+    }
+    return hasEqualFormats ? ColumnComparison.EQUAL_LITERALS : ColumnComparison.EQUAL_VALUES;
+  }
+
+  /** Overwrites values that {@link #compareColumns} found updatable. */
+  void updateColumns(CurrentDocument current, List<ColumnValue> values, long version, long seqNo) {
+    LeafColumns columns = current.leaf().getColumns();
+    for (ColumnValue value : values) {
+      requireNonNull(columns.getColumn(value.fieldOrdinal()))
+          .update(current.document(), value.value(), value.literalFormat());
+    }
+    columns.setRevision(current.document(), version, seqNo);
+    current.leaf().recordChange(current.document());
+  }
+
+  /**
+   * Stores {@code state}. If only columns differ from the current document, no text is analysed.
+   */
+  public void putState(int partitionOrdinal, DocumentState state) {
+    DocumentKey key = DocumentKey.of(state.id());
+    CurrentDocument current = find(key, partitionOrdinal);
+    byte[] source = state.source();
+    if (source != null
+        && current != null
+        && current.isLive()
+        && tryUpdateColumns(current, source, state)) {
+      return;
+    }
+    remove(current);
+    if (source == null) {
+      addTombstone(
+          key, partitionOrdinal, state.deletedAtMillis(), state.version(), state.sequenceNumber());
+    } else {
+      addDocument(
+          key,
+          partitionOrdinal,
+          preparer.prepareStored(source),
+          state.version(),
+          state.sequenceNumber());
+    }
+  }
+
+  public void expireTombstones(IntPredicate partitionFilter, long limitMillis) {
+    for (OpenLeaf leaf : leaves.getLeaves()) {
+      LeafContent content = leaf.getContent();
+      VersionedBits tombstones = leaf.getColumns().getTombstones();
+      int limit = leaf.getColumns().getTombstoneCount() == 0 ? 0 : content.getDocumentCount();
+      for (int document = tombstones.findNext(0, limit);
+          document >= 0;
+          document = tombstones.findNext(document + 1, limit)) {
+        if (content.getDeletedAtMillis(document) < limitMillis
+            && partitionFilter.test(content.getPartitionOrdinal(document))) {
+          remove(new CurrentDocument(leaf, document));
+        }
+      }
+    }
+  }
+
+  private boolean tryUpdateColumns(CurrentDocument current, byte[] source, DocumentState state) {
+    byte[] patch = SourceDifference.findValuePatch(current.readSource(getMapping()), source);
+    List<ColumnValue> values =
+        patch == null
+            ? List.of()
+            : WriteOperation.extractColumnValues(DocumentParser.parseStored(getMapping(), patch));
+    if (values.isEmpty() || compareColumns(current, values) == ColumnComparison.NOT_UPDATABLE) {
+      return false;
+    }
+    updateColumns(current, values, state.version(), state.sequenceNumber());
+    return true;
+  }
+
+  private void activate(
+      OpenLeaf leaf, int document, DocumentStatus status, long version, long seqNo) {
+    leaf.addPartition(leaf.getContent().getPartitionOrdinal(document));
+    leaf.getColumns().initializeRevision(document, version, seqNo);
+    leaf.getColumns().setStatus(document, status);
+    textChangeCount++;
+    if (leaves.recordAddedDocument(leaf.getContent().getSourceRecordLength(document))) {
+      freezeListener.run();
+    }
+  }
+}

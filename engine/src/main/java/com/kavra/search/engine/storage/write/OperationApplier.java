@@ -1,0 +1,189 @@
+package com.kavra.search.engine.storage.write;
+
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.source.SourceMerger;
+import com.kavra.search.engine.storage.state.CurrentDocument;
+import com.kavra.search.engine.storage.state.PartitionCounters;
+import com.kavra.search.engine.storage.write.DocumentStore.ColumnComparison;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteResult;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one {@link WriteOperation} with OpenSearch's rules for versions, conflicts, upserts and
+ * no-ops. Everything that can fail happens before the first change. Confined to the writer thread.
+ */
+final class OperationApplier {
+  private final DocumentStore store;
+  private final PartitionCounters partition;
+  private final WriteOperation operation;
+  private final PreparedWrite write;
+  private final @Nullable CurrentDocument current;
+  private final boolean isLive;
+
+  private OperationApplier(
+      DocumentStore store,
+      int partitionOrdinal,
+      PreparedWrite write,
+      @Nullable CurrentDocument current) {
+    this.store = store;
+    this.partition = store.getCounters(partitionOrdinal);
+    this.operation = write.operation;
+    this.write = write;
+    this.current = current;
+    this.isLive = current != null && current.isLive();
+  }
+
+  /**
+   * Applies {@code write}, whose id has the document or tombstone {@code current} in the partition.
+   */
+  static OperationOutcome apply(
+      DocumentStore store,
+      int partitionOrdinal,
+      PreparedWrite write,
+      @Nullable CurrentDocument current,
+      long timestampMillis) {
+    OperationApplier applier = new OperationApplier(store, partitionOrdinal, write, current);
+    try {
+      return switch (write.operation.action()) {
+        case WriteAction.Update update -> applier.applyUpdate(update);
+        case WriteAction.Index index -> applier.applyIndex(index.source(), write.document);
+        case WriteAction.Create create -> applier.applyCreate(create.source());
+        case WriteAction.Delete _ -> applier.applyDelete(timestampMillis);
+      };
+    } catch (KavraException e) {
+      return new OperationOutcome.Failure(e);
+    }
+  }
+
+  private OperationOutcome applyIndex(byte[] source, @Nullable PreparedDocument prepared) {
+    long version = computeNextVersion();
+    return replaceDocument(
+        prepared == null ? store.getPreparer().prepare(source) : prepared, version);
+  }
+
+  private OperationOutcome applyCreate(byte[] source) {
+    if (current != null && isLive) {
+      throw createConflict(
+          "document already exists (current version [" + current.getVersion() + "])");
+    }
+    return applyIndex(source, write.document);
+  }
+
+  /** Deleting a missing document leaves a tombstone too, which external versions rely on. */
+  private OperationOutcome applyDelete(long timestampMillis) {
+    long version = computeNextVersion();
+    long seqNo = partition.takeSequenceNumber();
+    store.remove(current);
+    store.addTombstone(write.key, partition.getPartitionOrdinal(), timestampMillis, version, seqNo);
+    return new OperationOutcome.Success(
+        isLive ? WriteResult.DELETED : WriteResult.NOT_FOUND, version, seqNo);
+  }
+
+  private OperationOutcome applyUpdate(WriteAction.Update update) {
+    if (current == null || !isLive) {
+      if (update.upsert() == null) {
+        throw ErrorType.DOCUMENT_MISSING.createException("[%s]: document missing", operation.id());
+      }
+      return applyIndex(update.upsert(), null);
+    }
+    long version = computeNextVersion();
+    ColumnComparison comparison =
+        operation.columnValues().isEmpty()
+            ? ColumnComparison.NOT_UPDATABLE
+            : store.compareColumns(current, operation.columnValues());
+    if (comparison == ColumnComparison.NOT_UPDATABLE) {
+      return rewriteDocument(current, update, version);
+    }
+    if (update.detectNoop()
+        && comparison != ColumnComparison.DIFFERENT
+        && (comparison == ColumnComparison.EQUAL_LITERALS
+            || !mergePatch(current, update).isChanged())) {
+      return createNoop(current);
+    }
+    long seqNo = partition.takeSequenceNumber();
+    store.updateColumns(current, operation.columnValues(), version, seqNo);
+    return new OperationOutcome.Success(WriteResult.UPDATED, version, seqNo);
+  }
+
+  private OperationOutcome rewriteDocument(
+      CurrentDocument document, WriteAction.Update update, long version) {
+    PreparedDocument patched = write.findPatchedDocument(document);
+    if (patched != null) {
+      return replaceDocument(patched, version);
+    }
+    SourceMerger.Result merged = mergePatch(document, update);
+    return update.detectNoop() && !merged.isChanged()
+        ? createNoop(document)
+        : replaceDocument(store.getPreparer().prepare(merged.json()), version);
+  }
+
+  private SourceMerger.Result mergePatch(CurrentDocument document, WriteAction.Update update) {
+    return SourceMerger.merge(document.readSource(store.getMapping()), update.patch());
+  }
+
+  private static OperationOutcome createNoop(CurrentDocument document) {
+    return new OperationOutcome.Success(
+        WriteResult.NOOP, document.getVersion(), document.getSequenceNumber());
+  }
+
+  private OperationOutcome replaceDocument(PreparedDocument document, long version) {
+    long seqNo = partition.takeSequenceNumber();
+    store.remove(current);
+    store.addDocument(write.key, partition.getPartitionOrdinal(), document, version, seqNo);
+    return new OperationOutcome.Success(
+        isLive ? WriteResult.UPDATED : WriteResult.CREATED, version, seqNo);
+  }
+
+  /** Returns the version that the write gets, or throws if its condition does not hold. */
+  private long computeNextVersion() {
+    long currentVersion = current == null ? 0 : current.getVersion();
+    switch (operation.condition()) {
+      case WriteCondition.None _ -> {}
+      case WriteCondition.IfSeqNo condition -> checkSequenceNumber(condition);
+      case WriteCondition.ExternalVersion(long version, boolean allowEqual) -> {
+        if (version < 0) {
+          throw ErrorType.VALIDATION.createException(
+              "version must not be negative, got %d", version);
+        }
+        if (current != null
+            && (allowEqual ? version < currentVersion : version <= currentVersion)) {
+          throw createConflict(
+              "current version [%d] is higher %s the one provided [%d]"
+                  .formatted(currentVersion, allowEqual ? "than" : "or equal to", version));
+        }
+        return version;
+      }
+    }
+    if (currentVersion == Long.MAX_VALUE) {
+      throw createConflict("current version [" + currentVersion + "] cannot be incremented");
+    }
+    return currentVersion + 1;
+  }
+
+  private void checkSequenceNumber(WriteCondition.IfSeqNo condition) {
+    if (current != null
+        && isLive
+        && current.getSequenceNumber() == condition.seqNo()
+        && condition.primaryTerm() == WriteCondition.PRIMARY_TERM) {
+      return;
+    }
+    String found =
+        current != null && isLive
+            ? "current document has seqNo [%d] and primary term [%d]"
+                .formatted(current.getSequenceNumber(), WriteCondition.PRIMARY_TERM)
+            : "but no document was found";
+    throw createConflict(
+        "required seqNo [%d], primary term [%d]. %s"
+            .formatted(condition.seqNo(), condition.primaryTerm(), found));
+  }
+
+  private KavraException createConflict(String cause) {
+    return ErrorType.VERSION_CONFLICT.createException(
+        "[%s]: version conflict, %s", operation.id(), cause);
+  }
+}

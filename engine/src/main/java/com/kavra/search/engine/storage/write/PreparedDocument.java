@@ -1,0 +1,33 @@
+package com.kavra.search.engine.storage.write;
+
+import com.kavra.search.engine.buffer.DocumentTokens;
+import com.kavra.search.engine.column.LeafColumns;
+import java.util.List;
+
+/**
+ * A valid document in the form that a buffer chunk stores. Adding it cannot fail, so a document is
+ * never half added. It has few objects, since each is a cache miss for the thread that receives it.
+ *
+ * @param flatValues pairs of a field's ordinal and its only value, which a patch can replace in
+ *     place
+ */
+record PreparedDocument(
+    byte[] sourceRecord,
+    long[] flatValues,
+    List<OverflowField> overflowFields,
+    DocumentTokens tokens) {
+
+  /** The values of a numeric, date or boolean field that cannot be updated in place. */
+  record OverflowField(int ordinal, long[] values) {}
+
+  void addColumnValues(LeafColumns columns, int document) {
+    for (int i = 0; i < flatValues.length; i += 2) {
+      columns.getOrCreateColumn((int) flatValues[i]).addFlatValue(document, flatValues[i + 1]);
+    }
+    for (OverflowField field : overflowFields) {
+      columns
+          .getOrCreateColumn(field.ordinal)
+          .addOverflowValues(document, field.values, field.values.length);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package com.kavra.search.engine.storage.write;
+
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.engine.storage.state.CurrentDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write, with what {@link WritePreparer} found out ahead of it. The writer checks each part
+ * before it relies on it, so no outcome depends on when a write was prepared. Filled by one thread,
+ * and then read by the writer.
+ */
+final class PreparedWrite {
+  final WriteOperation operation;
+  final DocumentKey key;
+
+  /** A document or tombstone with the id in any partition, or null if no older leaf had one. */
+  @Nullable CurrentDocument located;
+
+  int locatedPartitionOrdinal;
+
+  /** The new document of an index or a create, or the result of patching {@link #located}. */
+  @Nullable PreparedDocument document;
+
+  /** The sequence number that {@link #located} had when it was patched. */
+  long patchedSequenceNumber;
+
+  PreparedWrite(WriteOperation operation) {
+    this.operation = operation;
+    this.key = DocumentKey.of(operation.id());
+  }
+
+  /** Returns the result of patching {@code current}, if that is prepared and changes a value. */
+  @Nullable PreparedDocument findPatchedDocument(CurrentDocument current) {
+    return current == located && current.getSequenceNumber() == patchedSequenceNumber
+        ? document
+        : null;
+  }
+}

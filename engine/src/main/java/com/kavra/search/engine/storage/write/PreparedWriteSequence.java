@@ -1,0 +1,176 @@
+package com.kavra.search.engine.storage.write;
+
+import com.kavra.search.engine.ColumnValue;
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.engine.column.MutableColumn;
+import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.leaf.ReferenceCount;
+import com.kavra.search.engine.storage.state.CurrentDocument;
+import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.model.PartitionId;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the writes of one log entry in slices, each of which {@link WritePreparer} prepares
+ * first. For a large entry, helper threads prepare slices ahead of the writer, which is then left
+ * with the work that depends on the order. A small entry wakes no thread. Confined to the writer
+ * thread.
+ */
+public final class PreparedWriteSequence implements WriteSequence {
+  /** The most column updates whose data stays in the processor's cache until they are applied. */
+  private static final int SLICE_COST = 64;
+
+  /** The work of preparing a document, in column updates. */
+  private static final int DOCUMENT_COST = 12;
+
+  /** Fewer slices take the writer less than the time in which a busy machine runs a helper. */
+  private static final int SLICES_PER_HELPER = 16;
+
+  private static final int MAX_HELPER_COUNT = 2;
+
+  private final DocumentStore store;
+  private final long timestampMillis;
+  private final ReferenceCount references;
+  private final IntList sliceStarts;
+  private final SharedTasks<PreparedWrite[]> slices;
+
+  /** Every document that this sequence adds lies in a leaf from this index on. */
+  private final int firstGrowingLeafIndex;
+
+  private int sliceNumber = -1;
+  private int sliceStart;
+  private PreparedWrite[] slice = {};
+
+  /**
+   * Starts the preparation.
+   *
+   * @param references keeps what {@code preparer} reads. This sequence takes over one reference.
+   */
+  public PreparedWriteSequence(
+      EngineContext context,
+      DocumentStore store,
+      WritePreparer preparer,
+      ReferenceCount references,
+      List<WriteOperation> operations,
+      long timestampMillis) {
+    this.store = store;
+    this.timestampMillis = timestampMillis;
+    this.references = references;
+    IntList starts = findSliceStarts(operations);
+    int sliceCount = starts.size() - 1;
+    sliceStarts = starts;
+    slices =
+        new SharedTasks<>(
+            sliceCount,
+            number ->
+                preparer.prepareWrites(
+                    operations.subList(starts.getInt(number), starts.getInt(number + 1))));
+    firstGrowingLeafIndex = Math.max(0, preparer.leaves().size() - 1);
+    for (int i = 0; i < Math.min(MAX_HELPER_COUNT, sliceCount / SLICES_PER_HELPER); i++) {
+      context.tokenPipeline().enableHelpers();
+      context.helperExecutor().execute(this::prepareAsHelper);
+    }
+  }
+
+  @Override
+  public @Nullable PartitionId findPartition(int index, Predicate<PartitionId> partitions) {
+    CurrentDocument current =
+        findCurrent(getWrite(index), ordinal -> partitions.test(PartitionId.fromOrdinal(ordinal)));
+    return current == null ? null : PartitionId.fromOrdinal(current.getPartitionOrdinal());
+  }
+
+  @Override
+  public OperationOutcome apply(int index, PartitionId partition) {
+    PreparedWrite write = getWrite(index);
+    int partitionOrdinal = partition.toOrdinal();
+    CurrentDocument current = findCurrent(write, ordinal -> ordinal == partitionOrdinal);
+    return OperationApplier.apply(store, partitionOrdinal, write, current, timestampMillis);
+  }
+
+  @Override
+  public void close() {
+    slices.cancel();
+    references.release();
+  }
+
+  private void prepareAsHelper() {
+    if (references.tryRetain()) {
+      try {
+        slices.computeRemaining();
+      } finally {
+        references.release();
+      }
+    }
+  }
+
+  private PreparedWrite getWrite(int index) {
+    if (index - sliceStart >= slice.length) {
+      while (sliceStarts.getInt(sliceNumber + 1) <= index) {
+        sliceNumber++;
+      }
+      sliceStart = sliceStarts.getInt(sliceNumber);
+      slice = slices.takeResult(sliceNumber);
+      touchColumns(slice);
+    }
+    return slice[index - sliceStart];
+  }
+
+  /**
+   * A document never becomes current again, so if the preparer found none, or one of the partition
+   * that is dead by now, only this sequence can have added another.
+   */
+  private @Nullable CurrentDocument findCurrent(PreparedWrite write, IntPredicate partitionFilter) {
+    CurrentDocument located = write.located;
+    if (located != null && !partitionFilter.test(write.locatedPartitionOrdinal)) {
+      return store.find(write.key, partitionFilter, 0);
+    }
+    return located != null && !located.isDead()
+        ? located
+        : store.find(write.key, partitionFilter, firstGrowingLeafIndex);
+  }
+
+  /** Returns the index at which each slice starts, and then the number of writes. */
+  private static IntList findSliceStarts(List<WriteOperation> operations) {
+    IntList starts = new IntArrayList();
+    int cost = SLICE_COST;
+    for (int index = 0; index < operations.size(); index++) {
+      if (cost >= SLICE_COST) {
+        starts.add(index);
+        cost = 0;
+      }
+      cost += WritePreparer.needsDocument(operations.get(index)) ? DOCUMENT_COST : 1;
+    }
+    starts.add(operations.size());
+    return starts;
+  }
+
+  /** Loads what the writes will change into the writer's own cache, with the misses overlapped. */
+  private static void touchColumns(PreparedWrite[] writes) {
+    long sum = 0;
+    for (PreparedWrite write : writes) {
+      CurrentDocument located = write.located;
+      sum += located == null ? 0 : located.leaf().getColumns().touchRevision(located.document());
+    }
+    for (PreparedWrite write : writes) {
+      CurrentDocument located = write.located;
+      sum += located == null ? 0 : touchValues(located, write.operation.columnValues());
+    }
+    Prefetch.consume(sum);
+  }
+
+  private static long touchValues(CurrentDocument located, List<ColumnValue> values) {
+    long sum = 0;
+    for (int i = 0; i < values.size(); i++) {
+      MutableColumn column = located.leaf().getColumns().getColumn(values.get(i).fieldOrdinal());
+      sum += column == null ? 0 : column.touch(located.document());
+    }
+    return sum;
+  }
+}

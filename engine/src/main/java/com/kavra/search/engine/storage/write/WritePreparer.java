@@ -1,0 +1,149 @@
+package com.kavra.search.engine.storage.write;
+
+import static com.kavra.search.engine.column.VersionedArray.LATEST;
+
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.column.DocumentStatus;
+import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.source.SourceMerger;
+import com.kavra.search.engine.storage.state.CurrentDocument;
+import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.WriteAction;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does the part of some writes that changes nothing: finds their ids, and patches, parses and
+ * analyses their documents. A lookup is a chain of dependent cache misses, so each link is loaded
+ * for all writes before the next. See journal/storage-speed.md.
+ *
+ * <p>Thread-safe while the writer applies earlier writes, as long as the leaves are retained and
+ * the undo log keeps {@code version}.
+ *
+ * @param leaves the engine's leaves as of {@code version}, largest first
+ */
+public record WritePreparer(
+    List<OpenLeaf> leaves, long version, DocumentPreparer documentPreparer) {
+  /** Returns whether {@code operation} is likely to need a document analysed. */
+  static boolean needsDocument(WriteOperation operation) {
+    return operation.columnValues().isEmpty()
+        && !(operation.action() instanceof WriteAction.Delete);
+  }
+
+  PreparedWrite[] prepareWrites(List<WriteOperation> operations) {
+    PreparedWrite[] writes = new PreparedWrite[operations.size()];
+    for (int i = 0; i < writes.length; i++) {
+      writes[i] = new PreparedWrite(operations.get(i));
+    }
+    locateWrites(writes);
+    long sum = 0;
+    for (PreparedWrite write : writes) {
+      sum += touchPatchedDocument(write);
+    }
+    Prefetch.consume(sum);
+    for (PreparedWrite write : writes) {
+      if (needsDocument(write.operation)) {
+        write.document = tryPrepareDocument(write);
+      }
+    }
+    return writes;
+  }
+
+  /** Visits the largest leaf first, so that few ids are left to probe the others with. */
+  private void locateWrites(PreparedWrite[] writes) {
+    PreparedWrite[] pending = writes.clone();
+    long[] idHashes = new long[writes.length];
+    Arrays.setAll(idHashes, i -> writes[i].key.hash());
+    int pendingCount = writes.length;
+    for (int leafIndex = 0; leafIndex < leaves.size() && pendingCount > 0; leafIndex++) {
+      OpenLeaf leaf = leaves.get(leafIndex);
+      int[] candidates = new int[pendingCount];
+      leaf.getContent().guessDocuments(idHashes, candidates);
+      touchCandidates(leaf, candidates);
+      pendingCount = 0;
+      for (int i = 0; i < candidates.length; i++) {
+        if (candidates[i] == LeafContent.NOT_FOUND || !tryLocate(pending[i], leaf, candidates[i])) {
+          pending[pendingCount] = pending[i];
+          idHashes[pendingCount++] = idHashes[i];
+        }
+      }
+    }
+  }
+
+  /** An id that changes often has a dead document in most leaves, whose row is never read. */
+  private static void touchCandidates(OpenLeaf leaf, int[] candidates) {
+    int[] liveCandidates = new int[candidates.length];
+    int liveCount = leaf.getColumns().getLiveDocuments().selectLatest(candidates, liveCandidates);
+    long sum = 0;
+    for (int i = 0; i < liveCount; i++) {
+      sum += leaf.getContent().getPartitionOrdinal(liveCandidates[i]);
+    }
+    Prefetch.consume(sum);
+  }
+
+  private static boolean tryLocate(PreparedWrite write, OpenLeaf leaf, int candidate) {
+    boolean isCandidateRight =
+        leaf.getColumns().getLiveDocuments().contains(candidate, LATEST)
+            && Arrays.equals(leaf.getContent().getId(candidate), write.key.id());
+    CurrentDocument found =
+        isCandidateRight
+            ? new CurrentDocument(leaf, candidate)
+            : leaf.findCurrent(write.key, _ -> true);
+    if (found != null) {
+      write.located = found;
+      write.locatedPartitionOrdinal = found.getPartitionOrdinal();
+    }
+    return found != null;
+  }
+
+  private static long touchPatchedDocument(PreparedWrite write) {
+    CurrentDocument located = write.located;
+    if (located == null
+        || !needsDocument(write.operation)
+        || !(write.operation.action() instanceof WriteAction.Update)) {
+      return 0;
+    }
+    return located.leaf().getContent().touchSourceRecord(located.document())
+        + located.leaf().getColumns().touchLiteralFormats(located.document())
+        + located.leaf().getColumns().touchRevision(located.document());
+  }
+
+  /** Leaves an invalid document to the writer, which knows whether a conflict is reported first. */
+  private @Nullable PreparedDocument tryPrepareDocument(PreparedWrite write) {
+    try {
+      byte[] json =
+          switch (write.operation.action()) {
+            case WriteAction.Update update -> patchSource(write, update.patch());
+            case WriteAction.Index index -> index.source();
+            case WriteAction.Create create -> create.source();
+            case WriteAction.Delete _ -> null;
+          };
+      return json == null ? null : documentPreparer.prepare(json);
+    } catch (KavraException _) {
+      return null;
+    }
+  }
+
+  /** Returns null if the patch changes nothing, or an earlier write has changed the document. */
+  private byte @Nullable [] patchSource(PreparedWrite write, byte[] patch) {
+    if (write.located == null) {
+      return null;
+    }
+    LeafColumns columns = write.located.leaf().getColumns();
+    int document = write.located.document();
+    if (columns.getStatus(document, version) != DocumentStatus.LIVE) {
+      return null;
+    }
+    write.patchedSequenceNumber = columns.getSequenceNumber(document, version);
+    if (write.patchedSequenceNumber != columns.getSequenceNumber(document, LATEST)) {
+      return null;
+    }
+    SourceMerger.Result merged =
+        SourceMerger.merge(write.located.readSource(documentPreparer.getMapping(), version), patch);
+    return merged.isChanged() ? merged.json() : null;
+  }
+}

@@ -1,0 +1,5 @@
+/** Preparing and applying writes. */
+@NullMarked
+package com.kavra.search.engine.storage.write;
+
+import org.jspecify.annotations.NullMarked;
