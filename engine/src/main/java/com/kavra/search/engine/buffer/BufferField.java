@@ -116,11 +116,15 @@ public final class BufferField implements FieldLengths {
     return sortedTermIds;
   }
 
-  /** Sets {@code entries} to a term's occurrences in the first {@code documentCount} documents. */
-  void readOccurrences(int termId, int documentCount, IntsRefBuilder entries) {
+  /**
+   * Sets {@code entries} to a term's occurrences in the first {@code documentCount} documents. It
+   * may leave out those that an earlier call with the same {@code cursor} returned.
+   */
+  void readOccurrences(
+      int termId, PostingsLists.Cursor cursor, int documentCount, IntsRefBuilder entries) {
     // The tail is read first: the lists then hold at least everything before it.
     UnindexedTail currentTail = tail;
-    lists.copyList(termId, entries);
+    lists.copyList(termId, cursor, documentCount, entries);
     if (documentCount > currentTail.getFirstDocument()) {
       truncate(entries, currentTail.getFirstDocument());
       currentTail.scan(termId, entries);
@@ -150,7 +154,7 @@ public final class BufferField implements FieldLengths {
       terms.get(termId, term);
       output.writeVInt(term.length);
       output.writeBytes(term.bytes, term.offset, term.length);
-      readOccurrences(termId, documentCount, entries);
+      readOccurrences(termId, new PostingsLists.Cursor(), documentCount, entries);
       output.writeVInt(entries.length());
       entryBytes = ArrayUtil.growNoCopy(entryBytes, entries.length() * Integer.BYTES);
       for (int i = 0; i < entries.length(); i++) {

@@ -67,47 +67,14 @@ final class BufferTermIterator implements TermIterator {
   @Override
   public TermPostings openPostings() {
     PostingsBuffer buffer = new PostingsBuffer(field.hasPositions());
-    readPostings(0, buffer);
+    readPostings(buffer);
     return buffer.createView(documentCount, field);
   }
 
   @Override
-  public void readPostings(int firstDocument, PostingsBuffer target) {
-    field.readOccurrences(termId, documentCount, entries);
-    int[] values = entries.ints();
-    int end = entries.length();
-    int index = firstDocument == 0 ? 0 : findFirstEntry(firstDocument);
-    target.reserveDocuments(end - index);
-    int lastDocument = -1;
-    boolean isSecond = false;
-    while (index < end) {
-      int document = Occurrences.getDocument(values[index]);
-      int position = Occurrences.getPosition(values[index++]);
-      if (position == Occurrences.ESCAPED_POSITION) {
-        position = ~values[index++];
-      }
-      if (document != lastDocument) {
-        target.appendDocument(document, position);
-      } else {
-        target.appendLaterPosition(position, isSecond);
-      }
-      isSecond = document != lastDocument;
-      lastDocument = document;
-    }
-  }
-
-  /** Returns the index of the first entry from {@code firstDocument} on, which is near the end. */
-  private int findFirstEntry(int firstDocument) {
-    int firstIndex = entries.length();
-    for (int index = firstIndex - 1; index >= 0; index--) {
-      int document = Occurrences.getDocument(entries.intAt(index));
-      if (document >= firstDocument) {
-        firstIndex = index;
-      } else if (document >= 0) {
-        break;
-      }
-    }
-    return firstIndex;
+  public void readPostings(PostingsBuffer target) {
+    field.readOccurrences(termId, new PostingsLists.Cursor(), documentCount, entries);
+    Occurrences.decodeEntries(entries, 0, target);
   }
 
   private @Nullable BytesRef moveTo(int index) {

@@ -1,10 +1,13 @@
 package com.kavra.search.engine.buffer;
 
-import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.GrowingTerms;
+import com.kavra.search.engine.postings.PostingsBuffer;
 import com.kavra.search.engine.postings.TermIterator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
 
 /** The terms of a buffer field's first {@code documentCount} documents. */
-record BufferTerms(BufferField field, int documentCount) implements FieldTerms {
+record BufferTerms(BufferField field, int documentCount) implements GrowingTerms {
   @Override
   public boolean hasPositions() {
     return field.hasPositions();
@@ -13,5 +16,22 @@ record BufferTerms(BufferField field, int documentCount) implements FieldTerms {
   @Override
   public TermIterator openIterator() {
     return new BufferTermIterator(field, documentCount);
+  }
+
+  @Override
+  public Follower followTerm(BytesRef term) {
+    int termId = field.getTerms().find(term.bytes, term.offset, term.length);
+    return new Follower() {
+      private final PostingsLists.Cursor cursor = new PostingsLists.Cursor();
+      private int readCount;
+
+      @Override
+      public void readNewPostings(int newDocumentCount, PostingsBuffer target) {
+        IntsRefBuilder entries = new IntsRefBuilder();
+        field.readOccurrences(termId, cursor, newDocumentCount, entries);
+        Occurrences.decodeEntries(entries, readCount, target);
+        readCount = newDocumentCount;
+      }
+    };
   }
 }

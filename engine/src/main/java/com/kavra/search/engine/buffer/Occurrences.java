@@ -1,5 +1,8 @@
 package com.kavra.search.engine.buffer;
 
+import com.kavra.search.engine.postings.PostingsBuffer;
+import org.apache.lucene.util.IntsRefBuilder;
+
 /**
  * Packs one occurrence of a term into an int: the document number above the position. A position
  * that does not fit is stored as {@link #ESCAPED_POSITION}, and its complement (a negative int)
@@ -26,5 +29,33 @@ final class Occurrences {
 
   static int getPosition(int entry) {
     return entry & ESCAPED_POSITION;
+  }
+
+  /** Appends the occurrences in {@code entries} from {@code firstDocument} on to {@code target}. */
+  static void decodeEntries(IntsRefBuilder entries, int firstDocument, PostingsBuffer target) {
+    int[] values = entries.ints();
+    int end = entries.length();
+    int index = 0;
+    // An escaped position reads as a negative document, so it is skipped with its entry.
+    while (index < end && getDocument(values[index]) < firstDocument) {
+      index++;
+    }
+    target.reserveDocuments(end - index);
+    int lastDocument = -1;
+    boolean isSecond = false;
+    while (index < end) {
+      int document = getDocument(values[index]);
+      int position = getPosition(values[index++]);
+      if (position == ESCAPED_POSITION) {
+        position = ~values[index++];
+      }
+      if (document != lastDocument) {
+        target.appendDocument(document, position);
+      } else {
+        target.appendLaterPosition(position, isSecond);
+      }
+      isSecond = document != lastDocument;
+      lastDocument = document;
+    }
   }
 }

@@ -30,6 +30,12 @@ final class PostingsLists {
   /** Scratch space of the appending thread. */
   private final int[] writeAddresses = new int[PREFETCH_DISTANCE];
 
+  /** A slice of one list, from which the next copy starts. Confined to its reader. */
+  static final class Cursor {
+    private int precedingEntryCount;
+    private int address;
+  }
+
   PostingsLists(SlicePool pool) {
     this.pool = pool;
   }
@@ -69,8 +75,11 @@ final class PostingsLists {
     ELEMENT.setRelease(current, header + ENTRY_COUNT, entryCount + 1);
   }
 
-  /** Replaces the content of {@code entries} with the list of {@code termId}. */
-  void copyList(int termId, IntsRefBuilder entries) {
+  /**
+   * Replaces the content of {@code entries} with the list of {@code termId} from {@code cursor} on.
+   * It moves the cursor to the last slice that starts below {@code documentCount}.
+   */
+  void copyList(int termId, Cursor cursor, int documentCount, IntsRefBuilder entries) {
     int header = termId * HEADER_LENGTH;
     int[] current = headers;
     entries.clear();
@@ -78,13 +87,19 @@ final class PostingsLists {
       return;
     }
     int entryCount = (int) ELEMENT.getAcquire(current, header + ENTRY_COUNT);
-    entries.growNoCopy(entryCount);
-    entries.setLength(entryCount);
-    int address = current[header + FIRST_ADDRESS];
-    for (int copiedCount = 0; copiedCount < entryCount; ) {
-      int length = Math.min(getSliceLength(copiedCount), entryCount - copiedCount);
-      pool.copySlice(address, entries.ints(), copiedCount, length);
-      copiedCount += length;
+    int firstIndex = cursor.precedingEntryCount;
+    entries.growNoCopy(entryCount - firstIndex);
+    entries.setLength(entryCount - firstIndex);
+    int address = firstIndex == 0 ? current[header + FIRST_ADDRESS] : cursor.address;
+    for (int index = firstIndex; index < entryCount; ) {
+      int length = Math.min(getSliceLength(index), entryCount - index);
+      pool.copySlice(address, entries.ints(), index - firstIndex, length);
+      int document = Occurrences.getDocument(entries.intAt(index - firstIndex));
+      if (document >= 0 && document < documentCount) {
+        cursor.precedingEntryCount = index;
+        cursor.address = address;
+      }
+      index += length;
       address = pool.get(address + length);
     }
   }

@@ -10,9 +10,10 @@ import org.apache.lucene.util.BytesRef;
  * snapshot's last document, and nothing below it changes.
  */
 public final class GrowingPostings {
-  private final BytesRef term;
+  private final FieldLengths lengths;
 
   // Guarded by this.
+  private final GrowingTerms.Follower follower;
   private final PostingsBuffer buffer;
   private final GrowingBitmap documents = new GrowingBitmap();
   private final GrowingBitmap repeatingDocuments = new GrowingBitmap();
@@ -20,16 +21,17 @@ public final class GrowingPostings {
   private int maxFrequency = 1;
   private int minLength = FieldLengths.MAX_LENGTH;
 
-  public GrowingPostings(BytesRef term, boolean hasPositions) {
-    this.term = term;
-    this.buffer = new PostingsBuffer(hasPositions);
+  /** Creates the postings of {@code term}, which {@code terms} has. */
+  public GrowingPostings(GrowingTerms terms, BytesRef term, FieldLengths lengths) {
+    this.lengths = lengths;
+    this.follower = terms.followTerm(term);
+    this.buffer = new PostingsBuffer(terms.hasPositions());
   }
 
-  /** Returns the postings in {@code terms}, which cover the first {@code maxDocument} documents. */
-  public synchronized TermPostings getPostings(
-      FieldTerms terms, FieldLengths lengths, int maxDocument) {
+  /** Returns the postings in a snapshot that has {@code maxDocument} documents. */
+  public synchronized TermPostings getPostings(int maxDocument) {
     if (maxDocument > decodedDocumentCount) {
-      decodeNewDocuments(terms, lengths, maxDocument);
+      decodeNewDocuments(maxDocument);
     }
     int frequencyBound = maxFrequency;
     int normBound = Bm25.encodeLength(minLength);
@@ -43,13 +45,10 @@ public final class GrowingPostings {
                 bm25.getAverageLength()));
   }
 
-  private void decodeNewDocuments(FieldTerms terms, FieldLengths lengths, int maxDocument) {
+  private void decodeNewDocuments(int maxDocument) {
     int oldSize = buffer.size;
     int oldRepeatingCount = buffer.repeatingCount;
-    TermIterator iterator = terms.openIterator();
-    if (iterator.seekExact(term)) {
-      iterator.readPostings(decodedDocumentCount, buffer);
-    }
+    follower.readNewPostings(maxDocument, buffer);
     for (int i = oldSize; i < buffer.size; i++) {
       minLength = Math.min(minLength, lengths.get(buffer.documents[i]));
     }

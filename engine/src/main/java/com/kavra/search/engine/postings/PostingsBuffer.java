@@ -79,16 +79,16 @@ public final class PostingsBuffer {
     return laterStarts[repeatingCount];
   }
 
-  /** Appends the documents of {@code postings} from {@code firstDocument} on. */
-  void appendPostings(TermPostings postings, int firstDocument) {
+  /** Appends the documents of {@code postings}. */
+  void appendPostings(TermPostings postings) {
     DocumentSet source = postings.getDocuments();
-    int firstRank = source.countBelow(firstDocument);
-    int count = source.getSize() - firstRank;
+
+    int count = source.getSize();
     reserveDocuments(count);
-    source.copyMembers(firstDocument, documents, size, count);
+    source.copyMembers(0, documents, size, count);
     if (hasPositions) {
-      postings.getFirstPositions().copyTo(firstRank, firstPositions, size, count);
-      appendRepeats(postings, firstDocument);
+      postings.getFirstPositions().copyTo(0, firstPositions, size, count);
+      appendRepeats(postings);
     }
     size += count;
   }
@@ -143,30 +143,26 @@ public final class PostingsBuffer {
     return ImpactTiersBuilder.buildTiers(documents, saturations, size, bm25.getAverageLength());
   }
 
-  private void appendRepeats(TermPostings postings, int firstDocument) {
+  private void appendRepeats(TermPostings postings) {
     DocumentSet source = postings.getRepeatingDocuments();
-    int firstRank = source.countBelow(firstDocument);
-    int count = source.getSize() - firstRank;
+
+    int count = source.getSize();
     if (count == 0) {
       return;
     }
     reserveRepeats(count);
-    source.copyMembers(firstDocument, repeatingDocuments, repeatingCount, count);
+    source.copyMembers(0, repeatingDocuments, repeatingCount, count);
     int oldPositionCount = getLaterPositionCount();
-    postings.getLaterStarts().copyTo(firstRank, laterStarts, repeatingCount, count + 1);
-    int sourceStart = laterStarts[repeatingCount];
+    postings.getLaterStarts().copyTo(0, laterStarts, repeatingCount, count + 1);
+
     for (int i = repeatingCount; i <= repeatingCount + count; i++) {
-      laterStarts[i] += oldPositionCount - sourceStart;
+      laterStarts[i] += oldPositionCount;
     }
     repeatingCount += count;
     laterPositions = ArrayUtil.grow(laterPositions, getLaterPositionCount());
     postings
         .getLaterPositions()
-        .copyTo(
-            sourceStart,
-            laterPositions,
-            oldPositionCount,
-            getLaterPositionCount() - oldPositionCount);
+        .copyTo(0, laterPositions, oldPositionCount, getLaterPositionCount() - oldPositionCount);
   }
 
   private void reserveRepeats(int count) {

@@ -122,7 +122,7 @@ public final class PostingsWriter {
         int index = merged.getInputIndex(match);
         int oldSize = buffer.size;
         int oldRepeatingCount = buffer.repeatingCount;
-        iterators.get(index).readPostings(0, buffer);
+        iterators.get(index).readPostings(buffer);
         buffer.renumberDocuments(oldSize, oldRepeatingCount, inputs.get(index).documentMap);
       }
       if (buffer.size > 0) {

@@ -3,7 +3,6 @@ package com.kavra.search.engine.postings;
 import com.kavra.search.engine.io.Prefetch;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -55,29 +54,6 @@ public final class StoredField implements FieldTerms, FieldLengths {
     this.lengths = new PackedInts(postingsFile, description.lengthsOffset, description.lengthBits);
   }
 
-  /**
-   * Loads what {@link #findPostings} reads in each of {@code fields} into the cache. A lookup is
-   * three dependent cache misses, and this overlaps those of all the fields. See {@link Prefetch}.
-   */
-  public static void prefetchTerm(List<StoredField> fields, BytesRef term) {
-    int[] hashes = new int[fields.size()];
-    long[] offsets = new long[fields.size()];
-    long sum = 0;
-    for (int i = 0; i < hashes.length; i++) {
-      hashes[i] = fields.get(i).dictionary.computeHash(term);
-      sum += fields.get(i).dictionary.touchSlot(hashes[i]);
-    }
-    for (int i = 0; i < hashes.length; i++) {
-      TermDictionary dictionary = fields.get(i).dictionary;
-      offsets[i] = dictionary.guessRecord(hashes[i]);
-      sum += offsets[i] == TermDictionary.NOT_FOUND ? 0 : dictionary.touchRecord(offsets[i]);
-    }
-    for (int i = 0; i < hashes.length; i++) {
-      sum += offsets[i] == TermDictionary.NOT_FOUND ? 0 : fields.get(i).touchPostings(offsets[i]);
-    }
-    Prefetch.consume(sum);
-  }
-
   @Override
   public boolean hasPositions() {
     return layout.hasPositions();
@@ -100,16 +76,21 @@ public final class StoredField implements FieldTerms, FieldLengths {
     }
   }
 
-  private long touchPostings(long recordOffset) {
-    PostingsInput record = dictionary.openRecords();
-    record.seek(recordOffset);
-    int termLength = record.readVarInt();
-    record.seek(record.getOffset() + termLength);
-    record.readVarInt();
-    long offset = record.readVarLong();
+  TermDictionary getDictionary() {
+    return dictionary;
+  }
+
+  TermPostings openPostings(long offset, int documentCount) {
+    return new StoredPostings(postingsFile, offset, documentCount, layout);
+  }
+
+  /**
+   * Loads the start of the postings at {@code offset} into the cache. The result has no meaning.
+   */
+  long touchPostings(long offset) {
+    long secondLine = Math.min(offset + Prefetch.LINE_BYTES, postingsFile.byteSize() - 1);
     return (long) postingsFile.get(Layouts.BYTE, offset)
-        + postingsFile.get(
-            Layouts.BYTE, Math.min(offset + Prefetch.LINE_BYTES, postingsFile.byteSize() - 1));
+        + postingsFile.get(Layouts.BYTE, secondLine);
   }
 
   private final class StoredTermIterator implements TermIterator {
@@ -122,7 +103,7 @@ public final class StoredField implements FieldTerms, FieldLengths {
 
     @Override
     public boolean seekExact(BytesRef target) {
-      boolean isFound = dictionary.seekExact(target, records);
+      boolean isFound = dictionary.seekExact(target, dictionary.computeHash(target), records);
       if (isFound) {
         readRecordEnd();
       }
@@ -151,12 +132,12 @@ public final class StoredField implements FieldTerms, FieldLengths {
 
     @Override
     public TermPostings openPostings() {
-      return new StoredPostings(postingsFile, postingsOffset, documentCount, layout);
+      return StoredField.this.openPostings(postingsOffset, documentCount);
     }
 
     @Override
-    public void readPostings(int firstDocument, PostingsBuffer target) {
-      target.appendPostings(openPostings(), firstDocument);
+    public void readPostings(PostingsBuffer target) {
+      target.appendPostings(openPostings());
     }
 
     private void readRecordEnd() {

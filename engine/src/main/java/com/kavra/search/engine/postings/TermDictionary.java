@@ -15,7 +15,6 @@ import org.apache.lucene.util.StringHelper;
 final class TermDictionary {
   static final int BLOCK_TERM_COUNT = 16;
   static final int FINGERPRINT_BITS = 8;
-  static final long NOT_FOUND = -1;
 
   private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
 
@@ -82,8 +81,7 @@ final class TermDictionary {
   }
 
   /** Moves {@code records} past the bytes of {@code term} in its record, if there is one. */
-  boolean seekExact(BytesRef term, PostingsInput records) {
-    int hash = computeHash(term);
+  boolean seekExact(BytesRef term, int hash, PostingsInput records) {
     for (int slot = getFirstSlot(hash, slotCount); ; slot = getNextSlot(slot)) {
       long entry = slots.getLong(slot);
       if (entry == 0) {
@@ -103,18 +101,15 @@ final class TermDictionary {
     return slots.getLong(getFirstSlot(hash, slotCount));
   }
 
-  /** Returns the offset of the record that probably has {@code hash}, or {@link #NOT_FOUND}. */
-  long guessRecord(int hash) {
-    for (int slot = getFirstSlot(hash, slotCount); ; slot = getNextSlot(slot)) {
-      long entry = slots.getLong(slot);
-      if (entry == 0 || matchesFingerprint(entry, hash)) {
-        return entry == 0 ? NOT_FOUND : getRecordOffset(entry);
-      }
+  /** Loads the record that probably has {@code hash} into the cache. The result has no meaning. */
+  long touchRecord(int hash) {
+    int slot = getFirstSlot(hash, slotCount);
+    long entry = slots.getLong(slot);
+    while (entry != 0 && !matchesFingerprint(entry, hash)) {
+      slot = getNextSlot(slot);
+      entry = slots.getLong(slot);
     }
-  }
-
-  /** Loads the start of a record into the cache. The result has no meaning. */
-  long touchRecord(long offset) {
+    long offset = entry == 0 ? description.recordsOffset : getRecordOffset(entry);
     return (long) file.get(Layouts.BYTE, offset) + file.get(Layouts.BYTE, offset + 2 * Long.BYTES);
   }
 

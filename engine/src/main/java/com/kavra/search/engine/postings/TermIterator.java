@@ -20,6 +20,6 @@ public interface TermIterator {
   /** Returns the postings of the current term, which stay valid after the iterator moves. */
   TermPostings openPostings();
 
-  /** Appends the postings of the current term from {@code firstDocument} on to {@code target}. */
-  void readPostings(int firstDocument, PostingsBuffer target);
+  /** Appends the postings of the current term to {@code target}. */
+  void readPostings(PostingsBuffer target);
 }

@@ -84,7 +84,8 @@ final class LeafSearch {
 
   /** Returns the execution, or null if the leaf has nothing more to contribute. */
   private @Nullable LeafExecution prepareExecution(Scratch scratch) {
-    LeafBinder binder = new LeafBinder(context, state.weights(), state.ids(), visibleDocuments);
+    LeafBinder binder =
+        new LeafBinder(context, state.weights(), state.terms(), state.ids(), visibleDocuments);
     QueryPlan query = state.search().getQuery();
     Matcher filter = Matcher.ALL;
     while (query instanceof QueryPlan.Filtered filtered && filter != Matcher.NONE) {

@@ -41,7 +41,7 @@ final class RankingLoader {
       context.beginRequests(slice, scratch);
       // Deleted documents are ranked too: an older snapshot may still see them.
       Scorer scorer =
-          new LeafBinder(context, state.weights(), state.ids(), Matcher.ALL)
+          new LeafBinder(context, state.weights(), state.terms(), state.ids(), Matcher.ALL)
               .bindScorer(query, Matcher.ALL);
       if (context.isSuspended()) {
         return false;

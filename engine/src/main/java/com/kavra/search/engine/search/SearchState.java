@@ -4,6 +4,7 @@ import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.aggregation.AggregationSet;
 import com.kavra.search.engine.search.plan.IdResolver;
 import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.postings.TermResolver;
 import com.kavra.search.engine.search.rank.RankedMatches;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.engine.search.sort.TopHits;
@@ -20,6 +21,7 @@ record SearchState(
     CompiledSearch search,
     SearchScope scope,
     TermWeight[] weights,
+    TermResolver terms,
     IdResolver ids,
     @Nullable TopHits topHits,
     RankedMatches.@Nullable Key rankingKey,
@@ -39,6 +41,7 @@ record SearchState(
         search,
         scope,
         weights,
+        new TermResolver(snapshot),
         new IdResolver(snapshot, scope.partitions()),
         limit == 0
             ? null

@@ -14,6 +14,7 @@ import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermResolver;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.List;
@@ -26,6 +27,8 @@ final class StatisticsTask implements ResumableTask<long[]> {
 
   private final List<StatisticsKey> keys;
   private final CacheSession session;
+  private final TermResolver terms;
+
   private final EngineSnapshot snapshot;
   private final Predicate<PartitionId> partitions;
   private final long[] values;
@@ -43,6 +46,7 @@ final class StatisticsTask implements ResumableTask<long[]> {
       Predicate<PartitionId> partitions) {
     this.keys = keys;
     this.session = new CacheSession(cache, snapshot);
+    this.terms = new TermResolver(snapshot);
     this.snapshot = snapshot;
     this.partitions = partitions;
     this.values = new long[keys.size()];
@@ -111,7 +115,8 @@ final class StatisticsTask implements ResumableTask<long[]> {
       StatisticsKey key, Matcher visible, TimeSlice slice, Scratch scratch) {
     context = context != null ? context : session.openLeaf(leafIndex);
     context.beginRequests(slice, scratch);
-    Postings postings = context.getValue(new PostingsKey.SingleTerm(key.field(), key.term()));
+    Postings postings =
+        terms.getPostings(new PostingsKey.SingleTerm(key.field(), key.term()), context);
     if (!context.isSuspended()) {
       int maxDocument = context.getLeaf().getMaxDocument();
       Matcher documents =

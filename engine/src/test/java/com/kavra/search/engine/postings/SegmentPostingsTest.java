@@ -135,8 +135,8 @@ class SegmentPostingsTest {
           assertThat(field.openIterator().seekCeiling(term)).isEqualTo(term);
           assertThat(field.openIterator().seekCeiling(absent))
               .isEqualTo(model.terms.tailMap(absent).keySet().stream().findFirst().orElse(null));
-          StoredField.prefetchTerm(List.of(field), term);
-          TermPostings postings = field.findPostings(term);
+          TermPostings postings =
+              new TermLookup(new StoredField[] {null, field}, term).openPostings(1);
           assertThat(PositionLists.readPositions(postings)).isEqualTo(expected);
           int[] members = PositionLists.listMembers(postings.getDocuments());
           verifySet(postings.getDocuments(), members, maxDocument, random);
@@ -226,7 +226,7 @@ class SegmentPostingsTest {
         }
 
         @Override
-        public void readPostings(int firstDocument, PostingsBuffer target) {
+        public void readPostings(PostingsBuffer target) {
           target.reserveDocuments(terms.get(term).size());
           terms
               .get(term)

@@ -40,8 +40,8 @@ class ConcurrentSearchTest {
 
   @TempDir private Path directory;
 
-  private final SnapshotSearcher cachingSearcher = new LeafSearcher(new SearchCache(1 << 20, true));
-  private final SnapshotSearcher plainSearcher = new LeafSearcher(new SearchCache(0, false));
+  private final SnapshotSearcher cachingSearcher = new LeafSearcher(new SearchCache(1 << 23));
+  private final SnapshotSearcher plainSearcher = new LeafSearcher(new SearchCache(0));
   private final AtomicReference<EngineSnapshot> published = new AtomicReference<>();
 
   @Test

@@ -29,7 +29,7 @@ final class SearchFixture implements AutoCloseable {
 
   private final EngineHarness harness;
   private final IndexSchema schema;
-  private final SearchCache cache = new SearchCache(1 << 26, /* admitsRankings= */ true);
+  private final SearchCache cache = new SearchCache(1 << 26);
   private final SnapshotSearcher searcher = new LeafSearcher(cache);
   private int documentCount;
 

@@ -96,7 +96,7 @@ class SearchPropertyTest {
       throws IOException {
     random = new SplittableRandom(seed);
     generator = new RandomDocuments(random);
-    cache = new SearchCache(List.of(1L << 28, 1L << 28, 1L << 17, 0L).get((int) (seed % 4)), true);
+    cache = new SearchCache(List.of(1L << 28, 1L << 28, 1L << 19, 0L).get((int) (seed % 4)));
     searcher = new LeafSearcher(cache);
     RandomRequests requests = new RandomRequests(random, idCount);
     EngineSettings settings =

@@ -7,11 +7,18 @@ package com.kavra.search.engine.search.cache;
  */
 @SuppressWarnings("UnusedTypeParameter") // It ties each key to the type of its value.
 public interface CacheKey<V extends LeafValue> {
+  /** Decides the pool of a value, and the counter of its lookups. */
+  enum Kind {
+    RANKING,
+    PHRASE,
+    /** A pattern's documents, a field's ordinals, or a term of a buffer chunk. */
+    FIELD_DATA
+  }
+
   /** Returns the approximate heap size of this key. */
   long getMemoryBytes();
 
-  /** Returns whether the value is a ranking, whose lookups are counted separately. */
-  default boolean isRanking() {
-    return false;
+  default Kind getKind() {
+    return Kind.FIELD_DATA;
   }
 }

@@ -14,8 +14,6 @@ public final class CacheSession {
   private final CacheKey<?>[] keys = new CacheKey<?>[MAX_REMEMBERED_KEYS];
   private final CacheEntry[][] entriesByKey = new CacheEntry[MAX_REMEMBERED_KEYS][];
   private int keyCount;
-  private final CacheKey<?>[] requestedKeys = new CacheKey<?>[MAX_REMEMBERED_KEYS];
-  private int requestedCount;
 
   public CacheSession(SearchCache cache, EngineSnapshot snapshot) {
     this.cache = cache;
@@ -45,26 +43,12 @@ public final class CacheSession {
     return null;
   }
 
-  /** Returns whether {@code key} is new, and false once too many keys are remembered. */
-  boolean isFirstRequest(CacheKey<?> key) {
-    for (int i = 0; i < requestedCount; i++) {
-      if (requestedKeys[i] == key) {
-        return false;
-      }
-    }
-    if (requestedCount == requestedKeys.length) {
-      return false;
-    }
-    requestedKeys[requestedCount++] = key;
-    return true;
-  }
-
   /** Adds a value to the cache. */
   <V extends LeafValue> void putValue(CacheScope scope, CacheKey<V> key, V value) {
-    cache.put(scope, key, value);
+    cache.getPool(key).put(scope, key, value);
     for (int i = 0; i < keyCount; i++) {
       if (keys[i] == key) {
-        entriesByKey[i] = cache.findEntries(key);
+        entriesByKey[i] = cache.getPool(key).findEntries(key);
       }
     }
   }
@@ -75,7 +59,7 @@ public final class CacheSession {
         return entriesByKey[i];
       }
     }
-    CacheEntry[] entries = cache.findEntries(key);
+    CacheEntry[] entries = cache.getPool(key).findEntries(key);
     if (keyCount < MAX_REMEMBERED_KEYS) {
       keys[keyCount] = key;
       entriesByKey[keyCount++] = entries;

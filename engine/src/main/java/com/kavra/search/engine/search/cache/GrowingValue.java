@@ -15,6 +15,11 @@ final class GrowingValue<V extends LeafValue> implements LeafValue {
     public long getMemoryBytes() {
       return key.getMemoryBytes();
     }
+
+    @Override
+    public Kind getKind() {
+      return key.getKind();
+    }
   }
 
   private record Version<V>(int documentCount, V value) {}

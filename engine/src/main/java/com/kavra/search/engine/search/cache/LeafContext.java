@@ -68,11 +68,6 @@ public final class LeafContext {
     session.putValue(scope, key, value);
   }
 
-  /** Returns true once for each {@code key} of the task, in whichever leaf it is asked first. */
-  public boolean isFirstRequest(CacheKey<?> key) {
-    return session.isFirstRequest(key);
-  }
-
   public EngineSnapshot getSnapshot() {
     return snapshot;
   }
@@ -111,10 +106,6 @@ public final class LeafContext {
   public <V extends LeafValue> V getValue(LeafKey<V> key) {
     if (isSuspended) {
       return key.getEmptyValue();
-    }
-    V stored = key.findStoredValue(this);
-    if (stored != null) {
-      return stored;
     }
     if (requestCount == values.size()) {
       V value = unfinishedLoader != null ? null : findCachedValue(key);

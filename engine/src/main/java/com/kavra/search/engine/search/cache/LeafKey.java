@@ -11,11 +11,6 @@ public interface LeafKey<V extends LeafValue> extends CacheKey<V> {
     @Nullable V advance(Scratch scratch);
   }
 
-  /** Returns the value if the leaf of {@code context} stores it, so that it needs no loading. */
-  default @Nullable V findStoredValue(LeafContext context) {
-    return null;
-  }
-
   /** Returns a new loader of the value in the leaf of {@code context}. */
   Loader<V> createLoader(LeafContext context);
 

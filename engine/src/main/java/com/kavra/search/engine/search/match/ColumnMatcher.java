@@ -7,6 +7,7 @@ import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.RangeIndex;
+import com.kavra.search.model.mapping.EncodedRange;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -44,27 +45,39 @@ public final class ColumnMatcher extends Matcher {
     this.selection = selection;
   }
 
-  /** Returns the documents that have a value from {@code minimum} to {@code maximum}, inclusive. */
-  public static Matcher matchRange(Leaf leaf, NumericColumn column, long minimum, long maximum) {
+  /** Returns the documents of {@code leaf} that have a value in {@code range}. */
+  public static Matcher matchRange(Leaf leaf, NumericColumn column, EncodedRange range) {
+    long minimum = range.min();
+    long maximum = range.max();
     if (minimum == Long.MIN_VALUE && maximum == Long.MAX_VALUE && column.isDense()) {
       return ALL;
     }
-    if (column.isMultiValued()) {
-      return matchAny(column, value -> value >= minimum && value <= maximum);
-    }
+    return column.isMultiValued()
+        ? matchAny(column, value -> value >= minimum && value <= maximum)
+        : matchRange(column, minimum, maximum, findIndex(leaf, column));
+  }
+
+  /**
+   * Returns the documents whose only value is from {@code minimum} to {@code maximum}, inclusive.
+   */
+  public static Matcher matchRange(
+      NumericColumn column, long minimum, long maximum, @Nullable RangeIndex index) {
     long presentMinimum = Math.max(minimum, NumericColumn.ABSENT + 1);
     if (presentMinimum > maximum) {
       return NONE;
     }
-    RangeIndex index =
-        leaf.isGrowing() || leaf.getMaxDocument() < MIN_INDEXED_DOCUMENTS
-            ? null
-            : column.findRangeIndex(leaf.getMaxDocument(), BUILD_BUDGET);
     return new ColumnMatcher(
         column,
         presentMinimum,
         maximum,
         index == null ? null : index.selectRange(presentMinimum, maximum, column.isDense()));
+  }
+
+  /** Returns the index of a column of {@code leaf} if it has one, and helps to build it. */
+  public static @Nullable RangeIndex findIndex(Leaf leaf, NumericColumn column) {
+    return leaf.isGrowing() || leaf.getMaxDocument() < MIN_INDEXED_DOCUMENTS
+        ? null
+        : column.findRangeIndex(leaf.getMaxDocument(), BUILD_BUDGET);
   }
 
   /** Returns the documents that have one of {@code sortedValues}. */

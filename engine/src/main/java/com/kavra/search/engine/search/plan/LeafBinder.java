@@ -15,6 +15,7 @@ import com.kavra.search.engine.search.match.ProbeMatcher;
 import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermResolver;
 import com.kavra.search.engine.search.score.ConstantScorer;
 import com.kavra.search.engine.search.score.FilteredScorer;
 import com.kavra.search.engine.search.score.FunctionScorer;
@@ -35,6 +36,7 @@ import java.util.List;
 public final class LeafBinder {
   private final LeafContext context;
   private final TermWeight[] weights;
+  private final TermResolver terms;
   private final IdResolver ids;
   private final Matcher visibleDocuments;
 
@@ -44,9 +46,14 @@ public final class LeafBinder {
    * @param visibleDocuments the live documents of the partitions that are searched
    */
   public LeafBinder(
-      LeafContext context, TermWeight[] weights, IdResolver ids, Matcher visibleDocuments) {
+      LeafContext context,
+      TermWeight[] weights,
+      TermResolver terms,
+      IdResolver ids,
+      Matcher visibleDocuments) {
     this.context = context;
     this.weights = weights;
+    this.terms = terms;
     this.ids = ids;
     this.visibleDocuments = visibleDocuments;
   }
@@ -64,7 +71,7 @@ public final class LeafBinder {
         NumericColumn column = context.getLeaf().getColumn(field);
         yield column == null
             ? Matcher.NONE
-            : ColumnMatcher.matchRange(context.getLeaf(), column, range.min(), range.max());
+            : ColumnMatcher.matchRange(context.getLeaf(), column, range);
       }
       case QueryPlan.Sum sum -> {
         Matcher required = bindIntersection(sum.required());
@@ -118,7 +125,7 @@ public final class LeafBinder {
   public Scorer bindScorer(QueryPlan plan, Matcher outerFilter) {
     return switch (plan) {
       case QueryPlan.Weighted(PostingsKey key, int weightIndex) -> {
-        Postings postings = context.getValue(key);
+        Postings postings = terms.getPostings(key, context);
         Leaf leaf = context.getLeaf();
         yield postings.getDocuments().getSize() == 0
             ? ConstantScorer.EMPTY
@@ -147,7 +154,7 @@ public final class LeafBinder {
 
   private Matcher bindPostings(PostingsKey key) {
     return SetMatcher.matchSet(
-        context.getValue(key).getDocuments(), context.getLeaf().getMaxDocument());
+        terms.getPostings(key, context).getDocuments(), context.getLeaf().getMaxDocument());
   }
 
   private Scorer bindSum(QueryPlan.Sum sum, Matcher outerFilter) {

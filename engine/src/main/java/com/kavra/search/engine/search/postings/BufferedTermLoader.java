@@ -7,6 +7,7 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.GrowingPostings;
+import com.kavra.search.engine.postings.GrowingTerms;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.cache.LeafContext;
@@ -49,17 +50,18 @@ record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
     GrowingKey growingKey = leaf.isGrowing() ? new GrowingKey(key) : null;
     GrowingTerm growing = growingKey == null ? null : context.findOptionalValue(growingKey);
     if (growing != null) {
-      FieldLengths lengths = requireNonNull(leaf.getFieldLengths(key.field()));
-      return new IndexedPostings(
-          growing.postings.getPostings(terms, lengths, leaf.getMaxDocument()));
+      return new IndexedPostings(growing.postings.getPostings(leaf.getMaxDocument()));
     }
     BytesRef term = new BytesRef(key.term());
     TermPostings postings = terms.findPostings(term);
     int size = postings.getDocuments().getSize();
-    if (growingKey != null && size >= MIN_GROWING_SIZE) {
+    if (growingKey != null
+        && size >= MIN_GROWING_SIZE
+        && terms instanceof GrowingTerms growingTerms) {
+      FieldLengths lengths = requireNonNull(leaf.getFieldLengths(key.field()));
       // Filled by the next search that needs it, if there is one.
       context.putOptionalValue(
-          growingKey, new GrowingTerm(new GrowingPostings(term, terms.hasPositions()), size));
+          growingKey, new GrowingTerm(new GrowingPostings(growingTerms, term, lengths), size));
     }
     return new IndexedPostings(postings);
   }

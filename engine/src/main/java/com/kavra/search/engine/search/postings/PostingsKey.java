@@ -1,15 +1,10 @@
 package com.kavra.search.engine.search.postings;
 
-import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.postings.FieldTerms;
-import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
-import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 
 /** Defines the {@link Postings} of one field in any leaf. */
 public sealed interface PostingsKey extends LeafKey<Postings> {
@@ -21,20 +16,8 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     return Postings.EMPTY;
   }
 
-  /** One term. It is read in place in a segment, and decoded in a buffer chunk. */
+  /** One term. Only a buffer chunk needs its loader: see {@link TermResolver}. */
   record SingleTerm(String field, String term) implements PostingsKey {
-    @Override
-    public @Nullable Postings findStoredValue(LeafContext context) {
-      FieldTerms terms = context.getLeaf().getTerms(field);
-      if (!(terms instanceof StoredField)) {
-        return terms == null ? Postings.EMPTY : null;
-      }
-      BytesRef bytes = new BytesRef(term);
-      if (context.isFirstRequest(this)) {
-        StoredField.prefetchTerm(listStoredFields(context.getSnapshot()), bytes);
-      }
-      return new IndexedPostings(terms.findPostings(bytes));
-    }
 
     @Override
     public Loader<Postings> createLoader(LeafContext context) {
@@ -44,16 +27,6 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     @Override
     public boolean isCostly() {
       return false;
-    }
-
-    private List<StoredField> listStoredFields(EngineSnapshot snapshot) {
-      List<StoredField> fields = new ArrayList<>(snapshot.getLeaves().size());
-      for (Leaf leaf : snapshot.getLeaves()) {
-        if (leaf.getTerms(field) instanceof StoredField stored) {
-          fields.add(stored);
-        }
-      }
-      return fields;
     }
 
     @Override
@@ -132,6 +105,11 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     @Override
     public long getMemoryBytes() {
       return slots.size() * 128L;
+    }
+
+    @Override
+    public Kind getKind() {
+      return Kind.PHRASE;
     }
   }
 }

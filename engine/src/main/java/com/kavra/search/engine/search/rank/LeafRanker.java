@@ -40,12 +40,18 @@ public final class LeafRanker {
   private final Matcher earlyFilter;
   private final Matcher lateFilter;
 
+  private @Nullable ValueThreshold valueThreshold;
   private @Nullable TierSource tiers;
   private IntBuffer currentTier = NO_TIER;
   private boolean isComplete;
 
   /** The documents that tiers have offered, which a later tier or the scan may meet again. */
   private @Nullable IntOpenHashSet offeredDocuments;
+
+  /** The last result of {@link #matchCandidates}, while the bounds and the threshold stay. */
+  private @Nullable Matcher candidates;
+
+  private long candidatesThreshold;
 
   private int partSize = FIRST_PART_SIZE;
   private float maxScore = Scorer.NO_MATCH;
@@ -89,11 +95,11 @@ public final class LeafRanker {
         && !leaf.isGrowing()
         && sort.columns().getFirst() instanceof NumericSortColumn order) {
       NumericColumn column = leaf.getColumn(order.getFieldName());
-      float hitDensity = matchCandidates().getDensity() * lateFilter.getDensity();
-      tiers =
-          column == null
-              ? null
-              : new ValueTierSource(column, order, topHits, maxDocument, hitDensity, sortedRange);
+      float hitDensity = createCandidates().getDensity() * lateFilter.getDensity();
+      if (column != null) {
+        tiers = new ValueTierSource(column, order, topHits, maxDocument, hitDensity, sortedRange);
+        valueThreshold = new ValueThreshold(leaf, column, order);
+      }
     }
   }
 
@@ -104,14 +110,14 @@ public final class LeafRanker {
 
   /** Returns a matcher of at least the documents that could still be offered with success. */
   public Matcher matchCandidates() {
-    if (isComplete || scorer == null) {
-      return isComplete ? Matcher.NONE : earlyFilter;
+    if (isComplete) {
+      return Matcher.NONE;
     }
-    return Conjunction.intersect(
-        prunesByScore
-            ? scorer.matchCompetitive(topHits.getMinCompetitiveScore())
-            : scorer.getMatcher(),
-        earlyFilter);
+    if (candidates == null || candidatesThreshold != topHits.getThreshold()) {
+      candidatesThreshold = topHits.getThreshold();
+      candidates = createCandidates();
+    }
+    return candidates;
   }
 
   /** Returns the cost of scanning and ranking {@code candidates}, for each document of the leaf. */
@@ -157,6 +163,21 @@ public final class LeafRanker {
     rank(documents, count, Matcher.ALL, scratch);
   }
 
+  private Matcher createCandidates() {
+    Matcher matches = earlyFilter;
+    if (scorer != null) {
+      matches =
+          Conjunction.intersect(
+              prunesByScore
+                  ? scorer.matchCompetitive(topHits.getMinCompetitiveScore())
+                  : scorer.getMatcher(),
+              earlyFilter);
+    }
+    return valueThreshold == null
+        ? matches
+        : valueThreshold.restrictCandidates(matches, topHits.getThreshold());
+  }
+
   private boolean takeTier() {
     if (tiers == null) {
       return false;
@@ -171,6 +192,7 @@ public final class LeafRanker {
       offeredDocuments = new IntOpenHashSet(4 * Math.min(topHits.getLimit(), FIRST_PART_SIZE));
     }
     currentTier = tier;
+    candidates = prunesByScore ? null : candidates;
     return true;
   }
 

@@ -43,8 +43,8 @@ public record RankedMatches(int[] documents, float[] scores, boolean isComplete)
     }
 
     @Override
-    public boolean isRanking() {
-      return true;
+    public Kind getKind() {
+      return Kind.RANKING;
     }
 
     private static boolean writePlan(BinaryWriter writer, QueryPlan plan, TermWeight[] weights) {

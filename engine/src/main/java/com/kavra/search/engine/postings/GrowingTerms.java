@@ -1,0 +1,18 @@
+package com.kavra.search.engine.postings;
+
+import org.apache.lucene.util.BytesRef;
+
+/** The terms of a field to which documents are still being added. */
+public interface GrowingTerms extends FieldTerms {
+  /** Reads one term's postings as they are added. Not thread-safe. */
+  interface Follower {
+    /**
+     * Appends the postings from the last call's {@code documentCount}, or from the start, up to
+     * this one, which a snapshot of the leaf has.
+     */
+    void readNewPostings(int documentCount, PostingsBuffer target);
+  }
+
+  /** Returns a follower of {@code term}, which the field has. */
+  Follower followTerm(BytesRef term);
+}

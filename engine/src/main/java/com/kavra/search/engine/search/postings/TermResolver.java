@@ -1,0 +1,59 @@
+package com.kavra.search.engine.search.postings;
+
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.postings.StoredField;
+import com.kavra.search.engine.postings.TermLookup;
+import com.kavra.search.engine.postings.TermPostings;
+import com.kavra.search.engine.search.cache.LeafContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the postings of a key in a leaf. It looks a term up in all segments of the snapshot at
+ * once, and reads it in place; everything else comes from the cache or a loader. Confined to one
+ * task.
+ */
+public final class TermResolver {
+  private final List<Leaf> leaves;
+  private final Map<String, @Nullable StoredField[]> fieldsByName = new HashMap<>(4);
+  private final Map<PostingsKey.SingleTerm, TermLookup> lookups = new HashMap<>();
+
+  public TermResolver(EngineSnapshot snapshot) {
+    this.leaves = snapshot.getLeaves();
+  }
+
+  /** Returns the postings of {@code key}, or empty ones if {@code context} gets suspended. */
+  public Postings getPostings(PostingsKey key, LeafContext context) {
+    if (key instanceof PostingsKey.SingleTerm term) {
+      TermPostings stored = findLookup(term).openPostings(context.getLeafIndex());
+      if (stored != null) {
+        return new IndexedPostings(stored);
+      }
+    }
+    return context.getValue(key);
+  }
+
+  private TermLookup findLookup(PostingsKey.SingleTerm key) {
+    TermLookup lookup = lookups.get(key);
+    if (lookup == null) {
+      lookup =
+          new TermLookup(
+              fieldsByName.computeIfAbsent(key.field(), this::listStoredFields),
+              new BytesRef(key.term()));
+      lookups.put(key, lookup);
+    }
+    return lookup;
+  }
+
+  private @Nullable StoredField[] listStoredFields(String name) {
+    @Nullable StoredField[] fields = new StoredField[leaves.size()];
+    for (int i = 0; i < fields.length; i++) {
+      fields[i] = leaves.get(i).getTerms(name) instanceof StoredField stored ? stored : null;
+    }
+    return fields;
+  }
+}
