@@ -10,6 +10,7 @@ public final class DocumentMap {
   private final long[] blocks;
 
   private final int inputCount;
+  private final int selectedCount;
 
   /**
    * Keeps the entries of {@code newNumbers} from 0 to {@code liveDocumentLimit - 1}, which are
@@ -18,6 +19,7 @@ public final class DocumentMap {
   public DocumentMap(int[] newNumbers, int liveDocumentLimit) {
     inputCount = newNumbers.length;
     blocks = new long[Math.ceilDiv(newNumbers.length, Integer.SIZE)];
+    int count = 0;
     for (int document = 0; document < newNumbers.length; document++) {
       int newNumber = newNumbers[document];
       if (newNumber >= 0 && newNumber < liveDocumentLimit) {
@@ -26,12 +28,23 @@ public final class DocumentMap {
           blocks[block] = (long) newNumber << Integer.SIZE;
         }
         blocks[block] |= 1L << (document % Integer.SIZE);
+        count++;
       }
     }
+    selectedCount = count;
   }
 
   int getInputCount() {
     return inputCount;
+  }
+
+  /** Returns whether few documents are selected, as when one partition of many is exported. */
+  boolean isSparse() {
+    return selectedCount < inputCount / 4;
+  }
+
+  boolean contains(int document) {
+    return ((int) blocks[document >>> 5] >>> document & 1) != 0;
   }
 
   /** Returns the new number of {@code document}, or -1. Free of branches. */

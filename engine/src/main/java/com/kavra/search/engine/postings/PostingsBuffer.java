@@ -94,6 +94,31 @@ public final class PostingsBuffer {
   }
 
   /**
+   * Has the effect of {@link #appendPostings} and {@link #renumberDocuments}, but reads positions
+   * only for the documents that {@code documentMap} selects.
+   */
+  void appendSelectedPostings(TermPostings postings, DocumentMap documentMap) {
+    DocumentSet source = postings.getDocuments();
+    int oldSize = size;
+    int end = oldSize + source.getSize();
+    reserveDocuments(source.getSize());
+    source.copyMembers(0, documents, oldSize, source.getSize());
+    for (int i = oldSize; i < end; i++) {
+      if (documentMap.contains(documents[i])) {
+        // The rank stands in for the position until the loop below reads it.
+        appendDocument(documentMap.get(documents[i]), i - oldSize);
+      }
+    }
+    if (hasPositions && size > oldSize) {
+      IntSequence positions = postings.getFirstPositions();
+      for (int i = oldSize; i < size; i++) {
+        firstPositions[i] = positions.get(firstPositions[i]);
+      }
+      appendSelectedRepeats(postings, documentMap);
+    }
+  }
+
+  /**
    * Gives the documents that were appended since this buffer had {@code oldSize} documents and
    * {@code oldRepeatingCount} repeating ones their new numbers, and removes those that have none.
    */
@@ -163,6 +188,31 @@ public final class PostingsBuffer {
     postings
         .getLaterPositions()
         .copyTo(0, laterPositions, oldPositionCount, getLaterPositionCount() - oldPositionCount);
+  }
+
+  private void appendSelectedRepeats(TermPostings postings, DocumentMap documentMap) {
+    DocumentSet source = postings.getRepeatingDocuments();
+    int count = source.getSize();
+    if (count == 0) {
+      return;
+    }
+    int oldCount = repeatingCount;
+    reserveRepeats(count);
+    source.copyMembers(0, repeatingDocuments, oldCount, count);
+    IntSequence starts = postings.getLaterStarts();
+    IntSequence positions = postings.getLaterPositions();
+    for (int rank = 0; rank < count; rank++) {
+      int document = repeatingDocuments[oldCount + rank];
+      if (documentMap.contains(document)) {
+        int start = starts.get(rank);
+        int length = starts.get(rank + 1) - start;
+        int offset = getLaterPositionCount();
+        laterPositions = ArrayUtil.grow(laterPositions, offset + length);
+        positions.copyTo(start, laterPositions, offset, length);
+        repeatingDocuments[repeatingCount++] = documentMap.get(document);
+        laterStarts[repeatingCount] = offset + length;
+      }
+    }
   }
 
   private void reserveRepeats(int count) {

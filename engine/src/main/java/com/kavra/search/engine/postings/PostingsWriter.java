@@ -120,10 +120,7 @@ public final class PostingsWriter {
       buffer.clear();
       for (int match = 0; match < merged.getMatchCount(); match++) {
         int index = merged.getInputIndex(match);
-        int oldSize = buffer.size;
-        int oldRepeatingCount = buffer.repeatingCount;
-        iterators.get(index).readPostings(buffer);
-        buffer.renumberDocuments(oldSize, oldRepeatingCount, inputs.get(index).documentMap);
+        appendTerm(inputs.get(index), iterators.get(index), buffer);
       }
       if (buffer.size > 0) {
         dictionary.addTerm(term, buffer.size, postings.getOffset());
@@ -133,5 +130,18 @@ public final class PostingsWriter {
       }
     }
     return dictionary.finishDictionary();
+  }
+
+  /** Appends the selected postings of the term on which {@code iterator} is positioned. */
+  private static void appendTerm(FieldInput input, TermIterator iterator, PostingsBuffer buffer) {
+    // A buffer chunk has to decode every position of a term anyway.
+    if (input.documentMap.isSparse() && input.terms instanceof StoredField) {
+      buffer.appendSelectedPostings(iterator.openPostings(), input.documentMap);
+    } else {
+      int oldSize = buffer.size;
+      int oldRepeatingCount = buffer.repeatingCount;
+      iterator.readPostings(buffer);
+      buffer.renumberDocuments(oldSize, oldRepeatingCount, input.documentMap);
+    }
   }
 }

@@ -49,6 +49,8 @@ class SegmentPostingsTest {
     Model expected = new Model(new TreeMap<>(), new int[2 * documentCount]);
     int keptCount = 0;
     for (int input = 0; input < 2; input++) {
+      // A merge keeps most documents, and the export of one partition few.
+      int keptPercent = (seed + input) % 2 == 0 ? 80 : 10;
       Model model = generateModel(random, documentCount, averageLength);
       int[] numbers = IntStream.range(0, documentCount).toArray();
       FieldLengths lengths = document -> model.lengths[document];
@@ -62,7 +64,7 @@ class SegmentPostingsTest {
                       new DocumentMap(numbers, documentCount))));
       verifyField(field, model, documentCount, random);
       for (int document = 0; document < documentCount; document++) {
-        numbers[document] = random.nextInt(5) == 0 ? -1 : keptCount++;
+        numbers[document] = random.nextInt(100) < keptPercent ? keptCount++ : -1;
       }
       addRenumbered(model, numbers, expected);
       inputs.add(new PostingsWriter.FieldInput(field, field, new DocumentMap(numbers, keptCount)));
