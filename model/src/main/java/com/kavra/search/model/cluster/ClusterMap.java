@@ -102,6 +102,13 @@ public final class ClusterMap {
     return node != null && node.reachable();
   }
 
+  /** Returns whether both nodes are members, and advertise the same host. */
+  public boolean isSameHost(NodeId firstId, NodeId secondId) {
+    NodeInfo first = nodes.get(firstId);
+    NodeInfo second = nodes.get(secondId);
+    return first != null && second != null && first.host().equals(second.host());
+  }
+
   /** Returns every index, including those that are being created. */
   public Collection<IndexMetadata> getIndices() {
     return indices.values();

@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,12 @@ final class FanOut<Q, R> {
   private static final int MAX_REDIRECT_COUNT = 64;
 
   static final int MIN_SHARDS_FOR_OVERLOAD_RETRY = 8;
+
+  /**
+   * Nodes on one host share its cores. An expensive read that ran on dozens of them at once would
+   * saturate the host, where no thread priority keeps simple searches fast.
+   */
+  private static final int MAX_EXPENSIVE_REQUESTS_PER_HOST = 4;
 
   private final ReadDispatcher dispatcher;
   private final ReadScope scope;
@@ -124,7 +132,9 @@ final class FanOut<Q, R> {
               ? null
               : dispatcher.getSelector().selectPeer(claim, claimsByPeer, map, nowNanos);
       if (peer != null && !peer.isOverloaded(nowNanos)) {
-        claimsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(claim);
+        if (claimsByPeer.containsKey(peer) || hasHostCapacity(peer, claimsByPeer.keySet(), map)) {
+          claimsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(claim);
+        }
       } else if (peer != null && claim.getOutstandingRequests().isEmpty()) {
         throw createOverloadedException();
       } else if (isRequired) {
@@ -136,6 +146,22 @@ final class FanOut<Q, R> {
       outgoing.add(createRequest(entry.getKey(), entry.getValue()));
     }
     return outgoing;
+  }
+
+  /** If not, the claim waits for the outcome or the stall of a request to that host. */
+  @GuardedBy("this")
+  private boolean hasHostCapacity(PeerState peer, Set<PeerState> chosenPeers, ClusterMap map) {
+    if (!scope.isExpensive()) {
+      return true;
+    }
+    Stream<PeerState> workingPeers =
+        claimsByRequest.keySet().stream()
+            .filter(request -> !request.isStalled())
+            .map(SubRequest::getPeer);
+    return Stream.concat(workingPeers, chosenPeers.stream())
+            .filter(other -> map.isSameHost(other.getNodeId(), peer.getNodeId()))
+            .count()
+        < MAX_EXPENSIVE_REQUESTS_PER_HOST;
   }
 
   @GuardedBy("this")

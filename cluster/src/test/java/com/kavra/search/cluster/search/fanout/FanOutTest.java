@@ -166,6 +166,22 @@ class FanOutTest {
     assertThat(coordinator.dispatcher.getMetrics().hedgedSubRequests().sum()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expensiveReadRunsOnAtMostFourNodesOfOneHost(boolean isOneHost) {
+    if (isOneHost) {
+      cluster.advertiseOneHost();
+    }
+    spreadOverDistinctNodes();
+    coordinator.coordinatesExpensiveReads = true;
+
+    CompletableFuture<?> read = startCheckedRead(coordinator, 100);
+    cluster.simulator.runFor(Duration.ofMillis(50));
+
+    assertThat(cluster.nodes).filteredOn(node -> node.sliceCount > 0).hasSize(isOneHost ? 4 : 5);
+    cluster.simulator.waitFor(read);
+  }
+
   @Test
   void failsRetryablyWhenNoReplicaOfAShardAnswers() {
     cluster.nodes.get(3).process.crash();

@@ -72,6 +72,15 @@ final class ReadCluster {
     }
   }
 
+  /** Gives all nodes one host in the map. The simulated network does not change. */
+  void advertiseOneHost() {
+    for (NodeInfo node : List.copyOf(map.getNodes())) {
+      changeMap(
+          new MapChange.PutNode(
+              new NodeInfo(node.id(), node.name(), "", "host", 0, 0, NodeState.ACTIVE, true)));
+    }
+  }
+
   /** Adds an empty shard on three consecutive nodes. */
   FakeShard addShard(int firstNode) {
     return addShard(firstNode, 3);

@@ -55,6 +55,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   Duration barrierDelay = Duration.ofMillis(1);
   Duration sliceDelay = Duration.ofMillis(1);
   boolean overloaded;
+  boolean coordinatesExpensiveReads;
   int sliceCount;
 
   private final ReadCluster cluster;
@@ -79,13 +80,17 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   CompletableFuture<List<Finding>> read(int slicesPerShard, Duration timeout) {
     return dispatcher.runRead(
         timeout,
-        (scope, currentMap) ->
-            scope
-                .readPartitions(
-                    dispatcher.getPlan(currentMap, currentMap.getIndex(ReadCluster.INDEX_ID)),
-                    new ReadOperation<>(READ, _ -> slicesPerShard))
-                .thenApply(
-                    replies -> replies.stream().flatMap(reply -> reply.body().stream()).toList()));
+        (scope, currentMap) -> {
+          if (coordinatesExpensiveReads) {
+            scope.markExpensive();
+          }
+          return scope
+              .readPartitions(
+                  dispatcher.getPlan(currentMap, currentMap.getIndex(ReadCluster.INDEX_ID)),
+                  new ReadOperation<>(READ, _ -> slicesPerShard))
+              .thenApply(
+                  replies -> replies.stream().flatMap(reply -> reply.body().stream()).toList());
+        });
   }
 
   private static CompletableFuture<List<Finding>> serveRead(ActiveRead read, int slicesPerShard) {
