@@ -1,6 +1,7 @@
 package com.kavra.search.transport;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Frames.Handshake;
 import com.kavra.search.transport.HandlerRegistry.OneWayEntry;
 import com.kavra.search.transport.HandlerRegistry.RequestEntry;
@@ -154,6 +155,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (peer != null) {
       peer.close();
     }
+  }
+
+  /** Returns an executor on an I/O thread, for tasks that never block and take microseconds. */
+  public SerialExecutor getTimerExecutor() {
+    return new EventLoopExecutor(channelFactory.selectEventLoop());
   }
 
   /** Closes every connection, which fails the pending requests, and stops the I/O threads. */

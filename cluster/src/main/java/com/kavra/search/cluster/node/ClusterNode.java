@@ -28,9 +28,10 @@ import java.util.random.RandomGenerator;
  * The composition root of one node's protocol code, which the server and the simulation both run.
  * Thread-safe.
  *
- * <p>It creates three executors besides one writer for each shard replica. {@code control} owns the
- * map, membership and the controller. {@code timer} runs only short timers of reads, so that
- * planning never delays a search. {@code write-coordinator} owns the client writes in flight.
+ * <p>It creates two executors besides one writer for each shard replica. {@code control} owns the
+ * map, membership and the controller. {@code write-coordinator} owns the client writes in flight.
+ * The short timers of reads have an executor apart from these, so that planning never delays a
+ * search.
  */
 public final class ClusterNode {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
@@ -50,7 +51,7 @@ public final class ClusterNode {
     Transport transport = resources.transport();
     Supplier<RandomGenerator> createRandom =
         () -> new SplittableRandom(resources.random().nextLong());
-    SerialExecutor timerExecutor = resources.executors().createExecutor("timer");
+    SerialExecutor timerExecutor = resources.timerExecutor();
     environment =
         new NodeEnvironment(
             transport,

@@ -4,6 +4,7 @@ import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,7 @@ import java.util.random.RandomGenerator;
 public record NodeResources(
     Transport transport,
     SerialExecutorFactory executors,
+    SerialExecutor timerExecutor,
     Executor fileExecutor,
     Scheduler scheduler,
     LogFactory logFactory,

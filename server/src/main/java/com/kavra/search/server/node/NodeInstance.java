@@ -85,6 +85,7 @@ final class NodeInstance implements Closeable {
         new NodeResources(
             transport,
             executors,
+            transport.getTimerExecutor(),
             fileExecutor,
             scheduler,
             config.logLibrary().createLogFactory(transport, executors, fileExecutor, random),

@@ -208,6 +208,7 @@ public final class SimulatedNode {
     return new NodeResources(
         boot.transport(),
         executors,
+        executors.createExecutor("timer"),
         boot.process().getFileExecutor(),
         new SimulatedScheduler(boot.process().getWorkerExecutor(), random.split()),
         observedLogs,
