@@ -180,11 +180,12 @@ final class Controller {
     if (stopped) {
       return;
     }
-    context.getExecutor().schedule(NodePoller.POLL_INTERVAL, this::pollPeriodically);
+    Duration interval = NodePoller.computeInterval(context.getMap());
+    context.getExecutor().schedule(interval, this::pollPeriodically);
     if (pollCount++ % POLLS_PER_LAG_WINDOW == 0) {
       context.reports().advanceLagWindow();
     }
-    poller.startInterval();
+    poller.startInterval(interval);
     poller.awaitRound().thenRun(reconciliation::requestRun);
     planning.requestRun();
   }

@@ -30,7 +30,13 @@ import org.jspecify.annotations.Nullable;
  * controller that was itself paused declares nobody lost. Confined to the control executor.
  */
 final class NodePoller {
-  static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  /** The interval grows with the cluster, which bounds the idle controller's CPU time. */
+  private static final long INTERVAL_MILLIS_PER_NODE = 30;
+
+  private static final long MIN_INTERVAL_MILLIS = 1000;
+
+  /** Half of the silence after which a node suspects that it was removed. */
+  private static final long MAX_INTERVAL_MILLIS = 5000;
 
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -47,7 +53,7 @@ final class NodePoller {
     final CoalescedOperation<Void> poll =
         new CoalescedOperation<>(context.getExecutor(), this::sendPoll);
     long mapVersion = UNKNOWN_VERSION;
-    int silentIntervalCount;
+    Duration silence = Duration.ZERO;
 
     /** Whether the last poll was answered; null before the first has ended. */
     @Nullable Boolean responsive;
@@ -85,7 +91,7 @@ final class NodePoller {
         return false;
       }
       mapVersion = report.mapVersion();
-      silentIntervalCount = 0;
+      silence = Duration.ZERO;
       if (nodes.containsKey(id)) {
         context.reports().putReports(id, report.replicas());
       }
@@ -102,9 +108,17 @@ final class NodePoller {
             () -> completedFuture(stopped ? List.of() : pollNodes()));
   }
 
-  /** Counts one {@link #POLL_INTERVAL} of silence for every node, and polls them. */
-  void startInterval() {
-    nodes.values().forEach(node -> node.silentIntervalCount++);
+  static Duration computeInterval(ClusterMap map) {
+    return Duration.ofMillis(
+        Math.clamp(
+            INTERVAL_MILLIS_PER_NODE * map.getNodes().size(),
+            MIN_INTERVAL_MILLIS,
+            MAX_INTERVAL_MILLIS));
+  }
+
+  /** Counts {@code interval} of silence for every node, and polls them. */
+  void startInterval(Duration interval) {
+    nodes.values().forEach(node -> node.silence = node.silence.plus(interval));
     requestRound();
   }
 
@@ -135,7 +149,7 @@ final class NodePoller {
     PolledNode node = nodes.get(nodeId);
     if (node != null) {
       node.responsive = null;
-      node.silentIntervalCount = 0;
+      node.silence = Duration.ZERO;
     }
   }
 
@@ -149,7 +163,7 @@ final class NodePoller {
 
   Duration getSilence(NodeId nodeId) {
     PolledNode node = nodes.get(nodeId);
-    return POLL_INTERVAL.multipliedBy(node == null ? 0 : node.silentIntervalCount);
+    return node == null ? Duration.ZERO : node.silence;
   }
 
   private List<CompletableFuture<Void>> pollNodes() {

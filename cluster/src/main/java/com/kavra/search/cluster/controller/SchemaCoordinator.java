@@ -2,6 +2,7 @@ package com.kavra.search.cluster.controller;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.kavra.search.cluster.planner.CreationPacing;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
@@ -58,7 +59,7 @@ final class SchemaCoordinator {
   /** Starts whatever steps the pending changes and new shards of {@code map} need. */
   void reconcile(ClusterMap map) {
     for (ShardInfo shard : map.getShards()) {
-      if (shard.state() == ShardState.CREATING) {
+      if (shard.state() == ShardState.CREATING && !CreationPacing.isDeferred(map, shard)) {
         context
             .tasks()
             .startTask(

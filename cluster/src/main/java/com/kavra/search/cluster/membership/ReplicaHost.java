@@ -24,4 +24,7 @@ public interface ReplicaHost {
 
   /** Returns why an open replica has stopped, or null if it is running. */
   @Nullable Throwable findFailure(GroupId groupId);
+
+  /** Returns whether the replica of a new group should wait for other new groups to open first. */
+  boolean isOpeningDeferred(GroupId groupId, ClusterMap map);
 }

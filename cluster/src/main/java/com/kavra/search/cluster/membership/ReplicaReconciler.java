@@ -152,7 +152,9 @@ final class ReplicaReconciler {
           groupId,
           replica,
           () -> closeReplica(groupId, replica).thenCompose(_ -> failedFuture(failure)));
-    } else if (!replica.open && epochMonitor.isConfirmedBy(membership)) {
+    } else if (!replica.open
+        && epochMonitor.isConfirmedBy(membership)
+        && !host.isOpeningDeferred(groupId, localMap.getMap())) {
       startTransition(groupId, replica, () -> openReplica(groupId, replica));
     }
   }

@@ -7,6 +7,7 @@ import com.kavra.search.cluster.membership.ReplicaHost;
 import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.planner.CreationPacing;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardReport;
 import com.kavra.search.cluster.shard.ShardService;
@@ -68,6 +69,15 @@ final class LocalReplicas implements ReplicaHost {
       }
     }
     return groups;
+  }
+
+  @Override
+  public boolean isOpeningDeferred(GroupId groupId, ClusterMap map) {
+    ShardInfo shard =
+        groupId.equals(MetadataReplica.GROUP_ID)
+            ? null
+            : map.findShard(ShardService.toShardId(groupId));
+    return shard != null && CreationPacing.isDeferred(map, shard);
   }
 
   @Override

@@ -112,6 +112,19 @@ class PlacementTest {
   }
 
   @Test
+  void shardsThatAnOpenIndexGainsOnOneHostOpenTwoAtATime() {
+    model.addNodes(3, 1);
+    model.createIndex("{}", 1);
+    model.addNodes(15, 1);
+
+    model.apply(LayoutPlanner.planLayout(model.getMap(), model.getIndex(), GenerationSizes.EMPTY));
+
+    assertThat(model.getMap().getShards())
+        .map(shard -> CreationPacing.isDeferred(model.getMap(), shard))
+        .containsExactly(false, false, false, true, true, true);
+  }
+
+  @Test
   void nodesOfOneHostShareItsMoveLimit() {
     model.addNodes(12, 1);
     model.createIndex("{}", 1);
