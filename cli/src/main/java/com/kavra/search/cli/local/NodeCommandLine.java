@@ -17,20 +17,17 @@ final class NodeCommandLine {
 
   private static final String SHARED_OPTIONS_FILE_NAME = "shared-node.options";
 
-  /**
-   * Keeps a node running when the terminal closes or is interrupted. {@code setsid} would too, but
-   * Linux gives each session a scheduling group, and compares thread priorities only within one. A
-   * node's background work would then compete on equal terms with the searches of its neighbours.
-   */
-  private static final List<String> IGNORE_TERMINAL_SIGNALS =
-      List.of("sh", "-c", "trap '' HUP INT TSTP; exec \"$@\"", "sh");
-
   private NodeCommandLine() {}
 
   /** Returns the command up to and including {@code kavra node}. */
   static List<String> create(
       LocalClusterSettings settings, int nodeIndex, int nodeCount, AotCache aotCache) {
-    List<String> command = new ArrayList<>(IGNORE_TERMINAL_SIGNALS);
+    List<String> command = new ArrayList<>();
+    if (System.getProperty("os.name").equals("Linux")) {
+      // A session of its own keeps the node running when the terminal closes. It is also a
+      // scheduling group, in which a low-priority thread cannot starve and hold up a safepoint.
+      command.add("setsid");
+    }
     List<Integer> cores = settings.selectCores(nodeIndex, nodeCount);
     if (!cores.isEmpty()) {
       command.addAll(List.of("taskset", "-c", Joiner.on(',').join(cores)));
