@@ -89,7 +89,8 @@ public record SortPlan(
           "field [%s] cannot be sorted or aggregated, because %s",
           field.name(),
           field.type() == FieldType.TEXT
-              ? "it is a text field; use a keyword field instead"
+              ? "it is a text field; use a keyword field instead, such as the [%s.keyword] that dynamic mapping adds"
+                  .formatted(field.name())
               : "its mapping sets [doc_values] to false");
     }
   }

@@ -16,7 +16,8 @@ public final class LineReader {
   public LineReader(byte[] body, String requestName) {
     if (body.length == 0 || body[body.length - 1] != '\n') {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "The %s request must be terminated by a newline [\\n]", requestName);
+          "The %s request must be terminated by a newline [\\n]; with curl, use --data-binary and not -d",
+          requestName);
     }
     this.body = body;
   }
