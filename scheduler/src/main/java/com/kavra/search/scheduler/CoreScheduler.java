@@ -39,6 +39,12 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private static final long MAX_DEMOTION_NANOS = Duration.ofMillis(25).toNanos();
 
   private static final Duration TARGET_QUEUE_DELAY = Duration.ofMillis(20);
+
+  /**
+   * A shorter queue is slow because the node lacks CPU, which rejecting a few clients cannot cure.
+   */
+  private static final int MIN_SHEDDING_QUEUE_LENGTH = 32;
+
   private static final int SIMPLE_CAPACITY = 8192;
   private static final int ADMITTED_CAPACITY = 512;
   private static final int DEMOTED_CAPACITY_PER_WORKER = 32;
@@ -112,7 +118,8 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public boolean shouldShedLoad() {
-    return loadShedder.shouldReject(estimateQueueDelayNanos(), System.nanoTime());
+    boolean isQueueLong = searchWorkers.getQueuedCount() >= MIN_SHEDDING_QUEUE_LENGTH;
+    return loadShedder.shouldReject(isQueueLong ? estimateQueueDelayNanos() : 0, System.nanoTime());
   }
 
   @Override
@@ -243,7 +250,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
 
   private void demoteTask(TaskEntry entry) {
     entry.demote(expensiveMetrics);
-    TaskEntry evicted = expensiveQueue.addDemoted(entry);
+    TaskEntry evicted = expensiveQueue.addDemoted(entry, System.nanoTime());
     wakeExpensiveWorker();
     if (evicted != null) {
       rejectTask(evicted, SearchClass.EXPENSIVE);

@@ -1,10 +1,7 @@
 package com.kavra.search.scheduler;
 
-import com.google.common.collect.MinMaxPriorityQueue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -19,26 +16,19 @@ import org.jspecify.annotations.Nullable;
  *       that need a few milliseconds more, and they must not wait behind scans of several seconds.
  * </ul>
  *
- * <p>The demoted search that has used most joins the first order when its age earns it the turn. It
- * is also the one rejected when there are too many, so a flood of searches that only look cheap
- * evicts its own kind. Thread-safe.
+ * <p>The demoted search that has used most joins the first order when its age earns it the turn.
+ * {@link DemotedTasks} decides which one is rejected when there are too many. Thread-safe.
  */
 final class ExpensiveQueue {
   static final long SLICE_NANOS = 500_000;
 
-  /** A demoted search that has used this much no longer goes ahead of admitted ones. */
-  static final long SHORT_TASK_CPU_NANOS = Duration.ofMillis(50).toNanos();
-
   private final int admittedCapacity;
-  private final int demotedCapacity;
 
   @GuardedBy("this")
-  private final PriorityQueue<TaskEntry> admitted =
-      new PriorityQueue<>((a, b) -> Long.signum(a.getSubmitNanos() - b.getSubmitNanos()));
+  private final PriorityQueue<TaskEntry> admitted = new PriorityQueue<>(TaskEntry.BY_AGE);
 
   @GuardedBy("this")
-  private final MinMaxPriorityQueue<TaskEntry> demoted =
-      MinMaxPriorityQueue.orderedBy(Comparator.comparingLong(TaskEntry::getCpuNanos)).create();
+  private final DemotedTasks demoted;
 
   @GuardedBy("this")
   private boolean demotedTurn;
@@ -50,7 +40,7 @@ final class ExpensiveQueue {
 
   ExpensiveQueue(int admittedCapacity, int demotedCapacity) {
     this.admittedCapacity = admittedCapacity;
-    this.demotedCapacity = demotedCapacity;
+    this.demoted = new DemotedTasks(demotedCapacity);
   }
 
   /** Adds a search that was classified as expensive. Returns false if there is no room. */
@@ -64,9 +54,9 @@ final class ExpensiveQueue {
   }
 
   /** Adds a demoted search. Returns the search that was evicted to make room, if any. */
-  synchronized @Nullable TaskEntry addDemoted(TaskEntry entry) {
-    demoted.add(entry);
-    TaskEntry evicted = demoted.size() > demotedCapacity ? demoted.removeLast() : null;
+  synchronized @Nullable TaskEntry addDemoted(TaskEntry entry, long nowNanos) {
+    demoted.addTask(entry);
+    TaskEntry evicted = demoted.evictTask(nowNanos);
     updateSize();
     return evicted;
   }
@@ -77,13 +67,10 @@ final class ExpensiveQueue {
       return null;
     }
     demotedTurn = !demotedTurn;
-    TaskEntry shortest = demoted.peekFirst();
-    Turn turn;
-    if (demotedTurn && shortest != null && shortest.getCpuNanos() < SHORT_TASK_CPU_NANOS) {
-      turn = new Turn(demoted.removeFirst(), false);
-    } else {
-      turn = new Turn(removeOldest(), true);
-    }
+    Turn turn =
+        demotedTurn && demoted.getSize() > 0
+            ? new Turn(demoted.removeShortest(), false)
+            : new Turn(removeOldest(), true);
     updateSize();
     return turn;
   }
@@ -92,7 +79,11 @@ final class ExpensiveQueue {
    * Takes back a task that needs another slice. It keeps its admission even if the queue filled.
    */
   synchronized void requeue(Turn turn) {
-    (turn.admitted() ? admitted : demoted).add(turn.entry());
+    if (turn.admitted()) {
+      admitted.add(turn.entry());
+    } else {
+      demoted.addTask(turn.entry());
+    }
     updateSize();
   }
 
@@ -100,7 +91,7 @@ final class ExpensiveQueue {
   synchronized List<TaskEntry> removeCancelled() {
     List<TaskEntry> cancelled = new ArrayList<>();
     admitted.removeIf(entry -> entry.endIfCancelled() && cancelled.add(entry));
-    demoted.removeIf(entry -> entry.endIfCancelled() && cancelled.add(entry));
+    demoted.removeTasksIf(entry -> entry.endIfCancelled() && cancelled.add(entry));
     updateSize();
     return cancelled;
   }
@@ -113,15 +104,14 @@ final class ExpensiveQueue {
   @GuardedBy("this")
   private TaskEntry removeOldest() {
     TaskEntry oldest = admitted.peek();
-    TaskEntry longest = demoted.peekLast();
-    boolean promote =
-        longest != null
-            && (oldest == null || longest.getSubmitNanos() - oldest.getSubmitNanos() < 0);
-    return promote ? demoted.removeLast() : admitted.remove();
+    TaskEntry promoted =
+        demoted.removeLongestIf(
+            longest -> oldest == null || TaskEntry.BY_AGE.compare(longest, oldest) < 0);
+    return promoted == null ? admitted.remove() : promoted;
   }
 
   @GuardedBy("this")
   private void updateSize() {
-    size = admitted.size() + demoted.size();
+    size = admitted.size() + demoted.getSize();
   }
 }

@@ -15,16 +15,24 @@ public interface SearchTask {
    */
   boolean runSlice(TimeSlice slice);
 
-  /** Delivers the result. Called at normal priority once {@link #runSlice} has returned true. */
+  /** Delivers the result. Called on a search worker once {@link #runSlice} has returned true. */
   void complete();
 
   /**
-   * Ends the task without a result. Called at normal priority.
+   * Ends the task without a result. Called on a search worker or the submitting thread.
    *
    * @param cause a busy error if the scheduler had no room, a {@code CancellationException} if
    *     {@link #isCancelled} returned true, or whatever {@link #runSlice} threw
    */
   void abort(Throwable cause);
+
+  /**
+   * Returns a hash that is equal for searches that differ only in their values. Called at most
+   * once, when the task is demoted.
+   */
+  default int computeShape() {
+    return 0;
+  }
 
   /** Returns whether nobody waits for the result. May be called from any thread at any time. */
   boolean isCancelled();

@@ -2,6 +2,7 @@ package com.kavra.search.scheduler;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Comparator;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * queues order the hand-offs.
  */
 final class TaskEntry implements TimeSlice {
+  /** Oldest first. */
+  static final Comparator<TaskEntry> BY_AGE =
+      (first, second) -> Long.signum(first.submitNanos - second.submitNanos);
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /**
@@ -25,6 +30,7 @@ final class TaskEntry implements TimeSlice {
   private ClassMetrics metrics;
   private long sliceEndNanos;
   private long cpuNanos;
+  private int shape;
   private boolean started;
   private boolean ended;
   private @Nullable Throwable failure;
@@ -100,6 +106,7 @@ final class TaskEntry implements TimeSlice {
   void demote(ClassMetrics lowerClassMetrics) {
     metrics.demotedTasks().increment();
     metrics = lowerClassMetrics;
+    shape = task.computeShape();
   }
 
   /** Tells the task how it ended. */
@@ -124,6 +131,11 @@ final class TaskEntry implements TimeSlice {
 
   int getAffinityKey() {
     return affinityKey;
+  }
+
+  /** Returns the {@linkplain SearchTask#computeShape shape} of a demoted task. */
+  int getShape() {
+    return shape;
   }
 
   long getSubmitNanos() {

@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class ExpensiveQueueTest {
   private static final long MILLISECOND = 1_000_000;
+  private static final int FLOOD_SHAPE = 1;
+  private static final int ORDINARY_SHAPE = 2;
 
   private final ExpensiveQueue queue = new ExpensiveQueue(2, 2);
   private long nextSubmitNanos;
@@ -34,8 +36,8 @@ class ExpensiveQueueTest {
     TaskEntry scan = createEntry(0);
     TaskEntry shortSearch = createEntry(3);
     queue.offerAdmitted(scan);
-    queue.addDemoted(createEntry(40));
-    queue.addDemoted(shortSearch);
+    queue.addDemoted(createEntry(40), 0);
+    queue.addDemoted(shortSearch, 0);
 
     List<TaskEntry> slices = runSlices(20);
 
@@ -44,21 +46,44 @@ class ExpensiveQueueTest {
   }
 
   @Test
-  void givesALongDemotedSearchItsTurnByAge() {
+  void promotesADemotedSearchThatIsOlderThanTheAdmittedOnes() {
     TaskEntry longSearch = createEntry(500);
-    queue.addDemoted(longSearch);
+    queue.addDemoted(longSearch, 0);
     queue.offerAdmitted(createEntry(0));
 
     assertThat(runSlices(10)).containsOnly(longSearch);
   }
 
   @Test
-  void evictsTheDemotedSearchThatHasUsedMost() {
-    TaskEntry longest = createEntry(30);
-    assertThat(queue.addDemoted(createEntry(10))).isNull();
-    assertThat(queue.addDemoted(longest)).isNull();
+  void evictsTheOldestSearchOfTheMostNumerousShape() {
+    TaskEntry oldestOfFlood = createDemotedEntry(FLOOD_SHAPE, 10);
+    TaskEntry ordinary = createDemotedEntry(ORDINARY_SHAPE, 90);
+    assertThat(queue.addDemoted(ordinary, 0)).isNull();
+    assertThat(queue.addDemoted(oldestOfFlood, 0)).isNull();
 
-    assertThat(queue.addDemoted(createEntry(3))).isSameAs(longest);
+    assertThat(queue.addDemoted(createDemotedEntry(FLOOD_SHAPE, 20), 0)).isSameAs(oldestOfFlood);
+    assertThat(queue.getSize()).isEqualTo(2);
+  }
+
+  @Test
+  void evictsAnOverdueSearchOnlyIfOthersHaveItsShape() {
+    long lateNanos = 2 * DemotedTasks.MAX_WAIT_NANOS;
+    TaskEntry first = createDemotedEntry(FLOOD_SHAPE, 10);
+    assertThat(queue.addDemoted(first, lateNanos)).isNull();
+
+    assertThat(queue.addDemoted(createDemotedEntry(FLOOD_SHAPE, 10), lateNanos)).isSameAs(first);
+  }
+
+  @Test
+  void servesALoneSearchBeforeAFloodThatHasUsedLess() {
+    DemotedTasks tasks = new DemotedTasks(100);
+    for (int count = 0; count < 50; count++) {
+      tasks.addTask(createDemotedEntry(FLOOD_SHAPE, 10));
+    }
+    TaskEntry ordinary = createDemotedEntry(ORDINARY_SHAPE, 200);
+    tasks.addTask(ordinary);
+
+    assertThat(tasks.removeShortest()).isSameAs(ordinary);
   }
 
   @Test
@@ -74,9 +99,20 @@ class ExpensiveQueueTest {
   }
 
   private TaskEntry createEntry(long usedCpuMillis) {
-    TaskEntry entry =
-        new TaskEntry(FakeTask.createInstant(), 0, new ClassMetrics(), nextSubmitNanos++);
+    return createEntry(FakeTask.createInstant(), usedCpuMillis);
+  }
+
+  private TaskEntry createEntry(FakeTask task, long usedCpuMillis) {
+    TaskEntry entry = new TaskEntry(task, 0, new ClassMetrics(), nextSubmitNanos++);
     entry.addCpuTime(usedCpuMillis * MILLISECOND);
+    return entry;
+  }
+
+  private TaskEntry createDemotedEntry(int shape, long usedCpuMillis) {
+    FakeTask task = FakeTask.createInstant();
+    task.shape = shape;
+    TaskEntry entry = createEntry(task, usedCpuMillis);
+    entry.demote(new ClassMetrics());
     return entry;
   }
 

@@ -9,6 +9,7 @@ final class FakeTask implements SearchTask {
   final CompletableFuture<Thread> outcome = new CompletableFuture<>();
   volatile KernelPriority completionPriority;
   volatile boolean cancelled;
+  int shape;
   private final Predicate<TimeSlice> sliceBody;
 
   FakeTask(Predicate<TimeSlice> sliceBody) {
@@ -45,6 +46,11 @@ final class FakeTask implements SearchTask {
   @Override
   public void abort(Throwable cause) {
     outcome.completeExceptionally(cause);
+  }
+
+  @Override
+  public int computeShape() {
+    return shape;
   }
 
   @Override

@@ -53,6 +53,7 @@ final class NodeSearch {
 
   /** Runs the query phase, and also the fetch phase if this node's result is the final one. */
   CompletableFuture<QueryReply> runQuery() {
+    read.setShapeFunction(() -> SearchShape.computeShape(request.json()));
     List<ShardView> views = read.getViews();
     if (finalResult && views.size() == 1) {
       return read.submitTask(views.getFirst(), request.searchClass(), QueryAndFetchTask::new);

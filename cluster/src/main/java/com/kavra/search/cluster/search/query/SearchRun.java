@@ -38,8 +38,11 @@ import org.jspecify.annotations.Nullable;
  * race, and the first to finish answers. Thread-safe: futures order the phases.
  */
 final class SearchRun {
+  /** A search that is estimated to visit at most this many documents is never expensive. */
+  private static final long MAX_CHEAP_COST = 1_000_000;
+
   /** A search that is estimated to visit more documents than this on each shard is expensive. */
-  private static final long EXPENSIVE_COST_PER_SHARD = 1_000_000;
+  private static final long EXPENSIVE_COST_PER_SHARD = 10_000_000;
 
   private static final Duration SHORT_LEASE = Duration.ofSeconds(2);
   private static final int MAX_HEDGED_RUN_COUNT = 4;
@@ -119,9 +122,11 @@ final class SearchRun {
       SearchedIndex index = indices.get(i);
       long documentCount = statistics.estimateDocumentCount(index.getIndexId());
       long cost = index.compiled().estimateCost(inputs.get(i).values(), documentCount);
-      // A scan of the whole index takes the same CPU from the cluster however small its shards are.
-      int divisor = cost > documentCount ? 1 : index.plan().routes().size();
-      if (cost / divisor > EXPENSIVE_COST_PER_SHARD) {
+      // A scan of most of the index takes the same CPU from the cluster however small its shards
+      // are.
+      long limit =
+          Math.min(documentCount / 2, EXPENSIVE_COST_PER_SHARD * index.plan().routes().size());
+      if (cost > Math.max(MAX_CHEAP_COST, limit)) {
         return true;
       }
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class ActiveRead {
   private final List<ShardView> views = new ArrayList<>(1);
 
   private volatile boolean coverComplete;
+  private volatile IntSupplier shapeFunction = () -> 0;
   private volatile long expiryNanos;
   private volatile @Nullable Pin pin;
 
@@ -72,6 +74,11 @@ public final class ActiveRead {
    */
   public void pinSnapshots(Duration lease, Object context) {
     pin = new Pin(lease, context);
+  }
+
+  /** Sets the {@linkplain SearchTask#computeShape shape} of the read's tasks. */
+  public void setShapeFunction(IntSupplier newShapeFunction) {
+    shapeFunction = newShapeFunction;
   }
 
   /** Runs the task that {@code taskFactory} creates, on the worker that {@code view} prefers. */
@@ -165,6 +172,11 @@ public final class ActiveRead {
       // Tasks that were cancelled by a sibling's failure report that failure.
       firstFailure.compareAndSet(null, closed.get() ? createClosedException() : cause);
       result.completeExceptionally(firstFailure.get());
+    }
+
+    @Override
+    public int computeShape() {
+      return shapeFunction.getAsInt();
     }
 
     @Override

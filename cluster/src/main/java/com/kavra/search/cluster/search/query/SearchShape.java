@@ -1,0 +1,26 @@
+package com.kavra.search.cluster.search.query;
+
+import com.kavra.search.model.codec.Json;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+
+/** Groups searches that one template of an application produces, for fair queueing. */
+final class SearchShape {
+  private SearchShape() {}
+
+  /**
+   * Hashes the keys of a valid search body, which name its query types and fields, and no value.
+   */
+  static int computeShape(byte[] json) {
+    int hash = 0;
+    try (JsonParser parser = Json.REQUEST_FACTORY.createParser(ObjectReadContext.empty(), json)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token == JsonToken.PROPERTY_NAME) {
+          hash = 31 * hash + parser.currentName().hashCode();
+        }
+      }
+    }
+    return hash;
+  }
+}

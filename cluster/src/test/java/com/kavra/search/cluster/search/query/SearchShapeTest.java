@@ -1,0 +1,26 @@
+package com.kavra.search.cluster.search.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SearchShapeTest {
+  @Test
+  void ignoresValuesButNotQueryTypesOrFields() {
+    int shape = computeShape("{'query':{'match':{'title':'red'}}}");
+
+    assertThat(computeShape("{'query': {'match': {'title': 'blue shoe'}}}")).isEqualTo(shape);
+    assertThat(computeShape("{'query':{'match_phrase':{'title':'red'}}}")).isNotEqualTo(shape);
+    assertThat(computeShape("{'query':{'match':{'description':'red'}}}")).isNotEqualTo(shape);
+  }
+
+  @Test
+  void acceptsAnEmptyBody() {
+    assertThat(computeShape("")).isEqualTo(computeShape("{}"));
+  }
+
+  private static int computeShape(String json) {
+    return SearchShape.computeShape(json.replace('\'', '"').getBytes(UTF_8));
+  }
+}
