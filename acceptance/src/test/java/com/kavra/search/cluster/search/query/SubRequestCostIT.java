@@ -120,6 +120,7 @@ final class SubRequestCostIT {
             target.schemaEpoch(),
             0,
             5000,
+            /* toleratesQueueing= */ false,
             target.shards(),
             releasedIds,
             QUERY);

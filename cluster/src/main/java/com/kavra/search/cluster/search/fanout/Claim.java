@@ -27,6 +27,7 @@ final class Claim {
   private final List<PeerState> failedPeers = new ArrayList<>(0);
   private List<NodeId> replicas;
   private boolean settled;
+  private boolean toleratesQueueing;
   private boolean isStragglerHedged;
 
   /**
@@ -69,6 +70,15 @@ final class Claim {
 
   boolean isSettled() {
     return settled;
+  }
+
+  /** Returns whether the claim's requests ask an overloaded node to queue them. */
+  boolean toleratesQueueing() {
+    return toleratesQueueing;
+  }
+
+  void tolerateQueueing() {
+    toleratesQueueing = true;
   }
 
   void markSettled() {

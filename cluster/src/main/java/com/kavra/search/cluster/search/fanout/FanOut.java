@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.fanout;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.cluster.search.protocol.ShardCover;
@@ -34,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class FanOut<Q, R> {
   /** Bounds the work of following redirects that are out of date on both sides. */
   private static final int MAX_REDIRECT_COUNT = 64;
-
-  static final int MIN_SHARDS_FOR_OVERLOAD_RETRY = 8;
 
   /**
    * Nodes on one host share its cores. An expensive read that ran on dozens of them at once would
@@ -71,7 +70,11 @@ final class FanOut<Q, R> {
   @GuardedBy("this")
   private String lastFailure = "no replica responds";
 
-  private record Outgoing(SubRequest request, List<ShardTarget> targets, boolean coversPlan) {}
+  private record Outgoing(
+      SubRequest request,
+      List<ShardTarget> targets,
+      boolean coversPlan,
+      boolean toleratesQueueing) {}
 
   FanOut(ReadDispatcher dispatcher, ReadScope scope, ReadPlan plan, ReadOperation<Q, R> operation) {
     this.dispatcher = dispatcher;
@@ -131,7 +134,7 @@ final class FanOut<Q, R> {
           claim.getRedirectCount() > MAX_REDIRECT_COUNT
               ? null
               : dispatcher.getSelector().selectPeer(claim, claimsByPeer, map, nowNanos);
-      if (peer != null && !peer.isOverloaded(nowNanos)) {
+      if (peer != null && (!peer.isOverloaded(nowNanos) || tryTolerateQueueing(claim))) {
         if (claimsByPeer.containsKey(peer) || hasHostCapacity(peer, claimsByPeer.keySet(), map)) {
           claimsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(claim);
         }
@@ -172,16 +175,23 @@ final class FanOut<Q, R> {
     claimsByRequest.put(request, assignedClaims);
     List<ShardTarget> targets = new ArrayList<>(assignedClaims.size());
     boolean hedge = false;
+    boolean toleratesQueueing = false;
     for (Claim claim : assignedClaims) {
       hedge |= !claim.getOutstandingRequests().isEmpty();
       claim.getOutstandingRequests().add(request);
       targets.add(claim.getTarget());
+      toleratesQueueing |= claim.toleratesQueueing();
     }
     dispatcher.getMetrics().subRequests().increment();
+    dispatcher.getRetryBudget().recordSubRequest();
     if (hedge) {
       dispatcher.getMetrics().hedgedSubRequests().increment();
     }
-    return new Outgoing(request, targets, planUnchanged && targets.size() == plan.routes().size());
+    return new Outgoing(
+        request,
+        targets,
+        planUnchanged && targets.size() == plan.routes().size(),
+        toleratesQueueing);
   }
 
   private void send(Outgoing outgoing) {
@@ -193,6 +203,7 @@ final class FanOut<Q, R> {
             plan.index().schema().epoch(),
             plan.newestGeneration(),
             Math.max(0, TimeUnit.NANOSECONDS.toMillis(scope.getRemainingNanos())),
+            outgoing.toleratesQueueing(),
             outgoing.targets(),
             request.getPeer().takePendingReleases(),
             operation.bodyFactory().createBody(outgoing.coversPlan()));
@@ -257,15 +268,25 @@ final class FanOut<Q, R> {
     return abandoned;
   }
 
-  /**
-   * A rejected hedge leaves the original request. Otherwise a retry would add to the overload, so
-   * only a wide read makes one: failing would waste the work of all its other shards, and among
-   * many nodes one is often overloaded alone.
-   */
+  /** A rejected hedge leaves the original request. Otherwise a claim gets at most one retry. */
   private boolean survivesRejection(Claim claim) {
     return !claim.getOutstandingRequests().isEmpty()
-        || (plan.routes().size() >= MIN_SHARDS_FOR_OVERLOAD_RETRY
-            && claim.isFirstOfSeveralAttempts());
+        || (claim.isFirstOfSeveralAttempts() && tryTolerateQueueing(claim));
+  }
+
+  /**
+   * Returns whether {@code claim} may add to a node's overload. Only a wide read does that, because
+   * failing would waste the work of all its other shards. When many nodes are overloaded the budget
+   * runs out, and wide reads are rejected as early as narrow ones.
+   */
+  private boolean tryTolerateQueueing(Claim claim) {
+    if (!claim.toleratesQueueing()
+        && claim.getOutstandingRequests().isEmpty()
+        && plan.routes().size() >= ReadMessages.MIN_WIDE_READ_SHARD_COUNT
+        && dispatcher.getRetryBudget().tryAcquire(1)) {
+      claim.tolerateQueueing();
+    }
+    return claim.toleratesQueueing();
   }
 
   /** Leaves the claims to another replica, or throws if every replica would fail alike. */

@@ -32,6 +32,7 @@ public final class ReadDispatcher {
   private final ReplicaSelector selector;
   private final Watchdog watchdog;
   private final FanOutMetrics metrics = new FanOutMetrics();
+  private final RepeatBudget retryBudget = new RepeatBudget();
   private final AtomicLong nextRequestId;
   private final AtomicInteger activeReadCount = new AtomicInteger();
   private final Map<IndexId, CachedPlan> plans = new ConcurrentHashMap<>();
@@ -128,6 +129,11 @@ public final class ReadDispatcher {
 
   Watchdog getWatchdog() {
     return watchdog;
+  }
+
+  /** Returns the budget for sub-requests that overloaded nodes are asked to queue. */
+  RepeatBudget getRetryBudget() {
+    return retryBudget;
   }
 
   ReplicaSelector getSelector() {

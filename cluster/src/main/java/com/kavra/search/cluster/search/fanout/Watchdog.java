@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *
  * <p>In a wide read the other sub-requests show what the search costs. One that takes more than
  * twice as long as nearly all of them is a straggler, and is hedged without a probe, within a
- * {@link HedgeBudget}. See journal/hedging.md.
+ * {@link RepeatBudget}. See journal/hedging.md.
  *
  * <p>A tick is the median time of a remote sub-request, within bounds. With a fixed tick, a cluster
  * that is slow everywhere probes and hedges every request, and collapses:
@@ -69,7 +69,7 @@ final class Watchdog {
   private final Queue<ReadScope> newScopes = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean tickScheduled = new AtomicBoolean();
   private final List<ReadScope> scopes = new ArrayList<>();
-  private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final RepeatBudget hedgeBudget = new RepeatBudget();
   private volatile long tickNanos = MIN_TICK_NANOS;
 
   /** What the watchdog remembers about one sub-request. */

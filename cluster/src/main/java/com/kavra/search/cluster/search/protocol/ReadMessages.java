@@ -18,6 +18,12 @@ public final class ReadMessages {
   /** No read lives longer. Tombstones must outlive this by a wide margin (I9). */
   public static final Duration MAX_TIMEOUT = Duration.ofMinutes(2);
 
+  /** A wide read is rejected only by a node whose queue of simple searches is longer than this. */
+  public static final Duration MAX_TOLERATED_QUEUE_DELAY = Duration.ofMillis(250);
+
+  /** A read of this many shards is wide: among its nodes, one is often overloaded alone. */
+  public static final int MIN_WIDE_READ_SHARD_COUNT = 8;
+
   /** Encodes an array of non-negative counts. */
   public static final Codec<long[]> COUNTS_CODEC =
       Codec.of(

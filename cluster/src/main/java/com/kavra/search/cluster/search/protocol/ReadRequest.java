@@ -12,6 +12,8 @@ import java.util.List;
  * @param requestId unique among the sender's requests; names the read in probes and releases
  * @param newestGeneration the coordinator reads every generation up to this one without being told
  * @param timeoutMillis the read is cancelled if it has not ended by then
+ * @param toleratesQueueing whether an overloaded node should queue the read for longer than usual,
+ *     because rejecting it would waste the work of many other nodes
  * @param releasedIds earlier reads of the sender that are no longer needed
  */
 public record ReadRequest<Q>(
@@ -20,6 +22,7 @@ public record ReadRequest<Q>(
     long schemaEpoch,
     int newestGeneration,
     long timeoutMillis,
+    boolean toleratesQueueing,
     List<ShardTarget> targets,
     List<Long> releasedIds,
     Q body) {
@@ -33,6 +36,7 @@ public record ReadRequest<Q>(
               .writeVarLong(request.schemaEpoch)
               .writeVarInt(request.newestGeneration)
               .writeVarLong(request.timeoutMillis)
+              .writeBoolean(request.toleratesQueueing)
               .writeList(request.targets, ShardTarget.CODEC::write)
               .writeList(request.releasedIds, BinaryWriter::writeLong);
           bodyCodec.write(writer, request.body);
@@ -44,6 +48,7 @@ public record ReadRequest<Q>(
                 reader.readVarLong(),
                 reader.readVarInt(),
                 reader.readVarLong(),
+                reader.readBoolean(),
                 reader.readList(ShardTarget.CODEC::read),
                 reader.readList(BinaryReader::readLong),
                 bodyCodec.read(reader)));

@@ -24,6 +24,7 @@ public final class QueryService {
 
   private final SearchEnvironment environment;
   private final ReadDispatcher dispatcher;
+  private final ReadServer server;
   private final StatisticsService statistics;
   private final ExpensiveAdmission admission;
   private final SearchReplay replay;
@@ -37,6 +38,7 @@ public final class QueryService {
       StatisticsService statistics) {
     this.environment = environment;
     this.dispatcher = dispatcher;
+    this.server = server;
     this.statistics = statistics;
     replay = new SearchReplay(environment, dispatcher);
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
@@ -53,9 +55,14 @@ public final class QueryService {
                     search -> search.serveFetch(fetch)));
   }
 
-  /** Throws a 429 if this node has more simple searches than it can serve. */
+  /**
+   * Throws a 429 if this node has more simple searches than it can serve. In a large cluster other
+   * nodes do nearly all of a search, so a short local queue is no reason to reject it.
+   */
   public void checkAdmission() {
-    if (environment.scheduler().shouldShedLoad()) {
+    int nodeCount = environment.mapSource().getMap().getNodes().size();
+    if (server.shouldReject(
+        nodeCount >= TYPICAL_COPY_COUNT * ReadMessages.MIN_WIDE_READ_SHARD_COUNT)) {
       simpleMetrics.rejectedSearches().increment();
       throw new KavraException(ErrorType.BUSY, "the node has more searches than it can serve");
     }

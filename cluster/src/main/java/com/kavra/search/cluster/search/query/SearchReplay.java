@@ -34,11 +34,14 @@ public final class SearchReplay {
   private static final int MAX_JSON_BYTES = 1024;
   private static final Duration TIME_LIMIT = Duration.ofSeconds(10);
 
-  /** The first searches of a smaller partition are cheap enough with empty caches. */
+  /** A partition of this size gets every recorded search, to fill its caches. */
   private static final long LARGE_PARTITION_BYTES = 64 << 20;
 
-  /** For a shard that owns no partition yet, whose nodes may never have run a search. */
-  private static final int NEW_SHARD_SEARCH_COUNT = 256;
+  /** A smaller partition has too few postings to exercise the search code. */
+  private static final long SMALL_PARTITION_BYTES = 1 << 20;
+
+  /** For the first partition of a shard, whose nodes may never have run a search. */
+  private static final int FIRST_PARTITION_SEARCH_COUNT = 256;
 
   private static final int MAX_FETCHED_HIT_COUNT = 4;
 
@@ -68,14 +71,16 @@ public final class SearchReplay {
     if (shard == null) {
       return completedFuture(null);
     }
-    boolean isNewShard =
-        !map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(target);
-    int smallPartitionSearchCount = isNewShard ? NEW_SHARD_SEARCH_COUNT : 0;
+    int ownedCount =
+        map.getRouting(shard.indexId())
+            .getPartitionsByShard()
+            .getOrDefault(target, List.of())
+            .size();
     List<RecordedSearch> selected =
         IntStream.range(0, CAPACITY)
             .mapToObj(searches::get)
             .filter(search -> search != null && search.indexId().equals(shard.indexId()))
-            .limit(partitionBytes >= LARGE_PARTITION_BYTES ? CAPACITY : smallPartitionSearchCount)
+            .limit(computeSearchCount(partitionBytes, ownedCount))
             .toList();
     Replay replay =
         new Replay(node, ShardTarget.createForWarmUp(target, partition), selected.iterator());
@@ -92,6 +97,16 @@ public final class SearchReplay {
               read.getViews().getFirst().snapshot().schema().epoch(),
               request.toLowPriorityReplay(TIME_LIMIT)));
     }
+  }
+
+  /** {@code ownedCount} is the number of partitions that the target serves already. */
+  private static int computeSearchCount(long partitionBytes, int ownedCount) {
+    if (partitionBytes >= LARGE_PARTITION_BYTES) {
+      return CAPACITY;
+    }
+    return ownedCount == 0 || partitionBytes >= SMALL_PARTITION_BYTES
+        ? FIRST_PARTITION_SEARCH_COUNT / (1 + ownedCount)
+        : 0;
   }
 
   /** The replay to one replica. Futures order its steps. */
@@ -124,6 +139,7 @@ public final class SearchReplay {
               search.schemaEpoch(),
               /* newestGeneration= */ Integer.MAX_VALUE,
               timeout.toMillis(),
+              /* toleratesQueueing= */ false,
               List.of(target),
               /* releasedIds= */ List.of(),
               search.request());

@@ -91,6 +91,14 @@ public final class ReadServer {
         .whenComplete((_, _) -> closeRead(key));
   }
 
+  /** Returns whether this node has too many simple searches to accept another. */
+  public boolean shouldReject(boolean toleratesQueueing) {
+    return scheduler.shouldShedLoad()
+        && (!toleratesQueueing
+            || scheduler.estimateQueueDelayNanos()
+                > ReadMessages.MAX_TOLERATED_QUEUE_DELAY.toNanos());
+  }
+
   /** Returns the number of reads that are in progress or have pinned snapshots. */
   public int getOpenReadCount() {
     return reads.size();
@@ -100,7 +108,7 @@ public final class ReadServer {
       NodeId sender, ReadRequest<Q> request, ReadHandler<Q, R> handler) {
     releaseReads(sender, request.releasedIds());
     if (reads.size() >= MAX_READ_COUNT
-        || (handler.isSheddable(request.body()) && scheduler.shouldShedLoad())) {
+        || (handler.isSheddable(request.body()) && shouldReject(request.toleratesQueueing()))) {
       return CompletableFuture.completedFuture(createEmptyResponse(Status.OVERLOADED, List.of()));
     }
     long expiryNanos =

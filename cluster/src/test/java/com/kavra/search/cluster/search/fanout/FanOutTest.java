@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.fanout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.search.fanout.ReadNode.Finding;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -193,9 +194,9 @@ class FanOutTest {
   }
 
   @Test
-  void wideReadAsksOneMoreReplicaAfterARejection() {
+  void wideReadSurvivesOverloadUntilQueuesAreLongOrTheBudgetIsSpent() {
     cluster.startRollover().forEach(Runnable::run);
-    for (int i = 0; i < FanOut.MIN_SHARDS_FOR_OVERLOAD_RETRY; i++) {
+    for (int i = 0; i < ReadMessages.MIN_WIDE_READ_SHARD_COUNT; i++) {
       PartitionId partition =
           new PartitionId(i / ReadCluster.SLOT_COUNT, i % ReadCluster.SLOT_COUNT);
       cluster.startMove(partition, cluster.addShard(3)).forEach(Runnable::run);
@@ -212,7 +213,20 @@ class FanOutTest {
     }
 
     cluster.nodes.subList(3, 6).forEach(node -> node.overloaded = true);
+    readAndCheck(coordinator);
+
+    cluster.nodes.forEach(node -> node.overloadDelay = Duration.ofSeconds(1));
     assertThat(waitForFailure(coordinator.read(1, TIMEOUT))).isEqualTo(ErrorType.BUSY);
+
+    cluster.nodes.forEach(node -> node.overloadDelay = Duration.ofMillis(40));
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      reads.add(coordinator.read(1, TIMEOUT));
+      cluster.simulator.runFor(Duration.ofMillis(10));
+    }
+    assertThat(reads)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSizeGreaterThan(100);
   }
 
   @Test

@@ -55,6 +55,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   Duration barrierDelay = Duration.ofMillis(1);
   Duration sliceDelay = Duration.ofMillis(1);
   boolean overloaded;
+  Duration overloadDelay = Duration.ofMillis(40);
   boolean coordinatesExpensiveReads;
   int sliceCount;
 
@@ -145,7 +146,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
 
   @Override
   public long estimateQueueDelayNanos() {
-    return overloaded ? Duration.ofMillis(40).toNanos() : 0;
+    return overloaded ? overloadDelay.toNanos() : 0;
   }
 
   @Override

@@ -3,11 +3,11 @@ package com.kavra.search.cluster.search.fanout;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Limits the sub-requests that a coordinator repeats for stragglers to a share of those that it
- * sends. When the whole cluster is slow, many requests look like stragglers, and repeating them all
- * would make it slower still. A token bucket. Thread-safe.
+ * Limits the sub-requests that a coordinator repeats for one reason to a share of those that it
+ * sends. When the whole cluster is slow or overloaded, repeating them all would make it worse. A
+ * token bucket. Thread-safe.
  */
-final class HedgeBudget {
+final class RepeatBudget {
   /** A sub-request earns one token and a repeated one costs this many, so 5% may be repeated. */
   private static final int TOKENS_PER_REPEAT = 20;
 
