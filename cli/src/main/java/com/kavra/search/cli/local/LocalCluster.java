@@ -39,8 +39,10 @@ public final class LocalCluster {
   /** Fewer nodes save less time at their start than the training run takes. */
   private static final int MIN_NODES_FOR_AOT_CACHE = 10;
 
-  /** Leaves most cores to the running nodes, since a start or a move can saturate one. */
-  private static final int CORES_PER_BACKGROUND_JOB = 4;
+  // A starting node uses about one core, and so does a move. The rest must stay for searches, which
+  // need more of it during moves, because they then visit more shards.
+  private static final int CORES_PER_STARTING_NODE = 4;
+  private static final int CORES_PER_MOVE = 8;
 
   private final Path directory;
   private final LocalClusterSettings settings;
@@ -183,7 +185,7 @@ public final class LocalCluster {
         IntStream.range(firstIndex, firstIndex + nodeCount).mapToObj(this::getNode).toList();
     newNodes.forEach(FreePorts::checkNodePorts);
     Map<String, String> properties = new HashMap<>(settings.nodeProperties());
-    properties.putIfAbsent("cluster.max_moves_per_host", Integer.toString(getBackgroundJobLimit()));
+    properties.putIfAbsent("cluster.max_moves_per_host", Integer.toString(computeJobLimit(CORES_PER_MOVE)));
     for (LocalNode node : newNodes) {
       node.writeConfig(properties);
     }
@@ -195,8 +197,8 @@ public final class LocalCluster {
     return newNodes;
   }
 
-  private int getBackgroundJobLimit() {
-    return Math.max(2, settings.getCoreCount() / CORES_PER_BACKGROUND_JOB);
+  private int computeJobLimit(int coresPerJob) {
+    return Math.max(2, settings.getCoreCount() / coresPerJob);
   }
 
   private void launchAndWait(List<LocalNode> nodes, List<String> extraArguments)
@@ -205,7 +207,7 @@ public final class LocalCluster {
     // restart launches every node at once, because none is ready before a majority is up.
     boolean isServing = getNodes().stream().anyMatch(LocalNode::isRunning);
     boolean areAllNew = nodes.stream().noneMatch(node -> Files.exists(node.getLogFile()));
-    int batchSize = isServing && areAllNew ? getBackgroundJobLimit() : MAX_NODE_COUNT;
+    int batchSize = isServing && areAllNew ? computeJobLimit(CORES_PER_STARTING_NODE) : MAX_NODE_COUNT;
     for (List<LocalNode> batch : Lists.partition(nodes, batchSize)) {
       List<ProcessHandle> processes = new ArrayList<>();
       for (LocalNode node : batch) {
