@@ -185,7 +185,8 @@ public final class LocalCluster {
         IntStream.range(firstIndex, firstIndex + nodeCount).mapToObj(this::getNode).toList();
     newNodes.forEach(FreePorts::checkNodePorts);
     Map<String, String> properties = new HashMap<>(settings.nodeProperties());
-    properties.putIfAbsent("cluster.max_moves_per_host", Integer.toString(computeJobLimit(CORES_PER_MOVE)));
+    properties.putIfAbsent(
+        "cluster.max_moves_per_host", Integer.toString(computeJobLimit(CORES_PER_MOVE)));
     for (LocalNode node : newNodes) {
       node.writeConfig(properties);
     }
@@ -207,7 +208,8 @@ public final class LocalCluster {
     // restart launches every node at once, because none is ready before a majority is up.
     boolean isServing = getNodes().stream().anyMatch(LocalNode::isRunning);
     boolean areAllNew = nodes.stream().noneMatch(node -> Files.exists(node.getLogFile()));
-    int batchSize = isServing && areAllNew ? computeJobLimit(CORES_PER_STARTING_NODE) : MAX_NODE_COUNT;
+    int batchSize =
+        isServing && areAllNew ? computeJobLimit(CORES_PER_STARTING_NODE) : MAX_NODE_COUNT;
     for (List<LocalNode> batch : Lists.partition(nodes, batchSize)) {
       List<ProcessHandle> processes = new ArrayList<>();
       for (LocalNode node : batch) {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
+import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Duration;
+import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +38,41 @@ final class HealthScenarioTest {
     assertThat(leader.getMap().getNodes()).allMatch(node -> node.reachable());
     assertThat(status.activeReplicas()).hasSize(2).doesNotContain(follower.getId());
     assertThat(status.health()).isEqualTo(Health.YELLOW);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void healthTurnsGreenOnlyAfterEveryReplicaHasReplayedItsLog(long seed) {
+    // No checkpoint by log size, so that a restart replays everything.
+    Scenario scenario =
+        new Scenario(seed, SimulationSettings.DEFAULT.withReplication(ReplicationSettings.DEFAULT));
+    scenario.movePartition(scenario.target);
+    long appliedIndex =
+        scenario
+            .getLeader(scenario.source)
+            .findReplica(scenario.source)
+            .getGroup()
+            .getAppliedIndex();
+
+    scenario.cluster.getNodes().forEach(SimulatedNode::crash);
+    scenario.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    Health health = Health.RED;
+    while (health != Health.GREEN) {
+      scenario.simulator.runFor(Duration.ofMillis(1));
+      health =
+          scenario.simulator.waitFor(
+              scenario
+                  .getAdmin()
+                  .fetchStatus()
+                  .handle((status, failure) -> failure == null ? status.health() : Health.RED));
+    }
+
+    assertThat(
+            scenario.cluster.getNodes().stream()
+                .map(node -> node.findReplica(scenario.source))
+                .filter(Objects::nonNull))
+        .hasSize(3)
+        .allMatch(replica -> replica.getGroup().getAppliedIndex() >= appliedIndex);
   }
 
   private static ClusterStatus.ShardStatus fetchSourceStatus(Scenario scenario) {

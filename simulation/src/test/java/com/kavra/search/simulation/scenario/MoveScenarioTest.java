@@ -262,10 +262,6 @@ final class MoveScenarioTest {
   private void restartAllNodes() {
     scenario.cluster.getNodes().forEach(SimulatedNode::crash);
     scenario.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
-    // The controller can report green before a replica has replayed its log.
-    for (ShardId shard : List.of(source, target)) {
-      scenario.getLeader(shard);
-    }
     scenario.cluster.waitUntilSettled();
   }
 }
