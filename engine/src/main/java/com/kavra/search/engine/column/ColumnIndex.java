@@ -31,6 +31,10 @@ abstract sealed class ColumnIndex permits RangeIndex, ValueIndex {
     this.maxWearCount = maxWearCount;
   }
 
+  final boolean isBuilt() {
+    return usableVersion != Long.MAX_VALUE;
+  }
+
   /** Returns whether the index is built, and covers a snapshot of {@code version}. */
   final boolean isUsable(long version) {
     return version >= usableVersion;
@@ -47,7 +51,7 @@ abstract sealed class ColumnIndex permits RangeIndex, ValueIndex {
       return;
     }
     try {
-      if (usableVersion == Long.MAX_VALUE && buildPart(documentBudget)) {
+      if (!isBuilt() && buildPart(documentBudget)) {
         usableVersion = values.getSettledVersion();
       }
     } finally {

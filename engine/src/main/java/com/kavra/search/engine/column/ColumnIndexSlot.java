@@ -43,6 +43,21 @@ final class ColumnIndexSlot<T extends ColumnIndex> {
     return current != null && current.isUsable(version) ? current : null;
   }
 
+  /** Returns whether searches have asked for the index. */
+  boolean isInUse() {
+    State<T> observed = requireNonNull(state.get());
+    return observed.current != null || observed.next != null;
+  }
+
+  /** Builds the index at once, for a column that no snapshot reads yet. */
+  void buildIndex(int documentCount) {
+    T index = factory.apply(documentCount);
+    while (!index.isBuilt()) {
+      index.continueBuild(documentCount);
+    }
+    state.set(new State<>(index, null));
+  }
+
   /** Records an update whose value is stored, with a full fence after it. Writer thread only. */
   void recordUpdate(int document, long value) {
     State<T> observed = requireNonNull(state.get());

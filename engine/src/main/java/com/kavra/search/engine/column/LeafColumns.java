@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +152,25 @@ public final class LeafColumns {
         Arrays.copyOf(columnsByOrdinal, Math.max(getOrdinalLimit(), fieldOrdinal + 1));
     columns[fieldOrdinal] = column;
     columnsByOrdinal = columns;
+  }
+
+  /**
+   * Builds the column indexes that searches use on {@code sources}, so that they need not do
+   * without them when these unpublished columns replace the sources.
+   */
+  public void buildIndexesOf(List<LeafColumns> sources, int documentCount) {
+    for (int ordinal = 0; ordinal < getOrdinalLimit(); ordinal++) {
+      int fieldOrdinal = ordinal;
+      MutableColumn column = getColumn(ordinal);
+      if (column != null) {
+        column.buildIndexesOf(
+            sources.stream()
+                .map(source -> source.getColumn(fieldOrdinal))
+                .filter(Objects::nonNull)
+                .toList(),
+            documentCount);
+      }
+    }
   }
 
   /** Copies the latest state of a document that {@link ColumnMerger} copied earlier. */

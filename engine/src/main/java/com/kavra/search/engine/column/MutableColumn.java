@@ -5,6 +5,7 @@ import static com.kavra.search.engine.column.VersionedArray.ABSENT;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +144,8 @@ public final class MutableColumn {
     widenBounds(document, value);
     flatValues.initialize(findEntry(document), value);
     initializeLiteralFormat(document, literalFormat);
+    valueIndex.recordUpdate(document, value);
+    rangeIndex.recordUpdate(document, value);
   }
 
   /** Sets a literal format in a column that no snapshot reads yet. */
@@ -172,6 +175,22 @@ public final class MutableColumn {
   /** Returns a document from {@code document} on, before which none has a value. Thread-safe. */
   int findNextCandidate(int document) {
     return sparseDocuments == null ? document : sparseDocuments.findNextDocument(document);
+  }
+
+  /**
+   * Builds the indexes that searches use on any of {@code sources}, before snapshots read this
+   * column.
+   */
+  void buildIndexesOf(List<MutableColumn> sources, int documentCount) {
+    if (sparseDocuments != null || overflow.count() > 0) {
+      return;
+    }
+    if (sources.stream().anyMatch(source -> source.valueIndex.isInUse())) {
+      valueIndex.buildIndex(documentCount);
+    }
+    if (sources.stream().anyMatch(source -> source.rangeIndex.isInUse())) {
+      rangeIndex.buildIndex(documentCount);
+    }
   }
 
   ColumnIndexSlot<ValueIndex> getValueIndex() {

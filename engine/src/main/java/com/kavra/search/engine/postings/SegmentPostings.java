@@ -30,11 +30,13 @@ public final class SegmentPostings implements Closeable {
   static final FileFormat POSTINGS_FORMAT = new FileFormat("KavraPostings", 1);
 
   private final Arena arena;
+  private final List<MemorySegment> files;
   private final int[] fieldOrdinals;
   private final @Nullable StoredField[] fieldsByOrdinal;
 
   private SegmentPostings(Arena arena, MemorySegment termsFile, MemorySegment postingsFile) {
     this.arena = arena;
+    this.files = List.of(termsFile, postingsFile);
     long pointerOffset = termsFile.byteSize() - CodecUtil.footerLength() - Long.BYTES;
     PostingsInput input = new PostingsInput(termsFile, termsFile.get(Layouts.LONG, pointerOffset));
     List<StoredField.Description> descriptions = new ArrayList<>();
@@ -72,6 +74,11 @@ public final class SegmentPostings implements Closeable {
   /** Returns the field with {@code ordinal}, or null if no document has it. */
   public @Nullable StoredField findField(int ordinal) {
     return ordinal < fieldsByOrdinal.length ? fieldsByOrdinal[ordinal] : null;
+  }
+
+  /** Maps the pages of each file that is entirely in the page cache. */
+  public void prefaultPages() {
+    files.stream().filter(MemorySegment::isLoaded).forEach(MemorySegment::load);
   }
 
   /** Unmaps the files. A later read throws {@link IllegalStateException}. */

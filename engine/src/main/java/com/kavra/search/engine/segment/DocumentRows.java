@@ -90,6 +90,13 @@ final class DocumentRows {
     return sum;
   }
 
+  void prefaultPages() {
+    rows.prefaultPages();
+    for (MappedFile file : sourceFiles) {
+      file.prefaultPages();
+    }
+  }
+
   int getSourceFileCount() {
     return sourceFiles.length;
   }

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.segment;
 
 import com.kavra.search.engine.io.FileFormat;
+import com.kavra.search.engine.io.Prefetch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,8 @@ import org.apache.lucene.util.IOUtils;
  * Thread-safe, because a mapped input's positional reads keep no state.
  */
 record MappedFile(IndexInput input, RandomAccessInput body) implements Closeable {
+  private static final int PAGE_BYTES = 4 << 10;
+
   static MappedFile open(Directory directory, String fileName, FileFormat format)
       throws IOException {
     IndexInput input = directory.openInput(fileName, IOContext.DEFAULT);
@@ -32,6 +35,17 @@ record MappedFile(IndexInput input, RandomAccessInput body) implements Closeable
   /** Returns the size of the file between its header and its footer. */
   long getBodyBytes() {
     return body.length() - CodecUtil.footerLength();
+  }
+
+  /** Maps the pages now instead of at their first use, if all of them are in the page cache. */
+  void prefaultPages() {
+    if (input.isLoaded().orElse(false)) {
+      long sum = 0;
+      for (long offset = 0; offset < body.length(); offset += PAGE_BYTES) {
+        sum += readUnsignedByte(offset);
+      }
+      Prefetch.consume(sum);
+    }
   }
 
   int readUnsignedByte(long offset) {

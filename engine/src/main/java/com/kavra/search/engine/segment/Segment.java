@@ -87,6 +87,12 @@ public final class Segment implements LeafContent {
     return metadata.dictionary();
   }
 
+  /** Takes the page faults of a new segment, which its first searches would otherwise wait for. */
+  public void prefaultPages() {
+    rows.prefaultPages();
+    postings.prefaultPages();
+  }
+
   /** Returns the size of each file by its identity, which hard links to one file share. */
   public Map<Object, Long> getFileSizes() {
     return fileSizes;

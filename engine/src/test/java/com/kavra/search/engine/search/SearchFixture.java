@@ -51,7 +51,7 @@ final class SearchFixture implements AutoCloseable {
     harness =
         new EngineHarness(
             directory,
-            new EngineSettings(16_384, 1 << 26, Duration.ZERO, 1 << 30, 64, 2, 1_000_000));
+            new EngineSettings(16_384, 1 << 26, Duration.ZERO, 1 << 30, 64, 2, 0.3, 1_000_000));
     harness.setSchema(schema);
   }
 

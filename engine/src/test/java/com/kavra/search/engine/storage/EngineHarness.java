@@ -58,7 +58,7 @@ public final class EngineHarness implements AutoCloseable {
   /** Returns settings that flush every {@code chunkDocumentCount} documents. */
   static EngineSettings createSettings(int chunkDocumentCount) {
     return new EngineSettings(
-        chunkDocumentCount, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 1_000_000);
+        chunkDocumentCount, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000);
   }
 
   public static IndexSchema parseSchema(String mappingJson) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.column.ValueIndex;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.storage.state.EngineSettings;
@@ -73,7 +74,8 @@ final class EngineLifecycleTest {
 
   @Test
   void largePartitionIsExportedByHardLink() throws IOException {
-    EngineSettings settings = new EngineSettings(50, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 300);
+    EngineSettings settings =
+        new EngineSettings(50, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 0.3, 300);
     try (EngineHarness harness = new EngineHarness(directory, settings)) {
       for (int batch = 0; batch < 8; batch++) {
         indexDocuments(harness, LARGE, batch * 45, 45);
@@ -120,6 +122,35 @@ final class EngineLifecycleTest {
       assertThat(listFiles(harness.getWorkingDirectory()))
           .noneMatch(file -> isSameFile(file, flushedSource));
       assertThat(harness.getSource(longId)).contains("long id");
+    }
+  }
+
+  @Test
+  void mergedSegmentHasTheValueIndexOfItsInputWithLateUpdates() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(300))) {
+      indexDocuments(harness, EngineHarness.PARTITION, 0, 300);
+      harness.runAllTasks();
+      EngineSnapshot flushed = harness.getEngine().createSnapshot();
+      assertThat(flushed.getLeaves().getFirst().getColumn("stock").findValueIndex(300, 0)).isNull();
+      flushed.release();
+      indexDocuments(harness, EngineHarness.PARTITION, 300, 300);
+      harness.runAllTasks();
+      indexDocuments(harness, EngineHarness.PARTITION, 600, 300);
+      // The third flush and its installation, then the merge without its installation.
+      EngineHarness.runTask(harness.indexingTasks);
+      EngineHarness.runTask(harness.writerTasks);
+      EngineHarness.runTask(harness.indexingTasks);
+
+      harness.update("0", "{\"stock\":5000}");
+      harness.runAllTasks();
+
+      EngineSnapshot merged = harness.getEngine().createSnapshot();
+      Leaf segment = merged.getLeaves().getFirst();
+      assertThat(segment.getMaxDocument()).isEqualTo(900);
+      ValueIndex index = segment.getColumn("stock").findValueIndex(segment.getMaxDocument(), 0);
+      assertThat(segment.getId(index.getUpdatedDocuments(index.findBucket(5000)).get()))
+          .isEqualTo("0");
+      merged.release();
     }
   }
 

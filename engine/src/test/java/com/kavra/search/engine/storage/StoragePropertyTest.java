@@ -62,6 +62,7 @@ final class StoragePropertyTest {
             1 << 28,
             random.nextInt(64),
             random.nextInt(2, 5),
+            0.3,
             50);
     harness = new EngineHarness(directory, settings);
     for (int step = 0; step < STEP_COUNT; step++) {

@@ -93,7 +93,7 @@ final class NodeInstance implements Closeable {
                 writeHelperExecutor,
                 scheduler.getIndexingExecutor(),
                 scheduler.getBackgroundExecutor(),
-                config.engine()),
+                config.engine().withMergeJitter(random)),
             new LeafSearcher(cache),
             random);
     clusterNode = ClusterNode.start(resources, config.settings(), directory);

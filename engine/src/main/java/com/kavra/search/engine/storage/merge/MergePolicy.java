@@ -28,9 +28,6 @@ final class MergePolicy {
 
   private static final int SHARED_GROUP = -1;
 
-  /** A segment is rewritten when current documents have less than this share of its files. */
-  private static final double MIN_USED_SHARE = 0.7;
-
   private final EngineSettings settings;
 
   MergePolicy(EngineSettings settings) {
@@ -107,7 +104,7 @@ final class MergePolicy {
       boolean isOutgrown = 2 * smallerCount >= currentCount * (2L * settings.mergeFactor() - 3);
       boolean isWasteful =
           ((Segment) segment.getContent()).estimateUsedShare(segment.getCurrentCount())
-              < MIN_USED_SHARE;
+              < 1 - settings.maxDeadShare();
       boolean isCrowded = group.size() - i > 3 * settings.mergeFactor();
       int firstIndex = isOutgrown || isWasteful ? i : group.size() - settings.mergeFactor();
       if ((isOutgrown || isWasteful || isCrowded)

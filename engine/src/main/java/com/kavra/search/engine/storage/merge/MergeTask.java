@@ -80,12 +80,15 @@ final class MergeTask {
             dictionary,
             context.settings().getMinLinkedRecordCount(),
             this::checkNotObsolete);
+    segment.prefaultPages();
     changedDocuments.forEach(changed -> changed.drain(_ -> {}));
     LeafColumns columns = selection.copyColumns(context.undoLog(), LATEST);
     OpenLeaf leaf =
         new OpenLeaf(
             segment, columns, selection.getPartitionOrdinals(), context.backgroundExecutor());
     output = new Output(leaf, selection);
+    columns.buildIndexesOf(
+        inputLeaves.stream().map(OpenLeaf::getColumns).toList(), selection.getDocumentCount());
     int round = 0;
     while (copyChanges(output) > MAX_CHANGES_FOR_WRITER && round < MAX_CATCH_UP_ROUNDS) {
       round++;

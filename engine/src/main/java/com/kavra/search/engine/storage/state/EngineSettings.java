@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.engine.buffer.BufferChunk;
 import java.time.Duration;
+import java.util.random.RandomGenerator;
 
 /**
  * The limits of a node's engines. None of them changes a result.
@@ -15,6 +16,7 @@ import java.time.Duration;
  *     before writes that need the buffer are refused
  * @param maxTailTokenCount the unindexed tokens of one field that a search may have to scan
  * @param mergeFactor how many segments of similar size are merged into one
+ * @param maxDeadShare a segment is rewritten when more of it than this is dead
  * @param dedicatedDocumentCount the documents from which a partition gets segments of its own
  */
 public record EngineSettings(
@@ -24,8 +26,10 @@ public record EngineSettings(
     long bufferLimitBytes,
     int maxTailTokenCount,
     int mergeFactor,
+    double maxDeadShare,
     int dedicatedDocumentCount) {
   private static final long MEBIBYTE = 1 << 20;
+  private static final double MERGE_JITTER = 0.15;
 
   public EngineSettings {
     checkArgument(
@@ -41,7 +45,7 @@ public record EngineSettings(
     long heapBytes = Runtime.getRuntime().maxMemory();
     long chunkBytes = Math.clamp(heapBytes / 24, 2 * MEBIBYTE, 96 * MEBIBYTE);
     return new EngineSettings(
-        32_768, chunkBytes, Duration.ofSeconds(3), heapBytes / 3, 512, 4, 1_000_000);
+        32_768, chunkBytes, Duration.ofSeconds(3), heapBytes / 3, 512, 4, 0.3, 1_000_000);
   }
 
   /**
@@ -57,12 +61,29 @@ public record EngineSettings(
         bufferLimitBytes,
         BufferChunk.UNLIMITED_TAIL,
         mergeFactor,
+        maxDeadShare,
         dedicatedDocumentCount);
   }
 
   /** Returns the records from which a merge links a source file, as it does for most flushes. */
   public int getMinLinkedRecordCount() {
     return Math.ceilDiv(chunkDocumentCount, 2);
+  }
+
+  /**
+   * Returns settings with a dead share near this one's. Replicas apply the same log, so with equal
+   * settings they would all start their largest merges at the same moment.
+   */
+  public EngineSettings withMergeJitter(RandomGenerator random) {
+    return new EngineSettings(
+        chunkDocumentCount,
+        chunkBytes,
+        minChunkAge,
+        bufferLimitBytes,
+        maxTailTokenCount,
+        mergeFactor,
+        maxDeadShare * random.nextDouble(1 - MERGE_JITTER, 1 + MERGE_JITTER),
+        dedicatedDocumentCount);
   }
 
   public EngineSettings withMinChunkAge(Duration age) {
@@ -73,6 +94,7 @@ public record EngineSettings(
         bufferLimitBytes,
         maxTailTokenCount,
         mergeFactor,
+        maxDeadShare,
         dedicatedDocumentCount);
   }
 
@@ -84,6 +106,7 @@ public record EngineSettings(
         limitBytes,
         maxTailTokenCount,
         mergeFactor,
+        maxDeadShare,
         dedicatedDocumentCount);
   }
 }
