@@ -194,7 +194,7 @@ final class LeafExecution {
     int from = rankedEnd;
     float documentNanos = LeafRanker.estimateRankingNanos(candidates);
     // Early steps are short, since the threshold then rises fastest and can narrow the matcher.
-    float stepNanos = Math.min(STEP_NANOS, STEP_NANOS / 8 + from * documentNanos);
+    float stepNanos = Math.min(STEP_NANOS, STEP_NANOS / 3 + from * documentNanos);
     rankedEnd = Matcher.findRangeEnd(from, stepNanos / documentNanos, maxDocument);
     candidates.scan(
         from,

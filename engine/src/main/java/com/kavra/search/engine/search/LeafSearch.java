@@ -95,8 +95,7 @@ final class LeafSearch {
     Matcher postFilter = binder.bindMatcher(state.search().getPostFilter());
     if (!hasLookedUpRanking && !context.isSuspended() && filter != Matcher.NONE) {
       hasLookedUpRanking = true;
-      applyCachedRanking(
-          query, Conjunction.intersect(filter, postFilter, visibleDocuments), scratch);
+      applyCachedRanking(query, filter, postFilter, scratch);
     }
     TopHits topHits = isRanked ? null : state.topHits();
     AggregationSet aggregations = state.aggregations();
@@ -130,7 +129,8 @@ final class LeafSearch {
         aggregations);
   }
 
-  private void applyCachedRanking(QueryPlan query, Matcher hitFilter, Scratch scratch) {
+  private void applyCachedRanking(
+      QueryPlan query, Matcher filter, Matcher postFilter, Scratch scratch) {
     RankedMatches.Key key = state.rankingKey();
     TopHits topHits = state.topHits();
     if (key == null
@@ -147,6 +147,7 @@ final class LeafSearch {
       return;
     }
     topHits.startLeaf(context);
+    Matcher hitFilter = Conjunction.intersect(filter, postFilter, visibleDocuments);
     isRanked = ranking.offerHits(hitFilter, topHits, scratch);
     if (ranking.isComplete()
         && state.aggregations().isEmpty()

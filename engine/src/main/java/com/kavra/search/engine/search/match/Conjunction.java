@@ -4,6 +4,7 @@ import com.kavra.search.engine.batch.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The intersection of matchers. It enumerates either one leading clause, or the intersection of the
@@ -62,11 +63,21 @@ public final class Conjunction extends Matcher {
     return plan(clauses);
   }
 
-  /** Returns the matchers whose intersection is {@code matcher}. */
-  public static List<Matcher> listClauses(Matcher matcher) {
-    return matcher instanceof Conjunction conjunction
-        ? Arrays.asList(conjunction.clauses)
-        : List.of(matcher);
+  /** Returns the intersection of those clauses of {@code matcher} that {@code selector} accepts. */
+  public static Matcher selectClauses(Matcher matcher, Predicate<Matcher> selector) {
+    if (!(matcher instanceof Conjunction conjunction)) {
+      return selector.test(matcher) ? matcher : ALL;
+    }
+    Matcher[] selected = new Matcher[conjunction.clauses.length];
+    int selectedCount = 0;
+    for (Matcher clause : conjunction.clauses) {
+      if (selector.test(clause)) {
+        selected[selectedCount++] = clause;
+      }
+    }
+    return selectedCount == selected.length
+        ? matcher
+        : intersect(Arrays.copyOf(selected, selectedCount));
   }
 
   @Override

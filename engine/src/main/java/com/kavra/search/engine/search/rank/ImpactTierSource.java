@@ -11,6 +11,9 @@ final class ImpactTierSource implements TierSource {
   /** Tiers may cost this share of the scan that they could save. */
   private static final float MAX_COST_SHARE = 0.2f;
 
+  /** The cost of a tier however small it is: a few rounds of dependent cache misses. */
+  private static final float TIER_NANOS = 1_500;
+
   private final Scorer scorer;
   private final TopHits topHits;
   private float spentNanos;
@@ -26,7 +29,7 @@ final class ImpactTierSource implements TierSource {
     if (term == null || isRankingComplete()) {
       return null;
     }
-    spentNanos += term.getNextTierSize() * DOCUMENT_NANOS;
+    spentNanos += TIER_NANOS + term.getNextTierSize() * DOCUMENT_NANOS;
     return spentNanos > MAX_COST_SHARE * scanNanos ? null : term.takeTier();
   }
 

@@ -16,7 +16,6 @@ import com.kavra.search.engine.search.sort.TopHits;
 import com.kavra.search.model.mapping.EncodedRange;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.nio.IntBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeafRanker {
   /** The cost of computing one document's key. */
-  public static final float KEY_NANOS = 8;
+  public static final float KEY_NANOS = 20;
 
   private static final int FIRST_PART_SIZE = 64;
   private static final IntBuffer NO_TIER = IntBuffer.allocate(0);
@@ -78,17 +77,10 @@ public final class LeafRanker {
     // Equal scores all pass the threshold, so postponing a filter would save nothing.
     boolean isCutEffective =
         !tracksMaxScore && !(prunesByScore && scorer instanceof ConstantScorer);
-    List<Matcher> clauses = Conjunction.listClauses(filter);
-    Matcher[] earlyClauses = new Matcher[clauses.size()];
-    Matcher[] lateClauses = new Matcher[clauses.size()];
-    for (int i = 0; i < earlyClauses.length; i++) {
-      Matcher clause = clauses.get(i);
-      boolean isLate = isCutEffective && isLate(clause);
-      earlyClauses[i] = isLate ? Matcher.ALL : clause;
-      lateClauses[i] = isLate ? clause : Matcher.ALL;
-    }
-    this.earlyFilter = Conjunction.intersect(earlyClauses);
-    this.lateFilter = Conjunction.intersect(lateClauses);
+    this.lateFilter =
+        isCutEffective ? Conjunction.selectClauses(filter, LeafRanker::isLate) : Matcher.ALL;
+    this.earlyFilter =
+        isCutEffective ? Conjunction.selectClauses(filter, clause -> !isLate(clause)) : filter;
     if (scorer != null && prunesByScore) {
       tiers = new ImpactTierSource(scorer, topHits);
     } else if (!tracksMaxScore

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record RankedMatches(int[] documents, float[] scores, boolean isComplete)
     implements LeafValue {
-  private static final int MIN_SIZE = 128;
-  private static final int MAX_SIZE = 768;
+  private static final int MIN_SIZE = 64;
+  private static final int MAX_SIZE = 512;
 
   /** A canonical encoding of a plan and its weights. */
   public record Key(BytesRef encoding) implements CacheKey<RankedMatches> {

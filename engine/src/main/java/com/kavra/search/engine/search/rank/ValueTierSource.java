@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes the buckets of a column's {@link ValueIndex} in the order of the sort. */
 final class ValueTierSource implements TierSource {
   /** Below this cost, a scan is not worth avoiding. */
-  private static final float MIN_SCAN_NANOS = 2_000;
+  private static final float MIN_SCAN_NANOS = 4_000;
 
   /** The cost of visiting a document while the index is built. */
   private static final float BUILD_DOCUMENT_NANOS = 12;
