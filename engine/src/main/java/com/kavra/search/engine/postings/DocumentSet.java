@@ -9,8 +9,6 @@ import org.apache.lucene.util.FixedBitSet;
  * the member's data. Thread-safe.
  */
 public abstract sealed class DocumentSet permits DocumentBitmap, DocumentList {
-  @SuppressWarnings("ClassInitializationDeadlock") // HeapList has no static initializer.
-  public static final DocumentSet EMPTY = new HeapList(new int[0], 0, Integer.MAX_VALUE);
 
   /** A set on the heap with at least one document in this many is a bitmap. */
   private static final int BITMAP_INVERSE_DENSITY = 64;
@@ -21,12 +19,17 @@ public abstract sealed class DocumentSet permits DocumentBitmap, DocumentList {
     this.size = size;
   }
 
+  /** Not a constant, since two threads that initialize this class and a subclass could deadlock. */
+  public static DocumentSet getEmptySet() {
+    return HeapList.EMPTY;
+  }
+
   /**
    * Returns the set of the first {@code size} of {@code documents}, which ascend. It may keep them.
    */
   public static DocumentSet fromSortedArray(int[] documents, int size, int maxDocument) {
     if (!isDense(size, maxDocument)) {
-      return size == 0 ? EMPTY : new HeapList(documents, size, maxDocument);
+      return size == 0 ? getEmptySet() : new HeapList(documents, size, maxDocument);
     }
     long[] words = new long[DocumentBitmap.countWords(maxDocument)];
     DocumentBitmap.setBits(documents, 0, size, words);

@@ -9,6 +9,8 @@ final class HeapList extends DocumentList {
   private static final int MIN_CELLS_PER_MEMBER = 8;
   private static final int MAX_LINEAR_STEPS = 8;
 
+  static final HeapList EMPTY = new HeapList(new int[0], 0, Integer.MAX_VALUE);
+
   private final int[] members;
   private final int maxDocument;
   private final int cellShift;

@@ -106,7 +106,7 @@ final class StoredPostings implements TermPostings {
 
   @Override
   public DocumentSet getRepeatingDocuments() {
-    DocumentSet set = repeatingCount == 0 ? DocumentSet.EMPTY : repeatingDocuments;
+    DocumentSet set = repeatingCount == 0 ? DocumentSet.getEmptySet() : repeatingDocuments;
     if (set == null) {
       set = StoredSets.open(file, computeDocumentsEnd(), repeatingCount, layout);
       repeatingDocuments = set;

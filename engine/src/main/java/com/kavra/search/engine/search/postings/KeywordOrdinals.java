@@ -160,7 +160,7 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
     private final BytesRefBuilder termBytes = new BytesRefBuilder();
     private final IntArrayList termStarts = IntArrayList.of(0);
     private final IntArrayList listNodes = new IntArrayList();
-    private DocumentSetReader postings = new DocumentSetReader(DocumentSet.EMPTY);
+    private DocumentSetReader postings = new DocumentSetReader(DocumentSet.getEmptySet());
     private @Nullable KeywordOrdinals result;
     private int packedCount;
 

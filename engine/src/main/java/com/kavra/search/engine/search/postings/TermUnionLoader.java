@@ -21,7 +21,7 @@ final class TermUnionLoader implements LeafKey.Loader<Postings> {
   private boolean hasTerm;
 
   // What remains of the current term: a list, or the words of a bitmap from an index on.
-  private DocumentSetReader list = new DocumentSetReader(DocumentSet.EMPTY);
+  private DocumentSetReader list = new DocumentSetReader(DocumentSet.getEmptySet());
   private @Nullable DocumentBitmap bitmap;
   private int nextWord;
 

@@ -1,4 +1,4 @@
-/** Decodes a leaf's inverted index into primitive arrays: terms, phrases, patterns and ordinals. */
+/** Finds terms in a leaf's inverted index, and derives phrases, patterns and ordinals from it. */
 @NullMarked
 package com.kavra.search.engine.search.postings;
 
