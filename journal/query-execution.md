@@ -59,9 +59,47 @@ The first and the final version, run side by side three times (second round of 3
 - **Ordering each segment's documents by category** should put a search's postings, columns and tie keys on few cache lines. Loading the listings in that order gave 218 µs against 208: all-word searches gained up to 12%, and the rest lost as much. The likely cause is that the sparse set's directory assumes spread-out documents, and falls back to binary search in a cluster. It would need a set made of runs, and merges that reorder, before it is worth another try.
 - **Small leaves were supposed to be cheap.** The 1.6M-document segment took 84 µs, three segments of 131,000 took 32, three of 30,000 or fewer took 16, and the growing chunk 28. A leaf costs 5 to 10 µs however small it is, nearly all in dependent misses and in decoding terms that it has not seen yet.
 
-## What is left
+## What was left of the first design
 
-A profile of the main mix has counting with filters at 26%, of which half is one cache miss a match and column; decoding on cache misses at 26%; tiers at 16%; and the competitive scan at 14%. Range bitmaps that the writer maintains would remove some of the column misses, for at most 10%; they were not built.
+A profile of the main mix had counting with filters at 26%, of which half is one cache miss a match and column; decoding on cache misses at 26%; tiers at 16%; and the competitive scan at 14%. Range bitmaps that the writer maintains would remove some of the column misses, for at most 10%; they came later.
+
+## Searching in place
+
+Postings moved into a [format of our own](postings-format.md), which left a warm search as fast as it was. These changes followed.
+
+Separate processes on this machine differ by up to 40% even when they run at the same time, which hides a gain of 5%. So from the second row on, both builds ran in one JVM, under two class loaders, and took turns of 1,000 searches on one thread. Equal builds then agree within about 2%.
+
+| Change | Query µs before | After |
+|---|---|---|
+| [Range bitmaps](range-filters.md), split loops with SIMD compaction, and no second membership test when scoring (ba7e3f8) | 134, 124, 157 | 115, 104, 147 |
+| One term lookup for all segments, a cursor into the growing chunk's lists, a sort's threshold as a filter (c38b496) | 97, 98, 90, 92 | 97, 96, 90, 91 |
+| A fixed cost for each tier, 20 ns for each ranked document, fewer plans (ecd9559) | 76, 70, 75 | 74, 67, 73 |
+| Rankings of 64 to 384 matches instead of 128 to 768 (512 was shipped) | 74, 67, 73 | 72, 65, 73 |
+
+**Branch-free compaction was the wrong loop.** `documents[kept] = document; kept += bit` stores to an address that depends on the previous load, and the processor then hardly overlaps the misses. That is why the roofline above found 8 ns a line "however it is fetched". Nanoseconds for each probe of a bitmap:
+
+| Loop | Cached | From memory, one probe in four lines |
+|---|---|---|
+| Probe and compact at once | 0.99 | 13.6 |
+| Collect 64 bits in a register, then compact | 1.04 | 15.1 |
+| Load all, then compact | 1.09 | 5.5 |
+| Load all, then compact with the Vector API | 0.50 | 5.4 |
+| Vector gather and compact | 0.70 | 5.5 |
+
+The Vector API is far slower than scalar code until C2 has compiled it, so a background thread exercises it and switches only when it wins.
+
+A bug in the planner showed up on the way: two column filters became one word intersection, which the ranker did not recognize as costly, so it applied them before the threshold instead of after it.
+
+### What failed
+
+- **Ordering documents by category failed again.** On the new format it made searches 16 to 20% slower (102, 117 and 158 µs against 88, 98 and 136), even with a branch-free search of overfull buckets. Cache misses in bitmaps and columns halved, but a list's directory has one resolution for the whole leaf, so every probe into a cluster is a binary search. It needs containers for each range of documents, a planner that knows local densities, and merges that reorder. The profile puts its gain near 20%.
+- **Admitting a ranking at the 2nd or the 15th request** instead of the 4th: 142 and 137 µs against 136.
+- **Cost constants again did not matter**: tiers at 60% of a scan instead of 20%, or probes at twice their cost, stayed within 2%.
+- **`-XX:LoopMaxUnroll=2` and `-XX:-UseCountedLoopSafepoints`** showed no gain.
+
+### What is left
+
+A mean search of 2M listings makes about 2,500 bitmap probes, 1,300 list probes, 1,600 reads of columns and live bits and 500 of lengths, and reads 6,700 bitmap words, in about 90 batches. Those take 40% of its time, term lookups 7% and tie keys 3%; no other class has 4%. The same search repeated at once, with its data in the processor's caches, takes 57% as long. Small segments now cost in proportion to their documents, and the growing chunk 10%.
 
 ## Facets
 

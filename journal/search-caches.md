@@ -1,5 +1,7 @@
 # Search caches
 
+Segments are now [searched in place](postings-format.md), so the cache no longer holds their postings. [The last section](#after-the-stored-format) says what it holds; the others describe the first design.
+
 ## Problem
 
 The executor reads decoded postings, and decoding costs 4 to 15 ns a posting, so it needs a cache. 70% of search texts repeat, but with other filters, sorts and page sizes, and after other updates. No cached answer may be stale, and memory is limited.
@@ -45,3 +47,11 @@ The first cache had a hash table for each leaf. A lookup is about ten dependent 
 The growing buffer chunk cannot be cached as a whole, and decoding it for every search was a fifth of query time. Frequent terms are now kept in append-only arrays that each search extends. Phrases, patterns and ordinals are kept until the next document arrives: a comparison with OpenSearch on an index without writes showed keyword sorts and multi-valued facets up to 10 times slower than theirs, because the last chunk never froze.
 
 Eviction is CLOCK, written here rather than taken from Caffeine, because entries are removed by leaf and looked up by key across leaves, and a hit should write no shared memory. The two were not compared. Keeping its lists in `LinkedHashSet`s cost 3% of query time, so they are intrusive.
+
+## After the stored format
+
+What remains is rankings, phrases, patterns, keyword ordinals and the terms of buffer chunks. Texts never end, so rankings and phrases would in time fill any capacity, and a wildcard scan could evict them. They now have a pool of their own, a sixteenth of the capacity; the main job leaves the other pool nearly empty.
+
+Rankings still matter: with that pool cut to 0.25 MB, queries took 112 and 114 µs against 91 and 89. The switch that turned them off alone was removed, since a capacity of 0 now does little else.
+
+Caching every match of a recurring text, for sorts and counts, was estimated at 4 to 7% from the hit rates, and not built.

@@ -16,7 +16,7 @@ An update appends the document to the bucket of its new value and removes nothin
 
 With M matches in N documents, the walk visits about k·N/M documents and the scan M, so the walk is chosen from about √(k·N) matches: 8,000 at 2M listings. The estimate is wrong when the query and the value are correlated, as with the cheapest item of an expensive category, so the walk gives up once it has cost as much as the scan.
 
-No thread is set aside to build the index. A search that would have used it spends twice its own scan's cost on it, at most 0.4 ms, and then scans. A column that is never sorted on has no index, and pays one memory fence an update. The index is discarded after as many updates as it has documents.
+No thread is set aside to build the index. A search that would have used it spends twice its own scan's cost on it, at most 0.4 ms, and then scans. A column that is never sorted on has no index, and pays one memory fence an update. The index was at first discarded after as many updates as it has documents. Now searches build a replacement after half as many, and use the old one meanwhile.
 
 ## Result
 
