@@ -113,3 +113,28 @@ The benchmark reported 12 to 19 GB after a load, and we had explained that by me
 
 - Longer kernel time slices for background threads (`sched_setattr`, 20 and 100 ms), so that waking threads preempt them. In a test of three spinning and four waking threads on three cores, the p99 wake-up delay of a 1.5 ms task stayed at 5.6 to 6.0 ms.
 - A checkpoint that waits for a running flush instead of storing its chunk. The chunk files were 3.2% of the CPU of a load, too little for the coupling, so it was not built.
+- `SCHED_IDLE` for flushes and merges, and a deeper log pipeline (8 entries from 48 KB instead of 2 from 32 KB, applied in runs of 192 KB instead of 512). The four combinations took turns of 5 s for 100 s at 220,000 updates a second. The median over seconds of the slowest request was 39 ms as shipped, 44 with the idle class, 47 with the deeper pipeline and 51 with both.
+- Fewer leaves. Three `kavra bench engine` processes ran at the same time on 2M listings, for about 1.4M searches each:
+
+  | Merge factor, chunk documents | Mean leaves | Search, µs | Flushes and merges for its two updates, µs |
+  |---|---|---|---|
+  | 4, 32,768 (kept) | 5.6 | 184 | 7.9 |
+  | 2, 32,768 | 4.2 | 186 | 19.1 |
+  | 3, 16,384 | 5.7 | 184 | 8.0 |
+
+  We had expected each leaf to cost every search several microseconds. With postings that are searched in place, a small leaf is too cheap to see.
+
+### A merged segment is warmed before it is installed
+
+Searches took a new segment's page faults and rebuilt its column indexes, on all three replicas in the same second. The merge thread now does both, for the indexes that its inputs had. Each node also draws its own dead share, 25.5% to 34.5%, at which it rewrites a segment, so that replicas drift apart. This followed a guess about episodes of slow searches in the main job, and its gain was not measured by itself.
+
+### Heap over time
+
+One node with 2M listings, 2,000 searches and 20,000 updates a second, sampled each minute after a full collection. The run was stopped after 21 of its 30 minutes, because the machine was needed. In bytes a listing:
+
+| | Minutes 1 to 7 | 8 to 14 | 15 to 21 |
+|---|---|---|---|
+| Whole heap | 85 to 139 | 107 to 141 | 98 to 162 |
+| Without the write buffer and the search cache | 67 to 87 | 72 to 88 | 72 to 91 |
+
+The second row is a sawtooth that follows the dead documents. The buffer adds 7 to 51 bytes, by the phase of its flush cycle, and the cache 5 to 26.

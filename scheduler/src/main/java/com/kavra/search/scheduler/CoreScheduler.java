@@ -1,4 +1,5 @@
 package com.kavra.search.scheduler;
+import java.util.concurrent.locks.LockSupport;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -143,6 +144,9 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+public Runnable createBackgroundPacer() { return new BackgroundPacer(this::estimateQueueDelayNanos, System::nanoTime, LockSupport::parkNanos); }
+
+@Override
   public void setIndexingPaused(boolean paused) {
     indexingExecutor.setPaused(paused);
   }

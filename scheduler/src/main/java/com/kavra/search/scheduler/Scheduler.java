@@ -46,6 +46,12 @@ public interface Scheduler {
    */
   Executor getBackgroundExecutor();
 
-  /** Holds back or releases the tasks of the indexing executor. Running tasks finish. */
+  /**
+ * Returns an action for one background task that can wait, to run between its steps of about a
+ * microsecond. The action sleeps while simple searches need the CPU.
+ */
+default Runnable createBackgroundPacer() { return () -> {}; }
+
+/** Holds back or releases the tasks of the indexing executor. Running tasks finish. */
   void setIndexingPaused(boolean paused);
 }

@@ -1,4 +1,5 @@
 package com.kavra.search.engine.storage;
+import java.util.function.Supplier;
 
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.ShardEngine;
@@ -23,7 +24,8 @@ public final class LeafEngineFactory implements EngineFactory {
   private final Executor helperExecutor;
   private final Executor indexingExecutor;
   private final Executor backgroundExecutor;
-  private final EngineSettings settings;
+  private final Supplier<Runnable> mergePacers;
+private final EngineSettings settings;
   private final AtomicLong backlogBytes = new AtomicLong();
 
   /**
@@ -33,16 +35,20 @@ public final class LeafEngineFactory implements EngineFactory {
    *     It gets a few tasks at a time from each engine, and may run them late or inline.
    * @param indexingExecutor runs flushes and merges. Holding its tasks back pauses indexing.
    * @param backgroundExecutor runs checkpoints, exports, imports and file deletion
+   * @param mergePacers creates an action that a merge runs between its steps, and that may sleep
    */
   public LeafEngineFactory(
       Executor helperExecutor,
       Executor indexingExecutor,
       Executor backgroundExecutor,
-      EngineSettings settings) {
+      Supplier<Runnable> mergePacers, EngineSettings settings) {
     this.helperExecutor = helperExecutor;
     this.indexingExecutor = indexingExecutor;
     this.backgroundExecutor = backgroundExecutor;
-    this.settings = settings;
+    this.mergePacers = mergePacers; this.settings = settings; }
+
+/** Creates a factory whose merges never sleep. */
+public LeafEngineFactory(Executor helperExecutor, Executor indexingExecutor, Executor backgroundExecutor, EngineSettings settings) { this(helperExecutor, indexingExecutor, backgroundExecutor, () -> () -> {}, settings);
   }
 
   @Override
@@ -68,8 +74,7 @@ public final class LeafEngineFactory implements EngineFactory {
             writerExecutor,
             helperExecutor,
             indexingExecutor,
-            backgroundExecutor,
-            new AtomicBoolean());
+            backgroundExecutor, mergePacers, new AtomicBoolean());
     LoadedContent content =
         checkpointDirectory == null
             ? new LoadedContent(List.of(), List.of(), 0)

@@ -92,7 +92,7 @@ final class NodeInstance implements Closeable {
             new LeafEngineFactory(
                 writeHelperExecutor,
                 scheduler.getIndexingExecutor(),
-                scheduler.getBackgroundExecutor(),
+                scheduler.getBackgroundExecutor(), scheduler::createBackgroundPacer,
                 config.engine().withMergeJitter(random)),
             new LeafSearcher(cache),
             random);

@@ -73,13 +73,15 @@ final class MergeTask {
     if (selection.getDocumentCount() == 0) {
       return;
     }
-    Segment segment =
+    // A flush frees memory, so it never gives way.
+Runnable pacer = isFlush() ? () -> {} : context.mergePacers().get();
+Segment segment =
         SegmentWriter.write(
             context.workingDirectory(),
             selection,
             dictionary,
             context.settings().getMinLinkedRecordCount(),
-            this::checkNotObsolete);
+            () -> { checkNotObsolete(); pacer.run(); });
     segment.prefaultPages();
     changedDocuments.forEach(changed -> changed.drain(_ -> {}));
     LeafColumns columns = selection.copyColumns(context.undoLog(), LATEST);

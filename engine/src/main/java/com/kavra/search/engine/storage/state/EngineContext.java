@@ -1,4 +1,5 @@
 package com.kavra.search.engine.storage.state;
+import java.util.function.Supplier;
 
 import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.leaf.WorkingDirectory;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * @param helperExecutor runs the helpers of the writer
  * @param indexingExecutor runs flushes and merges, and may be paused
  * @param backgroundExecutor runs checkpoints, exports, imports and file deletion
+ * @param mergePacers creates an action that a merge runs between its steps, and that may sleep
  */
 public record EngineContext(
     EngineSettings settings,
@@ -21,7 +23,7 @@ public record EngineContext(
     Executor writerExecutor,
     Executor helperExecutor,
     Executor indexingExecutor,
-    Executor backgroundExecutor,
+    Executor backgroundExecutor, Supplier<Runnable> mergePacers,
     AtomicBoolean closed) {
 
   /** Throws if the engine was closed, to stop background work. */
