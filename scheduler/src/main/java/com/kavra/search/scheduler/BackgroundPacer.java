@@ -6,8 +6,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Makes one long background task sleep while simple searches queue. Its kernel priority alone would
- * leave it a quarter of a core, which is enough to overload a node that is nine tenths busy. It still
- * runs a twentieth of the time. Confined to the task's thread. See journal/storage-speed.md.
+ * leave it a quarter of a core, which is enough to overload a node that is nine tenths busy. It
+ * still runs a twentieth of the time. Confined to the task's thread. See journal/storage-speed.md.
  */
 final class BackgroundPacer implements Runnable {
   static final long WORK_NANOS = Duration.ofMillis(1).toNanos();

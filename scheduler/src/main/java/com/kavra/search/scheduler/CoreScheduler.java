@@ -1,5 +1,4 @@
 package com.kavra.search.scheduler;
-import java.util.concurrent.locks.LockSupport;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -8,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,9 +144,12 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-public Runnable createBackgroundPacer() { return new BackgroundPacer(this::estimateQueueDelayNanos, System::nanoTime, LockSupport::parkNanos); }
+  public Runnable createBackgroundPacer() {
+    return new BackgroundPacer(
+        this::estimateQueueDelayNanos, System::nanoTime, LockSupport::parkNanos);
+  }
 
-@Override
+  @Override
   public void setIndexingPaused(boolean paused) {
     indexingExecutor.setPaused(paused);
   }

@@ -47,11 +47,13 @@ public interface Scheduler {
   Executor getBackgroundExecutor();
 
   /**
- * Returns an action for one background task that can wait, to run between its steps of about a
- * microsecond. The action sleeps while simple searches need the CPU.
- */
-default Runnable createBackgroundPacer() { return () -> {}; }
+   * Returns an action for one background task that can wait, to run between its steps of about a
+   * microsecond. The action sleeps while simple searches need the CPU.
+   */
+  default Runnable createBackgroundPacer() {
+    return () -> {};
+  }
 
-/** Holds back or releases the tasks of the indexing executor. Running tasks finish. */
+  /** Holds back or releases the tasks of the indexing executor. Running tasks finish. */
   void setIndexingPaused(boolean paused);
 }

@@ -1,5 +1,4 @@
 package com.kavra.search.engine.storage;
-import java.util.function.Supplier;
 
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.ShardEngine;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a node's engines, which share its executors and its buffer limit. Thread-safe. */
@@ -25,7 +25,7 @@ public final class LeafEngineFactory implements EngineFactory {
   private final Executor indexingExecutor;
   private final Executor backgroundExecutor;
   private final Supplier<Runnable> mergePacers;
-private final EngineSettings settings;
+  private final EngineSettings settings;
   private final AtomicLong backlogBytes = new AtomicLong();
 
   /**
@@ -41,14 +41,22 @@ private final EngineSettings settings;
       Executor helperExecutor,
       Executor indexingExecutor,
       Executor backgroundExecutor,
-      Supplier<Runnable> mergePacers, EngineSettings settings) {
+      Supplier<Runnable> mergePacers,
+      EngineSettings settings) {
     this.helperExecutor = helperExecutor;
     this.indexingExecutor = indexingExecutor;
     this.backgroundExecutor = backgroundExecutor;
-    this.mergePacers = mergePacers; this.settings = settings; }
+    this.mergePacers = mergePacers;
+    this.settings = settings;
+  }
 
-/** Creates a factory whose merges never sleep. */
-public LeafEngineFactory(Executor helperExecutor, Executor indexingExecutor, Executor backgroundExecutor, EngineSettings settings) { this(helperExecutor, indexingExecutor, backgroundExecutor, () -> () -> {}, settings);
+  /** Creates a factory whose merges never sleep. */
+  public LeafEngineFactory(
+      Executor helperExecutor,
+      Executor indexingExecutor,
+      Executor backgroundExecutor,
+      EngineSettings settings) {
+    this(helperExecutor, indexingExecutor, backgroundExecutor, () -> () -> {}, settings);
   }
 
   @Override
@@ -74,7 +82,9 @@ public LeafEngineFactory(Executor helperExecutor, Executor indexingExecutor, Exe
             writerExecutor,
             helperExecutor,
             indexingExecutor,
-            backgroundExecutor, mergePacers, new AtomicBoolean());
+            backgroundExecutor,
+            mergePacers,
+            new AtomicBoolean());
     LoadedContent content =
         checkpointDirectory == null
             ? new LoadedContent(List.of(), List.of(), 0)

@@ -92,7 +92,8 @@ final class NodeInstance implements Closeable {
             new LeafEngineFactory(
                 writeHelperExecutor,
                 scheduler.getIndexingExecutor(),
-                scheduler.getBackgroundExecutor(), scheduler::createBackgroundPacer,
+                scheduler.getBackgroundExecutor(),
+                scheduler::createBackgroundPacer,
                 config.engine().withMergeJitter(random)),
             new LeafSearcher(cache),
             random);

@@ -74,14 +74,17 @@ final class MergeTask {
       return;
     }
     // A flush frees memory, so it never gives way.
-Runnable pacer = isFlush() ? () -> {} : context.mergePacers().get();
-Segment segment =
+    Runnable pacer = isFlush() ? () -> {} : context.mergePacers().get();
+    Segment segment =
         SegmentWriter.write(
             context.workingDirectory(),
             selection,
             dictionary,
             context.settings().getMinLinkedRecordCount(),
-            () -> { checkNotObsolete(); pacer.run(); });
+            () -> {
+              checkNotObsolete();
+              pacer.run();
+            });
     segment.prefaultPages();
     changedDocuments.forEach(changed -> changed.drain(_ -> {}));
     LeafColumns columns = selection.copyColumns(context.undoLog(), LATEST);

@@ -1,11 +1,11 @@
 package com.kavra.search.engine.storage.state;
-import java.util.function.Supplier;
 
 import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /**
  * What the parts of one engine share.
@@ -23,7 +23,8 @@ public record EngineContext(
     Executor writerExecutor,
     Executor helperExecutor,
     Executor indexingExecutor,
-    Executor backgroundExecutor, Supplier<Runnable> mergePacers,
+    Executor backgroundExecutor,
+    Supplier<Runnable> mergePacers,
     AtomicBoolean closed) {
 
   /** Throws if the engine was closed, to stop background work. */
