@@ -48,7 +48,7 @@ The scripted crashes at every step, and the scenarios from other systems' bugs, 
 | 4. The same code; the machine was out of page cache | 10.6 GB, 1 | about 150 s | 24 ms | 21 s | | most requests |
 | 5. The same, moving back, with memory free | 10.6 GB, 1 | 68 s | 27 ms | 26 ms | 117 ms | none |
 
-**The protocol was not what made the cutover slow.** In run 1 the fence lasted 74 ms, but searches stalled for four seconds afterwards. Run 2 separates the causes: its target had compiled search code and empty caches, and still showed 348 ms. So each replica of the target now replays the last 2,048 simple searches that its node coordinated on the hidden partition, before the fence. Run 3 had no 429 and a worst search of 446 ms in place of 1,827, on a busier machine. A node that has coordinated no search has nothing to replay. Forwarding the source's searches would cover that, and was not built.
+**The protocol was not what made the cutover slow.** In run 1 the fence lasted 74 ms, but searches stalled for four seconds afterwards. Run 2 separates the causes: its target had compiled search code and empty caches, and still showed 348 ms. So each replica of the target now replays the last 2,048 simple searches that its node coordinated on the hidden partition, before the fence. Run 3 had no 429 and a worst search of 446 ms in place of 1,827, on a busier machine. A node that has coordinated no search has nothing to replay. The source now sends the searches that it served instead, as real sub-requests; see [scale-bottlenecks.md](scale-bottlenecks.md), section 9.
 
 **Catching up analysed text again.** The target stored each changed document whole, although 85% of changes touch only numbers, and 21,000 changes took about 6 s in run 1. The engine now compares the old and the new source, and updates the columns in place if nothing else differs. Run 3 applied 40,000 changes in about 5 s, and run 5 applied 105,000 in about 8 s. These runs differ in more than this change, so its gain alone is not known.
 

@@ -35,6 +35,17 @@ Probes were expected to make false hedges rare enough to need no limit. With 160
 round trip took several ticks, half of all sub-requests were hedged, and the extra load made that worse. The tick
 now follows the median reply time; [scale-bottlenecks.md](scale-bottlenecks.md) has the figures.
 
+## Stragglers
+
+Probes miss a node that answers them and is slow all the same, because its worker is descheduled or its code is
+not compiled yet. They also need five ticks, which is most of the 50 ms. In a wide search the objection to
+hedging by time does not hold: the other sub-requests show what this search costs. So once seven eighths have
+answered, one that takes twice as long again is repeated without a probe, at the earliest after three ticks.
+
+Two limits keep this from repeating the collapse above. A token bucket allows 5% of a coordinator's sub-requests,
+and charges a slow fetch for the whole run that it repeats. And a straggler is hedged once and is not a failure,
+so a shard that is slow on every replica is waited for. Its gain was not measured alone.
+
 ## Result
 
 On six nodes with two shards, at 1,000 searches a second on contended cores, pausing four nodes in turn gave a p99 of

@@ -85,22 +85,115 @@ a shard are overloaded at once was not found.
 Spreading the same run from 20 machines over 48 had been expected to help, on the guess that each
 machine's tunnel was the limit. It did not: 12% were rejected both times.
 
+Section 14 has the cause and the fix.
+
+## 8. A quarter-size model of the one-machine run
+
+Sections 8 to 13 are about `stand-in-local`, which saturated 32 cores and never balanced. A node's load
+does not depend on the node count: every search reaches a third of the nodes. So 10 growing to 40
+processes on one 8-core machine, with 500,000 listings and 64 partitions, loads each process and each core
+like the real run, without a tunnel. It overstates coordination, fetches and writes, which do not shrink,
+so most runs used 110 searches a second. Three such machines ran variants side by side. They differed in
+speed by up to a third, and from minute to minute, so JVM options were compared between the processes of
+one cluster where that was possible.
+
+A search costs about 2 ms of CPU for each shard here, against 20 µs in a busy process. The profile is
+flat, a memory access that misses the cache takes 170 to 250 ns, and one request and its response cost
+0.3 ms at any cluster size. Each search therefore occupies every core for about 4 ms, one arrives every 7 ms,
+and the machine behaves like a single queue. Anything else that holds a core shows in the tail.
+
+| State of the model | Simple p50 / p99 during the moves, ms | After them |
+|---|---|---|
+| At the start, at 150 a second | No idle CPU; 429 and 503 on two machines of three | Not reached |
+| Sections 9, 10 and 12, and a larger young generation | 25 to 47 / 71 to 177, and 897 when the shards opened | 21 / 64 to 76 |
+| With the cheaper export of section 10 | 20 to 35 / 83 to 154, and 602 when the shards opened | 12 to 18 / 46 to 57 |
+| With paced shard creation, and the rest of sections 11 and 13 | 18 to 39 / 73 to 191, and 180 when the shards opened | 11 to 16 / 38 to 55 |
+
+## 9. Cold processes
+
+| Change | Result |
+|---|---|
+| Nodes start from the JVM's AOT cache, made by a 15 s training run | 30 nodes joined in 21 to 26 s, against 33 to 41 s. The cache's method profiles also make a node compile the search code as soon as its classes initialize. |
+| The source of a move sends the searches that it served to the target, as real sub-requests | The earlier replay ran the searches that the *target* had coordinated, which on a new node is none, and only for 64 MB or more. Not measured alone. |
+| At most two new shards of a host open at a time | All new nodes had opened their first replica, and compiled, in the same second. That window's p99 fell from 570 to 600 ms to 114 to 180 ms, together with the fix of the code cache's full collection. |
+
+The optimizing compiler was tried, and is not affordable. It used 0.2 to 0.3 cores of each process for
+minutes, made the transport and the search about a quarter cheaper, and the cluster failed searches sooner.
+
+## 10. Moves
+
+Two moves a node are over a hundred on one machine. `cluster.max_moves_per_host` bounds them. An adaptive
+limit that follows CPU pressure was not built: the controller would need a signal that means the same in
+containers, and a fixed share of the cores was enough to end the failures.
+
+An export was 77% of a move's CPU. To write one partition of twenty it copied every posting of the shard
+with its positions, and then dropped 95%. It now tests the document first and reads positions only for those
+that it keeps. 96 moves took 97 to 102 s, against 136 s. It still passes over the shard's document lists once for
+each partition; one pass for several partitions would need moves to start in batches, and was not built.
+
+## 11. Pauses
+
+Logging safepoints showed ten stalls a second of over 20 ms among 40 processes.
+
+| Cause | Change |
+|---|---|
+| A young collection every second, of 13 ms on average. Its time goes into cold roots, and hardly depends on its size. | 48 MB in place of 16 MB. 96 MB was better still, but an idle node keeps it, against a limit of 300 MB. |
+| One full collection of 160 to 480 ms on every node, when its code cache passed 7 MB | A larger cache and threshold. `-XX:-UseCodeCacheFlushing` does not prevent it. |
+
+| Collector, 10 processes each in one cluster, 30 s | Safepoints over 20 / 50 ms | Cost |
+|---|---|---|
+| Serial, 16 MB young | 72 / 40 | |
+| Serial, 96 MB young | 21 / 13 | |
+| Shenandoah | 2 / 0 | 0.7 to 1 core of 8 during the growth, which made p99 worse: 150 to 600 ms |
+| ZGC | 11 / 4 | 16% more in the transport, 44% more in searches |
+
+## 12. Expensive searches saturated the machine in bursts
+
+A scan of 37,000 documents a shard was below the cost limit of a shard, so it ran as a simple search on 54
+nodes at once until each demoted it. The class now also depends on the cost over the whole index. And an
+expensive search runs on at most four nodes of a host at a time.
+
+**The wrong guess was thread priorities.** The launcher gives each node a session, Linux gives each session
+a scheduling group, and priorities count only within a group. That looked like the root cause, so dda49b1
+put all nodes into one session. It was worse in every comparison:
+
+| 40 processes, 120 searches a second | Simple p99, ms |
+|---|---|
+| One session, expensive threads at nice 10 | 561, 426 |
+| One session, idle class | 578, 69 |
+| One session, long kernel time slices for them / short ones for the rest | 299, 367 / 1,483, 852 |
+| A session for each node | 175, 178, 172 |
+| The same, with the three variants above | 83 to 289 |
+
+A thread that the kernel starves cannot reach a safepoint, and then stalls its whole process: the mean wait
+was 2 to 21 ms, against 0.3 to 3.6 ms. In a group of its own, that thread gets the process's share as soon as
+the others stop. Bounding the low-priority work did what priorities could not.
+
+## 13. What did little for the cost of a message
+
+| Option | CPU of a process |
+|---|---|
+| Timers of reads on the transport thread. Each barrier had woken the timer thread twice. | 4% less. Kept. |
+| Transparent huge pages | 10% less in one cluster, 6% in another. Kept. Section 2 had measured the machine as a whole, and missed it. |
+| Pinning each process to a core | 7% less, but one busy neighbour then stalls it, and joins took 2.4 times as long |
+| Netty's pooled allocator; more inlining in C1 | 2 to 6% less, within the noise |
+| Sending all of a shard's searches to one replica, so that a third of the processes are hot | No change |
+
+Half of the messages are read barriers. A leader lease would remove them, but makes correctness depend on clocks.
+
+## 14. One slow node rejected the whole search
+
+With 8 processes on each of 20 machines, most nodes had a queue delay of 1 to 3 ms during the growth, and a
+few had 20 to 70 ms. A node sheds load above 20 ms, and a search needs 56 shards, so a handful of nodes
+decided the rejection rate. After sections 9 to 12, `stand-in` rejected 1 simple search of 881,000. A wide
+search now also asks such a node to queue it for up to 250 ms, for at most 5% of its coordinator's
+sub-requests. Under general overload that budget runs out, and searches are rejected as early as before.
+
+## 15. The idle controller
+
+It polled every node each second, for 5.2% of a core at 320 nodes. Changes of the map are pushed at once, so
+the periodic poll only detects failures and collects sizes, and neither reads nor writes wait for that. Its
+interval now grows to 5 s with the cluster. The controller of 160 nodes uses 1.9%.
+
 ## Not fixed
 
-- **32 cores do not carry 160 processes through the growth.** Four machines stayed 98% busy, searches
-  failed, shard leaders were elected well over 100 times, and 313 of 380 moves had finished after 6 minutes. With 80
-  cores the same run failed no request and balanced in 65 s. Nothing slows moves or expensive searches
-  down when the machine, as opposed to the process, is saturated.
-- **Slow fetches repeat whole searches.** At 160 nodes under `stand-in`, 15% of searches ran a second
-  time, against 2 to 3% with 16 shards. Only the stalled node holds the snapshot, so a fetch is hedged
-  by a new run on every shard. The share due to that, and not to other reasons for a rerun, was not
-  measured.
-- **Bulk writes slowed with 48 nodes, cause unknown.** Their median was 72 ms at a low rate, against
-  19 ms with 12 nodes. A bulk to the same 16 shards on the idle cluster took 20 ms.
-- **Each export reads the whole source.** A small partition shares segments with the rest of its shard,
-  so moving 15 of a shard's 20 slots passes over its postings 15 times, and each target merges what
-  arrives. During 40 to 160 these took over 80% of the CPU that the nodes used once clients had stopped.
-  Exporting several partitions in one pass would fix the first half.
-- **A new process is cold.** It receives its full share of sub-requests at its first cutover, before the
-  JIT compiler has seen any. In the first `stand-in` run the first 429 came within seconds of the first
-  cutovers. Targets now replay recent searches before a cutover, and the first 429 still came that early.
