@@ -40,7 +40,7 @@ final class FanOut<Q, R> {
    * Nodes on one host share its cores. An expensive read that ran on dozens of them at once would
    * saturate the host, where no thread priority keeps simple searches fast.
    */
-  private static final int MAX_EXPENSIVE_REQUESTS_PER_HOST = 4;
+  private static final int MAX_EXPENSIVE_REQUESTS_PER_HOST = 2;
 
   private final ReadDispatcher dispatcher;
   private final ReadScope scope;

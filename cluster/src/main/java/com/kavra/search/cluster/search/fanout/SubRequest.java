@@ -32,6 +32,8 @@ public final class SubRequest {
   /** The watchdog's notes, confined to its executor. */
   final Watchdog.Watch watch = new Watchdog.Watch();
 
+  final StragglerDetector.Progress progress = new StragglerDetector.Progress();
+
   SubRequest(PeerState peer, long requestId, boolean isFollowUp, Runnable stallListener) {
     this.isFollowUp = isFollowUp;
     this.peer = peer;

@@ -21,9 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * the watchdog probes the node. The request is stalled if the node stays silent, or answers that
  * the request has not passed its read barrier.
  *
- * <p>In a wide read the other sub-requests show what the search costs. One that takes more than
- * twice as long as nearly all of them is a straggler, and is hedged without a probe, within a
- * {@link RepeatBudget}. See journal/hedging.md.
+ * <p>The timer also runs the {@link StragglerDetector}, twice a tick. See journal/hedging.md.
  *
  * <p>A tick is the median time of a remote sub-request, within bounds. With a fixed tick, a cluster
  * that is slow everywhere probes and hedges every request, and collapses:
@@ -54,12 +52,6 @@ final class Watchdog {
   /** An expensive search is costly to duplicate and has no latency target. */
   private static final int EXPENSIVE_STALL_TICKS = 128;
 
-  /** A read with fewer sub-requests has too few to compare. */
-  private static final int MIN_REQUESTS_FOR_STRAGGLERS = 4;
-
-  /** At most one sub-request in this many can be a straggler. */
-  private static final int STRAGGLER_DIVISOR = 8;
-
   private static final int LOST_TICKS = 256;
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -69,7 +61,8 @@ final class Watchdog {
   private final Queue<ReadScope> newScopes = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean tickScheduled = new AtomicBoolean();
   private final List<ReadScope> scopes = new ArrayList<>();
-  private final RepeatBudget hedgeBudget = new RepeatBudget();
+  private final StragglerDetector stragglerDetector = new StragglerDetector();
+  private boolean isBetweenTicks;
   private volatile long tickNanos = MIN_TICK_NANOS;
 
   /** What the watchdog remembers about one sub-request. */
@@ -81,9 +74,6 @@ final class Watchdog {
     private int responseCountAtProbe;
     private boolean reportedWaiting;
     private int unhealthyTicks;
-
-    /** The age at which the request was first among the last few in flight, or 0. */
-    private int trailingSinceTicks;
   }
 
   Watchdog(Transport transport, SerialExecutor executor) {
@@ -99,7 +89,7 @@ final class Watchdog {
 
   /** Moves the tick one step towards {@code replyNanos}. A racing update loses one step. */
   void recordReplyTime(long replyNanos) {
-    hedgeBudget.recordSubRequest();
+    stragglerDetector.recordSubRequest();
     long currentNanos = tickNanos;
     long stepNanos = Long.signum(replyNanos - currentNanos) * (currentNanos / TICK_STEP_DIVISOR);
     long newNanos = Math.clamp(currentNanos + stepNanos, MIN_TICK_NANOS, MAX_TICK_NANOS);
@@ -110,11 +100,11 @@ final class Watchdog {
 
   private void scheduleTick() {
     if (!tickScheduled.get() && tickScheduled.compareAndSet(false, true)) {
-      executor.schedule(Duration.ofNanos(tickNanos), this::runTick);
+      executor.schedule(Duration.ofNanos(tickNanos / 2), this::runHalfTick);
     }
   }
 
-  private void runTick() {
+  private void runHalfTick() {
     try {
       inspectScopes();
     } finally {
@@ -130,13 +120,19 @@ final class Watchdog {
       scopes.add(scope);
     }
     scopes.removeIf(ReadScope::isClosed);
+    scopes.forEach(scope -> stragglerDetector.inspectScope(scope, executor.getMonotonicNanos()));
+    isBetweenTicks = !isBetweenTicks;
+    if (!isBetweenTicks) {
+      inspectRequests();
+    }
+  }
+
+  private void inspectRequests() {
     Map<PeerState, List<SubRequest>> dueProbes = new LinkedHashMap<>();
     for (ReadScope scope : scopes) {
       scope.failIfExpired();
-      List<SubRequest> requestsInFlight = scope.getRequestsInFlight();
-      for (SubRequest request : requestsInFlight) {
+      for (SubRequest request : scope.getRequestsInFlight()) {
         inspectRequest(request, scope.isExpensive());
-        hedgeIfStraggling(request, scope, requestsInFlight.size());
         if (beginProbeIfDue(request)) {
           dueProbes.computeIfAbsent(request.getPeer(), _ -> new ArrayList<>()).add(request);
         }
@@ -160,25 +156,6 @@ final class Watchdog {
       request.markLost();
     }
     request.setStalled(watch.unhealthyTicks > (expensive ? EXPENSIVE_STALL_TICKS : 0));
-  }
-
-  private void hedgeIfStraggling(SubRequest request, ReadScope scope, int inFlightCount) {
-    int requestCount = scope.getRequestCount();
-    if (scope.isExpensive()
-        || request.isStalled()
-        || request.isStraggling()
-        || requestCount < MIN_REQUESTS_FOR_STRAGGLERS
-        || inFlightCount > Math.ceilDiv(requestCount, STRAGGLER_DIVISOR)) {
-      return;
-    }
-    Watch watch = request.watch;
-    if (watch.trailingSinceTicks == 0) {
-      watch.trailingSinceTicks = watch.ageTicks;
-    } else if (watch.ageTicks > 2 * watch.trailingSinceTicks
-        && hedgeBudget.tryAcquire(request.isFollowUp() ? requestCount : 1)) {
-      request.getPeer().markLagging(executor.getMonotonicNanos());
-      request.markStraggling();
-    }
   }
 
   private static boolean beginProbeIfDue(SubRequest request) {

@@ -169,7 +169,7 @@ class FanOutTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void expensiveReadRunsOnAtMostFourNodesOfOneHost(boolean isOneHost) {
+  void expensiveReadRunsOnAtMostTwoNodesOfOneHost(boolean isOneHost) {
     if (isOneHost) {
       cluster.advertiseOneHost();
     }
@@ -179,7 +179,7 @@ class FanOutTest {
     CompletableFuture<?> read = startCheckedRead(coordinator, 100);
     cluster.simulator.runFor(Duration.ofMillis(50));
 
-    assertThat(cluster.nodes).filteredOn(node -> node.sliceCount > 0).hasSize(isOneHost ? 4 : 5);
+    assertThat(cluster.nodes).filteredOn(node -> node.sliceCount > 0).hasSize(isOneHost ? 2 : 5);
     cluster.simulator.waitFor(read);
   }
 
