@@ -14,7 +14,8 @@ rarely promise: to know that a failed request was *not* delivered, because a ref
 | When is a request "not delivered"? | It is written only after the peer's handshake, and never twice | Everything that fails earlier, such as a refused connection, a paused peer or a wrong node, is then a safe refusal. |
 | Who is the peer? | The handshake names both node ids | A node with an emptied disk returns at its old address with a new id. Without the check it would answer for both ids and count twice. |
 | Head-of-line blocking | Three connections a peer, opened lazily | A 1 MiB chunk takes 8 ms at 1 Gbit/s, which a barrier must not wait for. |
-| Batching | Senders encode on their own thread and queue the bytes; the event loop drains the queue into one buffer | No timer, so no added latency: batches form only while the loop is busy. |
+| Batching | Senders encode on their own thread and queue the bytes; the event loop drains the queue into one buffer | No added latency: batches form only while the loop is busy. |
+| Batching of responses | While two drains are under 100 µs apart, a 250 µs timer drains instead | Workers finish one at a time and the loop keeps up, so `sendto` was 26% of a node at 50,000 sub-requests a second. `SubRequestCostIT`, last two of three periods in four alternated runs: 14.8 to 19.9 µs (mean 17.3) became 11.7 to 16.5 (14.8). 500 µs gave no more (15.3). Requests and log messages never wait. |
 | Timeouts | One timer for each connection, set to the earliest deadline | A timer for each request would re-arm the kernel's timer at the request rate. |
 | Message type ids | The hash of the type's name, with a collision check at registration | No central list. |
 

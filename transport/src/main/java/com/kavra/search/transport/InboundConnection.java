@@ -43,7 +43,8 @@ final class InboundConnection extends FrameDecoder {
     this.localHandshake = localHandshake;
     this.handlers = handlers;
     this.peerListener = peerListener;
-    this.sendQueue = new SendQueue<>(channel.eventLoop(), this::writeResponses);
+    this.sendQueue =
+        new SendQueue<>(channel.eventLoop(), /* batchesByTimer= */ true, this::writeResponses);
   }
 
   @Override

@@ -88,7 +88,7 @@ final class OutboundConnection {
     this.localHandshake = localHandshake;
     this.address = address;
     this.expectedNode = expectedNode;
-    this.sendQueue = new SendQueue<>(eventLoop, this::acceptMessages);
+    this.sendQueue = new SendQueue<>(eventLoop, /* batchesByTimer= */ false, this::acceptMessages);
   }
 
   <Q, R> CompletableFuture<R> send(MessageType<Q, R> type, Q request, Duration timeout) {

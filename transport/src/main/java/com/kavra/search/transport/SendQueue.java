@@ -19,8 +19,9 @@ import java.util.function.Consumer;
  * queued between two runs of the loop leaves in one system call.
  *
  * <p>A loop that keeps up would still send each frame of a busy connection alone, and that system
- * call costs more than a small search. So while frames follow each other closely, the queue is
- * drained by a timer instead. A connection that is not busy never waits. See journal/transport.md.
+ * call costs more than a small search. So while frames follow each other closely, a queue of
+ * responses is drained by a timer instead. A connection that is not busy never waits. See
+ * journal/transport.md.
  *
  * <p>Bounded (I12): a frame counts against the limit from {@link #offer} until the kernel has taken
  * it or it is discarded.
@@ -45,6 +46,7 @@ final class SendQueue<T extends SendQueue.Item> {
   }
 
   private final EventLoop eventLoop;
+  private final boolean batchesByTimer;
   private final Consumer<List<T>> batchConsumer;
   private final Queue<T> items = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
@@ -54,7 +56,8 @@ final class SendQueue<T extends SendQueue.Item> {
   private long lastDrainNanos = System.nanoTime() - BUSY_GAP_NANOS;
 
   /** {@code batchConsumer} runs on the loop, and must write or discard each item, then or later. */
-  SendQueue(EventLoop eventLoop, Consumer<List<T>> batchConsumer) {
+  SendQueue(EventLoop eventLoop, boolean batchesByTimer, Consumer<List<T>> batchConsumer) {
+    this.batchesByTimer = batchesByTimer;
     this.eventLoop = eventLoop;
     this.batchConsumer = batchConsumer;
   }
@@ -125,7 +128,7 @@ final class SendQueue<T extends SendQueue.Item> {
     boolean isBusy =
         isTimed ? batch.size() >= MIN_TIMED_BATCH_SIZE : nowNanos - lastDrainNanos < BUSY_GAP_NANOS;
     lastDrainNanos = nowNanos;
-    if (isBusy && !eventLoop.isShuttingDown()) {
+    if (batchesByTimer && isBusy && !eventLoop.isShuttingDown()) {
       eventLoop.schedule(
           () -> drain(/* isTimed= */ true), TIMER_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
     } else {
