@@ -1,7 +1,9 @@
 package com.kavra.search.engine.postings;
 
+import java.lang.foreign.MemorySegment;
+
 /** Ints of {@code bitWidth} bits each in a mapped file, which has 8 more bytes after them. */
-record PackedInts(MappedBytes file, long offset, int bitWidth) implements IntSequence {
+record PackedInts(MemorySegment file, long offset, int bitWidth) implements IntSequence {
   /** Returns the bits that {@code maxValue} needs, which is 0 for 0. */
   static int computeBitWidth(long maxValue) {
     return Long.SIZE - Long.numberOfLeadingZeros(maxValue);
@@ -29,7 +31,8 @@ record PackedInts(MappedBytes file, long offset, int bitWidth) implements IntSeq
   /** Reads a value of up to 56 bits. */
   long getLong(int index) {
     long bitOffset = (long) index * bitWidth;
-    return file.getLong(offset + (bitOffset >>> 3)) >>> (bitOffset & 7) & ((1L << bitWidth) - 1);
+    return file.get(Layouts.LONG, offset + (bitOffset >>> 3)) >>> (bitOffset & 7)
+        & ((1L << bitWidth) - 1);
   }
 
   @Override

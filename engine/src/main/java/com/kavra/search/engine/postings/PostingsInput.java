@@ -1,15 +1,16 @@
 package com.kavra.search.engine.postings;
 
+import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 
 /** Reads the variable-length headers of a mapped postings file. Not thread-safe. */
 final class PostingsInput {
-  private final MappedBytes file;
+  private final MemorySegment file;
   private long offset;
 
-  PostingsInput(MappedBytes file, long offset) {
+  PostingsInput(MemorySegment file, long offset) {
     this.file = file;
     this.offset = offset;
   }
@@ -23,12 +24,12 @@ final class PostingsInput {
   }
 
   int readByte() {
-    return Byte.toUnsignedInt(file.getByte(offset++));
+    return Byte.toUnsignedInt(file.get(Layouts.BYTE, offset++));
   }
 
   int readChar() {
     offset += Character.BYTES;
-    return file.getChar(offset - Character.BYTES);
+    return file.get(Layouts.CHAR, offset - Character.BYTES);
   }
 
   int readVarInt() {
@@ -37,7 +38,7 @@ final class PostingsInput {
 
   /** Reads a value below 2^56 with one load and no branch. */
   long readVarLong() {
-    long bytes = file.getLong(offset);
+    long bytes = file.get(Layouts.LONG, offset);
     int length = Long.numberOfTrailingZeros(bytes) + 1;
     offset += length;
     return (bytes & -1L >>> -(length * Byte.SIZE)) >>> length;
@@ -49,7 +50,7 @@ final class PostingsInput {
     target.length = length;
     // Terms are too short for a bulk copy to repay its call.
     for (int i = 0; i < length; i += Long.BYTES) {
-      BitUtil.VH_LE_LONG.set(target.bytes, i, file.getLong(offset + i));
+      BitUtil.VH_LE_LONG.set(target.bytes, i, file.get(Layouts.LONG, offset + i));
     }
     offset += length;
   }
@@ -63,7 +64,7 @@ final class PostingsInput {
     }
     int difference = 0;
     for (int i = 0; i < length; i++) {
-      difference |= file.getByte(start + i) ^ expected.bytes[expected.offset + i];
+      difference |= file.get(Layouts.BYTE, start + i) ^ expected.bytes[expected.offset + i];
     }
     return difference == 0;
   }

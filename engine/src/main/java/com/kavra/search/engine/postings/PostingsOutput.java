@@ -90,7 +90,7 @@ final class PostingsOutput {
 
   /** Pads the file to a multiple of 8 bytes, so that no later long spans two cache lines. */
   void alignToLong() throws IOException {
-    writeLowBytes(0, (int) (MappedBytes.alignToLong(getOffset()) - getOffset()));
+    writeLowBytes(0, (int) (Layouts.alignToLong(getOffset()) - getOffset()));
   }
 
   void flush() throws IOException {

@@ -34,13 +34,11 @@ public final class SegmentPostings implements Closeable {
   private final int[] fieldOrdinals;
   private final @Nullable StoredField[] fieldsByOrdinal;
 
-  private SegmentPostings(Arena arena, MemorySegment termsSegment, MemorySegment postingsSegment) {
+  private SegmentPostings(Arena arena, MemorySegment termsFile, MemorySegment postingsFile) {
     this.arena = arena;
-    this.files = List.of(termsSegment, postingsSegment);
-    MappedBytes termsFile = new MappedBytes(termsSegment);
-    MappedBytes postingsFile = new MappedBytes(postingsSegment);
-    long pointerOffset = termsFile.getSize() - CodecUtil.footerLength() - Long.BYTES;
-    PostingsInput input = new PostingsInput(termsFile, termsFile.getLong(pointerOffset));
+    this.files = List.of(termsFile, postingsFile);
+    long pointerOffset = termsFile.byteSize() - CodecUtil.footerLength() - Long.BYTES;
+    PostingsInput input = new PostingsInput(termsFile, termsFile.get(Layouts.LONG, pointerOffset));
     List<StoredField.Description> descriptions = new ArrayList<>();
     while (input.getOffset() < pointerOffset) {
       descriptions.add(StoredField.Description.readFrom(input));

@@ -1,7 +1,7 @@
 package com.kavra.search.engine.postings;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
 
 /**
  * A bitmap in a mapped file: its words, padded to whole groups of four, then an int with the rank
@@ -11,23 +11,19 @@ final class StoredBitmap extends DocumentBitmap {
   private static final int GROUP_SHIFT = 2;
   private static final int GROUP_WORDS = 1 << GROUP_SHIFT;
 
-  private final MappedBytes file;
+  private final MemorySegment file;
   private final long wordsOffset;
-  private final ByteBuffer window;
-  private final int wordsIndex;
-  private final int ranksIndex;
+  private final long ranksOffset;
 
-  StoredBitmap(MappedBytes file, long offset, int size, int maxDocument) {
+  StoredBitmap(MemorySegment file, long offset, int size, int maxDocument) {
     super(size);
     this.file = file;
-    this.wordsOffset = MappedBytes.alignToLong(offset);
-    this.window = file.getWindow(wordsOffset);
-    this.wordsIndex = MappedBytes.toWindowIndex(wordsOffset);
-    this.ranksIndex = wordsIndex + countGroups(maxDocument) * GROUP_WORDS * Long.BYTES;
+    this.wordsOffset = Layouts.alignToLong(offset);
+    this.ranksOffset = wordsOffset + (long) countGroups(maxDocument) * GROUP_WORDS * Long.BYTES;
   }
 
   static long computeEnd(long offset, int maxDocument) {
-    return MappedBytes.alignToLong(offset)
+    return Layouts.alignToLong(offset)
         + (long) countGroups(maxDocument) * (GROUP_WORDS * Long.BYTES + Integer.BYTES);
   }
 
@@ -55,12 +51,13 @@ final class StoredBitmap extends DocumentBitmap {
 
   @Override
   public void copyWords(int firstWord, long[] target, int count) {
-    file.copyLongs(wordsOffset + (long) firstWord * Long.BYTES, target, count);
+    MemorySegment.copy(
+        file, Layouts.LONG, wordsOffset + (long) firstWord * Long.BYTES, target, 0, count);
   }
 
   @Override
   long getWord(int wordIndex) {
-    return window.getLong(wordsIndex + wordIndex * Long.BYTES);
+    return file.get(Layouts.LONG, wordsOffset + (long) wordIndex * Long.BYTES);
   }
 
   @Override
@@ -68,7 +65,7 @@ final class StoredBitmap extends DocumentBitmap {
     int firstWord = wordIndex & -GROUP_WORDS;
     int precedingCount = wordIndex - firstWord;
     // Masks in place of a loop, whose length could not be predicted.
-    return window.getInt(ranksIndex + (wordIndex >>> GROUP_SHIFT) * Integer.BYTES)
+    return file.get(Layouts.INT, ranksOffset + (long) (wordIndex >>> GROUP_SHIFT) * Integer.BYTES)
         + (Long.bitCount(getWord(firstWord)) & -precedingCount >> 31)
         + (Long.bitCount(getWord(firstWord + 1)) & (1 - precedingCount) >> 31)
         + (Long.bitCount(getWord(firstWord + 2)) & (2 - precedingCount) >> 31);

@@ -2,12 +2,13 @@ package com.kavra.search.engine.postings;
 
 import com.kavra.search.engine.io.Prefetch;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The terms, postings and lengths of one field of a segment, read in place. Thread-safe. */
 public final class StoredField implements FieldTerms, FieldLengths {
-  private final MappedBytes postingsFile;
+  private final MemorySegment postingsFile;
   private final FieldLayout layout;
   private final TermDictionary dictionary;
 
@@ -46,7 +47,7 @@ public final class StoredField implements FieldTerms, FieldLengths {
     }
   }
 
-  StoredField(MappedBytes termsFile, MappedBytes postingsFile, Description description) {
+  StoredField(MemorySegment termsFile, MemorySegment postingsFile, Description description) {
     this.postingsFile = postingsFile;
     this.layout = description.layout;
     this.dictionary = new TermDictionary(termsFile, description.dictionary);
@@ -87,8 +88,9 @@ public final class StoredField implements FieldTerms, FieldLengths {
    * Loads the start of the postings at {@code offset} into the cache. The result has no meaning.
    */
   long touchPostings(long offset) {
-    long secondLine = Math.min(offset + Prefetch.LINE_BYTES, postingsFile.getSize() - 1);
-    return (long) postingsFile.getByte(offset) + postingsFile.getByte(secondLine);
+    long secondLine = Math.min(offset + Prefetch.LINE_BYTES, postingsFile.byteSize() - 1);
+    return (long) postingsFile.get(Layouts.BYTE, offset)
+        + postingsFile.get(Layouts.BYTE, secondLine);
   }
 
   private final class StoredTermIterator implements TermIterator {

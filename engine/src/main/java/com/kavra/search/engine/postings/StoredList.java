@@ -2,7 +2,7 @@ package com.kavra.search.engine.postings;
 
 import com.kavra.search.engine.batch.Scratch;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
 
 /**
  * A list in a mapped file, of the low 16 bits of each member. The directory gives the high bits,
@@ -17,23 +17,22 @@ final class StoredList extends DocumentList {
   private static final long LANE_LOW_BITS = 0x0001_0001_0001_0001L;
   private static final long LANE_HIGH_BITS = 0x8000_8000_8000_8000L;
 
+  private final MemorySegment file;
   private final int cellShift;
   private final int maxDocument;
   private final long directoryOffset;
-  private final ByteBuffer window;
-  private final int directoryIndex;
-  private final int chunkEndsIndex;
-  private final int membersIndex;
+  private final long chunkEndsOffset;
+  private final long membersOffset;
 
-  StoredList(MappedBytes file, long offset, int size, FieldLayout layout) {
+  StoredList(MemorySegment file, long offset, int size, FieldLayout layout) {
     super(size);
+    this.file = file;
     this.cellShift = computeStoredCellShift(size, layout);
     this.maxDocument = layout.maxDocument();
-    this.directoryOffset = MappedBytes.alignToLong(offset);
-    this.window = file.getWindow(directoryOffset);
-    this.directoryIndex = MappedBytes.toWindowIndex(directoryOffset);
-    this.chunkEndsIndex = directoryIndex + countBuckets(maxDocument, cellShift) * Long.BYTES;
-    this.membersIndex = chunkEndsIndex + countChunks(maxDocument) * Integer.BYTES;
+    this.directoryOffset = Layouts.alignToLong(offset);
+    this.chunkEndsOffset =
+        directoryOffset + (long) countBuckets(maxDocument, cellShift) * Long.BYTES;
+    this.membersOffset = chunkEndsOffset + (long) countChunks(maxDocument) * Integer.BYTES;
   }
 
   static void write(int[] documents, int size, FieldLayout layout, PostingsOutput output)
@@ -56,7 +55,7 @@ final class StoredList extends DocumentList {
 
   /** Returns the file offset that follows this list. */
   long getEnd() {
-    return directoryOffset + (membersIndex - directoryIndex) + (long) getSize() * Character.BYTES;
+    return membersOffset + (long) getSize() * Character.BYTES;
   }
 
   @Override
@@ -89,7 +88,8 @@ final class StoredList extends DocumentList {
     int endRank = rank + count;
     int rankToIndex = offset - rank;
     for (int chunk = fromDocument >>> CHUNK_SHIFT; rank < endRank; chunk++) {
-      int chunkEnd = Math.min(endRank, window.getInt(chunkEndsIndex + chunk * Integer.BYTES));
+      int chunkEnd =
+          Math.min(endRank, file.get(Layouts.INT, chunkEndsOffset + (long) chunk * Integer.BYTES));
       int highBits = chunk << CHUNK_SHIFT;
       // Whole longs for as long as the target has room; the next chunk overwrites the excess.
       for (; rank < chunkEnd && rank + LANE_COUNT <= endRank; rank += LANE_COUNT) {
@@ -153,12 +153,12 @@ final class StoredList extends DocumentList {
   }
 
   private long getEntry(int bucket) {
-    return window.getLong(directoryIndex + bucket * Long.BYTES);
+    return file.get(Layouts.LONG, directoryOffset + (long) bucket * Long.BYTES);
   }
 
   /** Returns the four members from {@code rank}, of which those past the list are arbitrary. */
   private long getLanes(int rank) {
-    return window.getLong(membersIndex + rank * Character.BYTES);
+    return file.get(Layouts.LONG, membersOffset + (long) rank * Character.BYTES);
   }
 
   private static int computeStoredCellShift(int size, FieldLayout layout) {

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.postings;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class StoredPostings implements TermPostings {
-  private final MappedBytes file;
+  private final MemorySegment file;
   private final FieldLayout layout;
   private final int size;
   private final int positionBits;
@@ -32,7 +33,7 @@ final class StoredPostings implements TermPostings {
   private @Nullable DocumentSet documents;
   private @Nullable DocumentSet repeatingDocuments;
 
-  StoredPostings(MappedBytes file, long offset, int size, FieldLayout layout) {
+  StoredPostings(MemorySegment file, long offset, int size, FieldLayout layout) {
     this.file = file;
     this.layout = layout;
     this.size = size;

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.postings;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 
 /** Writes and opens the document sets of a field, in the encoding that its layout chooses. */
 final class StoredSets {
@@ -17,7 +18,7 @@ final class StoredSets {
   }
 
   /** Returns the set of {@code size} documents at {@code offset}. */
-  static DocumentSet open(MappedBytes file, long offset, int size, FieldLayout layout) {
+  static DocumentSet open(MemorySegment file, long offset, int size, FieldLayout layout) {
     return switch (layout.chooseEncoding(size)) {
       case GAPS -> decodeGaps(file, offset, size, layout.maxDocument());
       case LIST -> new StoredList(file, offset, size, layout);
@@ -26,9 +27,9 @@ final class StoredSets {
   }
 
   /** Returns the offset that follows the set of {@code size} documents at {@code offset}. */
-  static long computeEnd(MappedBytes file, long offset, int size, FieldLayout layout) {
+  static long computeEnd(MemorySegment file, long offset, int size, FieldLayout layout) {
     return switch (layout.chooseEncoding(size)) {
-      case GAPS -> offset + 1 + PackedInts.computeBytes(size, file.getByte(offset));
+      case GAPS -> offset + 1 + PackedInts.computeBytes(size, file.get(Layouts.BYTE, offset));
       case LIST -> new StoredList(file, offset, size, layout).getEnd();
       case BITMAP -> StoredBitmap.computeEnd(offset, layout.maxDocument());
     };
@@ -44,8 +45,9 @@ final class StoredSets {
     output.writePacked(documents, size, bitWidth);
   }
 
-  private static DocumentSet decodeGaps(MappedBytes file, long offset, int size, int maxDocument) {
-    PackedInts gaps = new PackedInts(file, offset + 1, file.getByte(offset));
+  private static DocumentSet decodeGaps(
+      MemorySegment file, long offset, int size, int maxDocument) {
+    PackedInts gaps = new PackedInts(file, offset + 1, file.get(Layouts.BYTE, offset));
     int[] documents = new int[size];
     int document = 0;
     for (int i = 0; i < size; i++) {

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings;
 
+import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
@@ -17,7 +18,7 @@ final class TermDictionary {
 
   private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
 
-  private final MappedBytes file;
+  private final MemorySegment file;
   private final Description description;
   private final PackedInts blockOffsets;
   private final PackedInts slots;
@@ -42,7 +43,7 @@ final class TermDictionary {
     }
   }
 
-  TermDictionary(MappedBytes file, Description description) {
+  TermDictionary(MemorySegment file, Description description) {
     this.file = file;
     this.description = description;
     this.blockOffsets = new PackedInts(file, description.recordsEnd, description.getOffsetBits());
@@ -109,7 +110,7 @@ final class TermDictionary {
       entry = slots.getLong(slot);
     }
     long offset = entry == 0 ? description.recordsOffset : getRecordOffset(entry);
-    return (long) file.getByte(offset) + file.getByte(offset + 2 * Long.BYTES);
+    return (long) file.get(Layouts.BYTE, offset) + file.get(Layouts.BYTE, offset + 2 * Long.BYTES);
   }
 
   /**
