@@ -31,7 +31,7 @@ A merge concatenates arrays, renumbers them and packs them. There is no call for
 | | Lucene's postings and the cache | In place |
 |---|---|---|
 | Search cache after 120,000 searches | 470 MiB | 28 MiB |
-| Postings on disk, a listing | 271 B in a segment of 1.6M | 392 B |
+| Postings on disk, a listing | 271 B in a segment of 1.6M | 394 B |
 | Query µs, first 40,000 searches of a new JVM | 242 | 213 |
 | Query µs, next three rounds, at the same time | 165, 159, 121 | 171, 150, 126 |
 
@@ -41,4 +41,5 @@ An earlier pair of runs had 103 µs for the old format and 133 for the new one i
 
 - **The first comparison showed 164 against 89 µs.** The old build had run with the load generator's JVM options, ZGC without huge pages, and the new one with a node's. `bench engine` now uses a node's.
 - **`MemorySegment` checks were expected to cost.** A cached bitmap probe took 1.37 ns on a `long[]`, 1.43 on a `LongBuffer`, 1.63 on a segment and 1.70 on an unchecked global segment. The checked form stayed, so a damaged file or a late read throws instead of crashing the JVM.
+- **`ByteBuffer` was expected to be faster before C2 compiles a loop**, as on a new node or one with C1 alone. With windows of 1 GiB (87bb198) queries took 384 µs against 345 under C1, and 151, 159 and 165 against 144, 143 and 148 under C2.
 - **A constant for the empty set could deadlock.** `DocumentSet` created a subclass in its static initializer. Error Prone said so, and the warning was first suppressed by mistake.

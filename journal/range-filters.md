@@ -15,7 +15,7 @@ Cache lines for 64 documents, at a density of 3%:
 | Four bit slices | 0.8 | Not built. Every filter reads all four. |
 | A bitmap for each of 16 bounds | 0.3 to 0.9 | Chosen (ba7e3f8). 2 bytes a document. |
 
-Keeping the bitmaps current would cost the writer up to 15 cache misses an update, and they would need versions. Instead they never change. An update sets one bit in a bitmap of changed documents, and a search checks those in the column, with the documents of the two buckets at the ends of its range. A frequent value gets a bucket of its own, so `stock >= 1` has no such bucket. Once one document in 16 has changed, searches build a replacement, at about 5 ns a document. The value index of [sorting.md](sorting.md) now has the same life cycle.
+Keeping the bitmaps current would cost the writer up to 15 cache misses an update, and they would need versions. Instead they never change. An update sets one bit in a bitmap of changed documents, and a search checks those in the column, with the documents of the two buckets at the ends of its range. A frequent value gets a bucket of its own, so `stock >= 1` has no such bucket. Once one document in 16 has changed, searches build a replacement, at an estimated 5 ns a document. The value index of [sorting.md](sorting.md) now has the same life cycle.
 
 ## Result
 
