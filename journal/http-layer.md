@@ -86,6 +86,37 @@ One cluster switched between the two at random, every 100 or 400 ms. CPU a searc
 event loop and then on the worker: 402 and 390, and 444 and 428, in the main job; 624 and 597, 551
 and 518, 207 and 196, and 301 and 310 with searches alone in a closed loop.
 
+## Polling in batches while searches queue
+
+Near saturation, 11% of a node's CPU was in wake-ups and context switches. The HTTP threads outrank the
+workers, so each request and each response preempted one. The event loop can pause before it polls, as
+a network card coalesces interrupts. One cluster switched between pauses at random every 100 ms.
+
+| Pause | Main job at 25,000/s, µs of CPU | Closed loop, searches/s at 8 and 48 connections a node |
+|---|---|---|
+| None (two samples) | 439, 435 | 17,150 and 32,605; 17,580 and 32,730 |
+| The queue delay, at most 1 ms | 417 | 15,480 and 32,140 |
+| Three times the delay, at most 2 ms | 422 | 15,810 and 29,730 |
+| Always 0.5 ms | 429 | 11,500 and 30,875 |
+| Always 1.5 ms | 421 | 6,300 and 28,160 |
+
+We expected 8%, and got 4.5%. A pause of the whole queue delay cost clients with few connections 10%,
+because the workers ran dry while the next requests passed their barrier. So the pause is the queue delay
+less 0.5 ms, at most 1 ms, which a few connections never reach. That exact rule was not in the comparison.
+
+## Collectors
+
+G1 pauses for 13 to 18 ms about once a second in the main job, to copy the write buffer. The three nodes
+of one cluster ran different settings at the same time, on a contended host, for three periods of 18 s.
+
+| Collector | CPU a search, µs | Mean pause, ms |
+|---|---|---|
+| G1 as shipped, on the leader | 534, 693, 688 | 18 |
+| G1 with a goal of 8 ms and no survivor space | 577, 718, 743 | 12 |
+| ZGC | 623, 820, 804 | Not read |
+
+Neither alternative lowered the mean latency, so G1 stays as it is.
+
 ## Limits on bytes do not bound the heap
 
 The first limits were on body size (1/16 of the heap) and on bytes in flight. Sending the most wasteful

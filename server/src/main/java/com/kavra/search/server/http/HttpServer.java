@@ -6,7 +6,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -27,6 +26,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /** Serves a {@link Router} over HTTP/1.1. Its threads start when they are first needed. */
 public final class HttpServer implements AutoCloseable {
@@ -44,13 +44,15 @@ public final class HttpServer implements AutoCloseable {
   private final ChannelGroup connections;
   private final Channel listener;
 
-  private HttpServer(HttpServerConfig config, Router router) throws IOException {
+  private HttpServer(HttpServerConfig config, Router router, LongSupplier queueDelayNanos)
+      throws IOException {
     int halfOfCores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     eventLoops =
-        new MultiThreadIoEventLoopGroup(
+        new BatchingEventLoopGroup(
             Math.min(halfOfCores, MAX_EVENT_LOOP_COUNT),
             new DefaultThreadFactory("http", /* daemon= */ true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            queueDelayNanos);
     largeMessageExecutor =
         new ThreadPoolExecutor(
             halfOfCores,
@@ -66,9 +68,14 @@ public final class HttpServer implements AutoCloseable {
     listener = bind(config.address());
   }
 
-  /** Returns a server that is listening. */
-  public static HttpServer start(HttpServerConfig config, Router router) throws IOException {
-    return new HttpServer(config, router);
+  /**
+   * Returns a server that is listening.
+   *
+   * @param queueDelayNanos how long a search that arrives now would wait for a worker
+   */
+  public static HttpServer start(
+      HttpServerConfig config, Router router, LongSupplier queueDelayNanos) throws IOException {
+    return new HttpServer(config, router, queueDelayNanos);
   }
 
   public InetSocketAddress getAddress() {

@@ -101,7 +101,10 @@ final class NodeInstance implements Closeable {
     closer.register(this::stopClusterNode);
 
     httpServer =
-        HttpServer.start(httpConfig, createRouter(node.name(), clusterNode, scheduler, cache));
+        HttpServer.start(
+            httpConfig,
+            createRouter(node.name(), clusterNode, scheduler, cache),
+            scheduler::estimateQueueDelayNanos);
     closer.register(httpServer::close);
     LOGGER.info(
         "Node [{}] {} serves HTTP on port {} and its transport on port {}",

@@ -196,6 +196,6 @@ class HttpSecurityTest {
     router.register(Route.of(Role.SEARCH, "GET", "/search"), handler);
     router.register(Route.of(Role.WRITE, "POST", "/write").withBody(), handler);
     router.register(Route.of(Role.ADMIN, "POST", "/admin"), handler);
-    server = HttpServer.start(config, router);
+    server = HttpServer.start(config, router, () -> 0);
   }
 }

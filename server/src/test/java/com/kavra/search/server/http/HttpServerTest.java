@@ -54,7 +54,8 @@ class HttpServerTest {
     HttpLimits limits = new HttpLimits(MAX_BODY_BYTES, 2L * MAX_BODY_BYTES, 100, transferTimeout);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
-        HttpServer.start(new HttpServerConfig(address, AccessPolicy.LOCAL, null, limits), router);
+        HttpServer.start(
+            new HttpServerConfig(address, AccessPolicy.LOCAL, null, limits), router, () -> 0);
     connection = new RawConnection(server);
   }
 

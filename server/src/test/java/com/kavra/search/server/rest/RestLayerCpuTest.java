@@ -66,7 +66,7 @@ class RestLayerCpuTest {
                     ::formatted)
             .collect(joining());
     try (HttpServer server =
-        HttpServer.start(HttpServerConfig.of(address, AccessPolicy.LOCAL), router)) {
+        HttpServer.start(HttpServerConfig.of(address, AccessPolicy.LOCAL), router, () -> 0)) {
       measure(server, "search", "POST /listings/_search", SEARCH, 1);
       measure(server, "update", "POST /listings/_update/1000000", "{\"doc\":{\"price\":19.99}}", 1);
       measure(server, "bulk item", "POST /listings/_bulk", bulk, BULK_SIZE);

@@ -1,0 +1,46 @@
+package com.kavra.search.server.http;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * Event loops that poll at intervals while the search workers have a queue, instead of waking for
+ * every request and response. Each wake-up preempts a worker, and a request that arrives during the
+ * pause would have waited in that queue anyway. See journal/http-layer.md.
+ */
+final class BatchingEventLoopGroup extends MultiThreadIoEventLoopGroup {
+  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** Keeps the workers busy while the requests that are read after a pause pass their barrier. */
+  private static final long RESERVED_QUEUE_NANOS = 500_000;
+
+  BatchingEventLoopGroup(
+      int threadCount,
+      ThreadFactory threadFactory,
+      IoHandlerFactory ioHandlerFactory,
+      LongSupplier queueDelayNanos) {
+    // The superclass creates the loops before a field of this class could be set.
+    super(threadCount, threadFactory, ioHandlerFactory, queueDelayNanos);
+  }
+
+  @Override
+  protected IoEventLoop newChild(
+      Executor executor, IoHandlerFactory ioHandlerFactory, Object... arguments) {
+    LongSupplier queueDelayNanos = (LongSupplier) arguments[0];
+    return new SingleThreadIoEventLoop(this, executor, ioHandlerFactory) {
+      @Override
+      protected int runIo() {
+        long pauseNanos = queueDelayNanos.getAsLong() - RESERVED_QUEUE_NANOS;
+        LockSupport.parkNanos(Math.min(pauseNanos, MAX_PAUSE_NANOS));
+        return super.runIo();
+      }
+    };
+  }
+}
