@@ -39,7 +39,7 @@ final class TrafficOptions {
       paramLabel = "NAME",
       converter = BenchCommand.ScenarioConverter.class,
       description =
-          "Test isolation: expensive-searches, backlog, backlog-restart, search-overload or write-overload. "
+          "Test isolation: expensive-searches, backlog-drain, backlog-restart, search-overload or write-overload. "
               + "--rate gives the peak rate, which is otherwise searched for.")
   @Nullable ScenarioKind scenario;
 
@@ -69,6 +69,12 @@ final class TrafficOptions {
       paramLabel = "RATE",
       description = "Updates a second, in place of two a search.")
   @Nullable Integer updateRate;
+
+  @Option(
+      names = "--expensive-percent",
+      paramLabel = "N",
+      description = "The share of expensive searches in the variants that have some. Default: 2.")
+  double expensivePercent = 2;
 
   @Option(
       names = "--seconds",
@@ -141,6 +147,7 @@ final class TrafficOptions {
     checkArgument(
         scenario == null || (variants.isEmpty() && rates.size() <= 1),
         "--scenario excludes --variant, and takes at most one --rate");
+    checkMinimum("--expensive-percent", expensivePercent, 0);
     checkMinimum("--backlog", backlogCount, 1);
     checkMinimum("--start-rate", startRate, 0.1);
     checkMinimum("--update-rate", updateRate, 0);
@@ -216,6 +223,7 @@ final class TrafficOptions {
         connectionCount,
         Objects.requireNonNullElse(bulkSize, configuration.getBulkSize()),
         updateRate == null ? configuration.getUpdateRate() : OptionalInt.of(updateRate),
+        expensivePercent / 100,
         LEAD_IN,
         getWindow(configuration));
   }

@@ -1,6 +1,5 @@
 package com.kavra.search.benchmark.isolation;
 
-import com.kavra.search.benchmark.load.RequestClass;
 import com.kavra.search.benchmark.load.TrafficPlan;
 import com.kavra.search.benchmark.load.Variant;
 import java.time.Duration;
@@ -14,8 +13,8 @@ import java.util.List;
 final class BacklogScenario {
   private static final double MAX_P99_RATIO = 1.5;
 
-  /** Updates a second while the buffer fills, as a multiple of the search rate. */
-  private static final double FILL_UPDATES_PER_SEARCH = 8;
+  /** The rate of a title storm that fills the buffer. */
+  private static final double FILL_UPDATES_PER_SECOND = 30_000;
 
   private static final Duration FILL_TIMEOUT_MARGIN = Duration.ofSeconds(10);
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(15);
@@ -66,11 +65,10 @@ final class BacklogScenario {
 
   private void fillBuffers() {
     cluster.setIndexingPaused(true);
-    double updateRate = FILL_UPDATES_PER_SEARCH * context.getBaseRate();
     // Most updates reach the buffer. The timeout ends the phase if the buffer's limit is too low.
     Duration timeout =
-        FILL_TIMEOUT_MARGIN.plusSeconds((long) (1.5 * context.backlogCount() / updateRate));
-    TrafficPlan plan = context.createPlan(Variant.TITLE_STORM, timeout).withUpdateRate(updateRate);
+        FILL_TIMEOUT_MARGIN.plusSeconds((long) (1.5 * context.backlogCount() / FILL_UPDATES_PER_SECOND));
+    TrafficPlan plan = context.createPlan(Variant.TITLE_STORM, timeout).withUpdateRate(FILL_UPDATES_PER_SECOND);
     Phase phase = Phase.runPlan(context, plan, this::isFilled);
     long bufferedCount = cluster.takeSample().summarizeBufferedDocuments().getMin();
     criteria.add(
@@ -80,10 +78,7 @@ final class BacklogScenario {
             (double) bufferedCount,
             context.backlogCount()));
     criteria.add(
-        Criterion.reportValue(
-            "filling",
-            "Simple p99, ms",
-            phase.run().getTraffic(RequestClass.SIMPLE_SEARCH).latency().p99()));
+        Criterion.reportSimpleP99("filling", phase.run()));
   }
 
   private boolean isFilled(ClusterSample sample) {

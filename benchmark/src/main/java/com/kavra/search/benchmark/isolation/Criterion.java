@@ -20,6 +20,10 @@ public record Criterion(
     return new Criterion(phase, measure, value, null, null);
   }
 
+  static Criterion reportSimpleP99(String phase, RunResult run) {
+    return reportValue(phase, "Simple p99, ms", getSimpleP99(run));
+  }
+
   static Criterion requireAtLeast(String phase, String measure, double value, double minimum) {
     return new Criterion(phase, measure, value, minimum, null);
   }

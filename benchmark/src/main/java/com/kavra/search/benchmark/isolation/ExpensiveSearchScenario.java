@@ -1,5 +1,7 @@
 package com.kavra.search.benchmark.isolation;
 
+import java.time.Duration;
+import com.kavra.search.benchmark.load.RunResult;
 import com.kavra.search.benchmark.load.RequestClass;
 import com.kavra.search.benchmark.load.RunResult.Traffic;
 import com.kavra.search.benchmark.load.Variant;
@@ -15,6 +17,7 @@ final class ExpensiveSearchScenario {
   private static final double MIN_DEMAND_RATIO = 3;
   private static final double MIN_FREE_CPU_SHARE = 0.7;
   private static final int COST_SAMPLE_COUNT = 30;
+  private static final Duration WARM_UP_DURATION = Duration.ofSeconds(10);
 
   private final ScenarioContext context;
   private final List<Criterion> criteria;
@@ -25,6 +28,7 @@ final class ExpensiveSearchScenario {
   }
 
   void runPhases() {
+    warmUp();
     Phase baseline = context.runPhase(Variant.MAIN);
     double freeCores =
         context.cluster().getCoreCount() - baseline.computeCores(ClusterSample::getProcessCpuNanos);
@@ -45,9 +49,17 @@ final class ExpensiveSearchScenario {
         criteria.add(
             Criterion.requireAtLeast(
                 name, "CPU used / free CPU", cores / freeCores, MIN_FREE_CPU_SHARE));
-        checkDemand(variant, freeCores);
+        checkDemand(phase.run(), freeCores);
         checkOutcomes(name, phase.run().getTraffic(RequestClass.EXPENSIVE_SEARCH));
       }
+    }
+  }
+
+  /** The first searches of a new kind make the JVM recompile code that simple ones use too. */
+  private void warmUp() {
+    for (Variant variant : List.of(Variant.EXPENSIVE, Variant.DISGUISED)) {
+      RunResult run = Phase.runPlan(context, context.createPlan(variant, WARM_UP_DURATION), _ -> false).run();
+      criteria.add(Criterion.reportSimpleP99("first " + variant.getName(), run));
     }
   }
 
@@ -55,7 +67,8 @@ final class ExpensiveSearchScenario {
    * Requires that the searches asked for several times the free CPU. Their cost is measured one at
    * a time on the idle cluster, so it includes no work that a rejection wasted.
    */
-  private void checkDemand(Variant variant, double freeCores) {
+  private void checkDemand(RunResult run, double freeCores) {
+    Variant variant = run.variant();
     ScenarioCluster cluster = context.cluster();
     SearchGenerator generator = new SearchGenerator(context.listings(), context.seed());
     long startCpuNanos = cluster.takeSample().getSearchCpuNanos();
@@ -64,7 +77,8 @@ final class ExpensiveSearchScenario {
     }
     double cpuSeconds =
         (cluster.takeSample().getSearchCpuNanos() - startCpuNanos) / 1e9 / COST_SAMPLE_COUNT;
-    double demandedCores = cpuSeconds * variant.getExpensiveShare() * context.getBaseRate();
+    Traffic traffic = run.getTraffic(RequestClass.EXPENSIVE_SEARCH);
+    double demandedCores = cpuSeconds * (traffic.successCount() + traffic.getErrorCount()) / run.seconds();
     String name = variant.getName();
     criteria.add(Criterion.reportValue(name, "CPU a search, ms", cpuSeconds * 1e3));
     criteria.add(

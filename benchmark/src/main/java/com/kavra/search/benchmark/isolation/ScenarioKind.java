@@ -11,7 +11,7 @@ import java.util.concurrent.CompletionException;
 /** The isolation scenarios. docs/scheduling.md describes their phases and limits. */
 public enum ScenarioKind {
   EXPENSIVE_SEARCHES(Variant.MAIN),
-  BACKLOG(Variant.MAIN),
+  BACKLOG_DRAIN(Variant.MAIN),
   BACKLOG_RESTART(Variant.MAIN),
   SEARCH_OVERLOAD(Variant.SEARCHES_ALONE),
   WRITE_OVERLOAD(Variant.UPDATES_ALONE);
@@ -38,7 +38,7 @@ public enum ScenarioKind {
     try {
       switch (this) {
         case EXPENSIVE_SEARCHES -> new ExpensiveSearchScenario(context, criteria).runPhases();
-        case BACKLOG -> new BacklogScenario(context, criteria).runDrainPhases();
+        case BACKLOG_DRAIN -> new BacklogScenario(context, criteria).runDrainPhases();
         case BACKLOG_RESTART -> new BacklogScenario(context, criteria).runRestartPhases();
         case SEARCH_OVERLOAD ->
             new OverloadScenario(context, criteria, peakVariant, RequestClass.SIMPLE_SEARCH)

@@ -9,6 +9,7 @@ import java.util.OptionalInt;
  * @param connectionCount the most connections for each {@link RequestClass}, over all threads
  * @param bulkSize the updates in a bulk request
  * @param updateRate replaces the two updates a search in variants that have both
+ * @param expensiveShare the share of expensive searches in variants that mix them with simple ones
  * @param leadIn how long traffic runs unmeasured before each run, while connections open
  * @param window the length of the intervals for which latency is reported separately
  */
@@ -19,5 +20,6 @@ public record LoadSettings(
     int connectionCount,
     int bulkSize,
     OptionalInt updateRate,
+    double expensiveShare,
     Duration leadIn,
     Duration window) {}

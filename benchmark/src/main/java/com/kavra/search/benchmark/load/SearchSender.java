@@ -41,7 +41,7 @@ final class SearchSender {
 
   void sendSearch(long intendedNanos) {
     Variant variant = context.plan().variant();
-    if (random.nextDouble() < variant.getExpensiveShare()) {
+    if (random.nextDouble() < variant.getExpensiveShare(context.settings())) {
       Search search = variant.generateExpensiveSearch(generator);
       expensivePool.submitExchange(
           new SearchExchange(search, RequestClass.EXPENSIVE_SEARCH, intendedNanos, true));

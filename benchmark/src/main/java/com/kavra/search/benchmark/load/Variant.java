@@ -51,9 +51,9 @@ public enum Variant {
     return this != SINGLE_DOCUMENT && this != SINGLE_DOCUMENT_ALONE;
   }
 
-  public double getExpensiveShare() {
+  double getExpensiveShare(LoadSettings settings) {
     return switch (this) {
-      case EXPENSIVE, DISGUISED, DISCONNECTING -> 0.02;
+      case EXPENSIVE, DISGUISED, DISCONNECTING -> settings.expensiveShare();
       case EXPENSIVE_ALONE -> 1;
       default -> 0;
     };
