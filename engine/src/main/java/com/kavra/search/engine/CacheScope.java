@@ -1,7 +1,10 @@
 package com.kavra.search.engine;
 
-/** The lifetime of a leaf's immutable content. Its identity is a key for caches. Thread-safe. */
+/**
+ * The lifetime of what is cached for a leaf. Its identity is a key for caches. A buffer chunk has
+ * one scope while it grows and another afterwards. Thread-safe.
+ */
 public interface CacheScope {
-  /** Runs {@code listener} once no snapshot can use the leaf. The caller must retain a snapshot. */
+  /** Runs {@code listener} once no new snapshot can have this scope, which may be at once. */
   void addCloseListener(Runnable listener);
 }

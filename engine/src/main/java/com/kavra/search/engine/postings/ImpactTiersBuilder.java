@@ -8,6 +8,9 @@ public final class ImpactTiersBuilder {
   /** Shorter postings are cheap to score completely. */
   static final int MIN_TIERED_SIZE = 256;
 
+  /** At most one document in this many is in a tier. */
+  static final int INVERSE_TIERED_SHARE = 4;
+
   /** A level is a saturation's exponent and 5 bits of its mantissa, from 2^-4 to 2^4. */
   private static final int LEVEL_SHIFT = 18;
 
@@ -32,7 +35,7 @@ public final class ImpactTiersBuilder {
       levelSizes[level]++;
       levelMaxima[level] = Math.max(levelMaxima[level], Float.floatToRawIntBits(saturations[i]));
     }
-    int maxTieredCount = size / (FieldLayout.isLongField(averageLength) ? 32 : 4);
+    int maxTieredCount = size / (FieldLayout.isLongField(averageLength) ? 32 : INVERSE_TIERED_SHARE);
     IntArrayList starts = new IntArrayList();
     FloatArrayList maxima = new FloatArrayList();
     int tieredCount = 0;

@@ -26,6 +26,19 @@ public final class PostingsBuffer {
     this.hasPositions = hasPositions;
   }
 
+  /** Returns a buffer with no positions, which serves only {@link #buildTiers}. */
+  static PostingsBuffer copyFrequencies(TermFrequencies source) {
+    PostingsBuffer buffer = new PostingsBuffer(/* hasPositions= */ false);
+    buffer.size = source.getDocuments().getSize();
+    buffer.documents = new int[buffer.size];
+    source.getDocuments().copyMembers(0, buffer.documents, 0, buffer.size);
+    buffer.repeatingCount = source.getRepeatingDocuments().getSize();
+    buffer.reserveRepeats(0);
+    source.getRepeatingDocuments().copyMembers(0, buffer.repeatingDocuments, 0, buffer.repeatingCount);
+    source.getLaterStarts().copyTo(0, buffer.laterStarts, 0, buffer.repeatingCount + 1);
+    return buffer;
+  }
+
   /** Makes room for {@code count} more documents. */
   public void reserveDocuments(int count) {
     documents = ArrayUtil.grow(documents, size + count);

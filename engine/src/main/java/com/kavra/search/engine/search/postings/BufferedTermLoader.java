@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.postings.CompactFrequencies;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.Leaf;
@@ -17,14 +18,13 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * Decodes a term of a buffer chunk. While the chunk grows, a frequent term is kept in the cache as
- * {@link GrowingPostings}, which each search extends.
+ * {@link GrowingPostings}, which each search extends. Once the chunk is frozen, the cache holds its {@link CompactFrequencies}.
  */
 record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
     implements LeafKey.Loader<Postings> {
   /** Shorter postings are cheaper to decode again than to keep. */
   private static final int MIN_GROWING_SIZE = 48;
 
-  /** Distinct from the key of the term's postings in the same chunk once it is frozen. */
   private record GrowingKey(PostingsKey.SingleTerm term) implements CacheKey<GrowingTerm> {
     @Override
     public long getMemoryBytes() {
@@ -47,22 +47,26 @@ record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
     if (terms == null) {
       return Postings.EMPTY;
     }
-    GrowingKey growingKey = leaf.isGrowing() ? new GrowingKey(key) : null;
-    GrowingTerm growing = growingKey == null ? null : context.findOptionalValue(growingKey);
-    if (growing != null) {
-      return new IndexedPostings(growing.postings.getPostings(leaf.getMaxDocument()));
-    }
+    FieldLengths lengths = requireNonNull(leaf.getFieldLengths(key.field()));
     BytesRef term = new BytesRef(key.term());
-    TermPostings postings = terms.findPostings(term);
-    int size = postings.getDocuments().getSize();
-    if (growingKey != null
-        && size >= MIN_GROWING_SIZE
-        && terms instanceof GrowingTerms growingTerms) {
-      FieldLengths lengths = requireNonNull(leaf.getFieldLengths(key.field()));
-      // Filled by the next search that needs it, if there is one.
-      context.putOptionalValue(
-          growingKey, new GrowingTerm(new GrowingPostings(growingTerms, term, lengths), size));
+    return new IndexedPostings(
+        leaf.isGrowing() && terms instanceof GrowingTerms growingTerms
+            ? loadGrowing(growingTerms, term, lengths)
+            : new CompactFrequencies(terms.findPostings(term), lengths));
+  }
+
+  private TermPostings loadGrowing(GrowingTerms terms, BytesRef term, FieldLengths lengths) {
+    GrowingKey growingKey = new GrowingKey(key);
+    GrowingTerm growing = context.findOptionalValue(growingKey);
+    if (growing != null) {
+      return growing.postings.getPostings(context.getLeaf().getMaxDocument());
     }
-    return new IndexedPostings(postings);
+    TermPostings postings = terms.findPostings(term);
+    int size = postings.getDocumentCount();
+    if (size >= MIN_GROWING_SIZE) {
+      // Filled by the next search that needs it, if there is one.
+      context.putOptionalValue(growingKey, new GrowingTerm(new GrowingPostings(terms, term, lengths), size));
+    }
+    return postings;
   }
 }

@@ -5,11 +5,11 @@ import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.postings.IntSequence;
-import com.kavra.search.engine.postings.TermPostings;
+import com.kavra.search.engine.postings.TermFrequencies;
 import java.util.Arrays;
 
 /** The postings of one term, as its leaf has them. */
-record IndexedPostings(TermPostings term) implements Postings {
+record IndexedPostings(TermFrequencies term) implements Postings {
   @Override
   public DocumentSet getDocuments() {
     return term.getDocuments();

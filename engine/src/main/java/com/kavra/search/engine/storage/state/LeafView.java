@@ -86,7 +86,7 @@ public final class LeafView implements Leaf {
 
   @Override
   public CacheScope getCacheScope() {
-    return leaf;
+    return leaf.getCacheScope(isGrowing);
   }
 
   @Override

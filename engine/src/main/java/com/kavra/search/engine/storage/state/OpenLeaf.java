@@ -14,9 +14,7 @@ import com.kavra.search.model.PartitionId;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntPredicate;
@@ -31,13 +29,17 @@ import org.slf4j.LoggerFactory;
  * <p>The content, the columns and the reference count are thread-safe to read. The rest belongs to
  * the writer thread.
  */
-public final class OpenLeaf implements CacheScope {
+public final class OpenLeaf {
   private static final Logger LOGGER = LoggerFactory.getLogger(OpenLeaf.class);
 
   private final LeafContent content;
   private final LeafColumns columns;
   private final ReferenceCount references;
-  private final Queue<Runnable> closeListeners = new ConcurrentLinkedQueue<>();
+  private final Executor closeExecutor;
+  private final CloseableScope cacheScope = new CloseableScope();
+
+  /** Ends at the freeze, so that a backlog does not keep what was cached for its growing chunks. */
+  private final CloseableScope growingCacheScope = new CloseableScope();
 
   /** A superset of the partitions that have a document or tombstone here. */
   private final IntSet partitionOrdinals;
@@ -56,7 +58,8 @@ public final class OpenLeaf implements CacheScope {
     this.content = content;
     this.columns = columns;
     this.partitionOrdinals = new IntOpenHashSet(partitionOrdinals);
-    this.references = new ReferenceCount(() -> closeOn(closeExecutor));
+    this.closeExecutor = closeExecutor;
+    this.references = new ReferenceCount(() -> runInBackground(this::close));
   }
 
   public LeafContent getContent() {
@@ -140,6 +143,7 @@ public final class OpenLeaf implements CacheScope {
   /** Records that this buffer chunk now waits for a flush. */
   void markFrozen() {
     frozenNanos = System.nanoTime();
+    runInBackground(growingCacheScope::closeScope);
   }
 
   /** Records a verification and returns true, if the last one was {@code intervalNanos} ago. */
@@ -192,22 +196,23 @@ public final class OpenLeaf implements CacheScope {
     references.release();
   }
 
-  @Override
-  public void addCloseListener(Runnable listener) {
-    closeListeners.add(listener);
+  /** Returns the scope of a snapshot in which the leaf is or is not growing. Thread-safe. */
+  CacheScope getCacheScope(boolean isGrowing) {
+    return isGrowing ? growingCacheScope : cacheScope;
   }
 
-  /** Unmapping and deleting large files takes too long for a search worker or the writer. */
-  private void closeOn(Executor executor) {
+  /** Emptying caches and deleting large files take too long for a search worker or the writer. */
+  private void runInBackground(Runnable task) {
     try {
-      executor.execute(this::close);
+      closeExecutor.execute(task);
     } catch (RejectedExecutionException _) {
-      close();
+      task.run();
     }
   }
 
   private void close() {
-    closeListeners.forEach(Runnable::run);
+    growingCacheScope.closeScope();
+    cacheScope.closeScope();
     try {
       content.delete();
     } catch (IOException e) {

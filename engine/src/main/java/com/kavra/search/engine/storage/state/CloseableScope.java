@@ -1,0 +1,37 @@
+package com.kavra.search.engine.storage.state;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.engine.CacheScope;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A cache scope that runs a listener at once if it is added after the close. Thread-safe. */
+final class CloseableScope implements CacheScope {
+  @GuardedBy("this")
+  private final List<Runnable> listeners = new ArrayList<>();
+
+  @GuardedBy("this")
+  private boolean isClosed;
+
+  @Override
+  public void addCloseListener(Runnable listener) {
+    synchronized (this) {
+      if (!isClosed) {
+        listeners.add(listener);
+        return;
+      }
+    }
+    listener.run();
+  }
+
+  /** Runs each listener once, however often it is called. */
+  void closeScope() {
+    List<Runnable> dueListeners;
+    synchronized (this) {
+      isClosed = true;
+      dueListeners = List.copyOf(listeners);
+      listeners.clear();
+    }
+    dueListeners.forEach(Runnable::run);
+  }
+}
