@@ -1,9 +1,9 @@
 package com.kavra.search.scheduler;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The threads that run expensive slices in {@link ExpensiveWorkMode#LOW_PRIORITY_POOL}. A thread
@@ -54,7 +54,8 @@ final class LowPriorityWorkers implements AutoCloseable {
     private final boolean idlePriority;
 
     /** Each element is confined to the worker with that index. */
-    private final List<SlicePacer> pacers = Stream.generate(SlicePacer::new).limit(workerCount).toList();
+    private final List<SlicePacer> pacers =
+        Stream.generate(SlicePacer::new).limit(workerCount).toList();
 
     Work(boolean idlePriority) {
       this.idlePriority = idlePriority;

@@ -27,12 +27,15 @@ final class SlicePacer {
     wakeUpDelayNanos = Math.max(0, delayNanos);
   }
 
-  /** Records the elapsed time and the CPU time of a slice, and returns the pause that follows it. */
+  /**
+   * Records the elapsed time and the CPU time of a slice, and returns the pause that follows it.
+   */
   long recordSlice(long elapsedNanos, long cpuNanos) {
     // The limit keeps one garbage collection from counting as contention.
     long waitNanos = Math.min(wakeUpDelayNanos + elapsedNanos - cpuNanos, MAX_PAUSE_NANOS);
     wakeUpDelayNanos = 0;
     meanWaitNanos += (waitNanos - meanWaitNanos) / WINDOW_SIZE;
-    return Math.clamp(PAUSE_MULTIPLE_OF_EXCESS * (meanWaitNanos - TOLERATED_WAIT_NANOS), 0, MAX_PAUSE_NANOS);
+    return Math.clamp(
+        PAUSE_MULTIPLE_OF_EXCESS * (meanWaitNanos - TOLERATED_WAIT_NANOS), 0, MAX_PAUSE_NANOS);
   }
 }

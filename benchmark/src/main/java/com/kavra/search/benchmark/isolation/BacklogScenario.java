@@ -67,8 +67,10 @@ final class BacklogScenario {
     cluster.setIndexingPaused(true);
     // Most updates reach the buffer. The timeout ends the phase if the buffer's limit is too low.
     Duration timeout =
-        FILL_TIMEOUT_MARGIN.plusSeconds((long) (1.5 * context.backlogCount() / FILL_UPDATES_PER_SECOND));
-    TrafficPlan plan = context.createPlan(Variant.TITLE_STORM, timeout).withUpdateRate(FILL_UPDATES_PER_SECOND);
+        FILL_TIMEOUT_MARGIN.plusSeconds(
+            (long) (1.5 * context.backlogCount() / FILL_UPDATES_PER_SECOND));
+    TrafficPlan plan =
+        context.createPlan(Variant.TITLE_STORM, timeout).withUpdateRate(FILL_UPDATES_PER_SECOND);
     Phase phase = Phase.runPlan(context, plan, this::isFilled);
     long bufferedCount = cluster.takeSample().summarizeBufferedDocuments().getMin();
     criteria.add(
@@ -77,8 +79,7 @@ final class BacklogScenario {
             "Documents in the smallest buffer",
             (double) bufferedCount,
             context.backlogCount()));
-    criteria.add(
-        Criterion.reportSimpleP99("filling", phase.run()));
+    criteria.add(Criterion.reportSimpleP99("filling", phase.run()));
   }
 
   private boolean isFilled(ClusterSample sample) {

@@ -1,11 +1,11 @@
 package com.kavra.search.benchmark.isolation;
 
-import java.time.Duration;
-import com.kavra.search.benchmark.load.RunResult;
 import com.kavra.search.benchmark.load.RequestClass;
+import com.kavra.search.benchmark.load.RunResult;
 import com.kavra.search.benchmark.load.RunResult.Traffic;
 import com.kavra.search.benchmark.load.Variant;
 import com.kavra.search.benchmark.workload.SearchGenerator;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -58,7 +58,8 @@ final class ExpensiveSearchScenario {
   /** The first searches of a new kind make the JVM recompile code that simple ones use too. */
   private void warmUp() {
     for (Variant variant : List.of(Variant.EXPENSIVE, Variant.DISGUISED)) {
-      RunResult run = Phase.runPlan(context, context.createPlan(variant, WARM_UP_DURATION), _ -> false).run();
+      RunResult run =
+          Phase.runPlan(context, context.createPlan(variant, WARM_UP_DURATION), _ -> false).run();
       criteria.add(Criterion.reportSimpleP99("first " + variant.getName(), run));
     }
   }
@@ -78,7 +79,8 @@ final class ExpensiveSearchScenario {
     double cpuSeconds =
         (cluster.takeSample().getSearchCpuNanos() - startCpuNanos) / 1e9 / COST_SAMPLE_COUNT;
     Traffic traffic = run.getTraffic(RequestClass.EXPENSIVE_SEARCH);
-    double demandedCores = cpuSeconds * (traffic.successCount() + traffic.getErrorCount()) / run.seconds();
+    double demandedCores =
+        cpuSeconds * (traffic.successCount() + traffic.getErrorCount()) / run.seconds();
     String name = variant.getName();
     criteria.add(Criterion.reportValue(name, "CPU a search, ms", cpuSeconds * 1e3));
     criteria.add(

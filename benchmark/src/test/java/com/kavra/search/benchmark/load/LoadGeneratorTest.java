@@ -113,7 +113,8 @@ class LoadGeneratorTest {
             2,
             8,
             2,
-            OptionalInt.empty(), 0.02,
+            OptionalInt.empty(),
+            0.02,
             Duration.ZERO,
             Duration.ofSeconds(1));
     ExpectedState state = new ExpectedState(new ListingGenerator(1, 10_000));

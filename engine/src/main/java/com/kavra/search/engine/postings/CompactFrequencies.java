@@ -42,7 +42,9 @@ public final class CompactFrequencies implements TermFrequencies {
   public ImpactTiers getTiers(Bm25 bm25) {
     ImpactTiers current = tiers;
     if (current == null) {
-      current = PostingsBuffer.copyFrequencies(this).buildTiers(document -> Bm25.encodeLength(lengths.get(document)), bm25);
+      current =
+          PostingsBuffer.copyFrequencies(this)
+              .buildTiers(document -> Bm25.encodeLength(lengths.get(document)), bm25);
       tiers = current;
     }
     return current;
@@ -50,7 +52,11 @@ public final class CompactFrequencies implements TermFrequencies {
 
   @Override
   public long getMemoryBytes() {
-    long intCount = (long) repeatingDocuments.getSize() + documents.getSize() / ImpactTiersBuilder.INVERSE_TIERED_SHARE;
-    return documents.getMemoryBytes() + repeatingDocuments.getMemoryBytes() + intCount * Integer.BYTES;
+    long intCount =
+        (long) repeatingDocuments.getSize()
+            + documents.getSize() / ImpactTiersBuilder.INVERSE_TIERED_SHARE;
+    return documents.getMemoryBytes()
+        + repeatingDocuments.getMemoryBytes()
+        + intCount * Integer.BYTES;
   }
 }

@@ -35,7 +35,8 @@ public final class ImpactTiersBuilder {
       levelSizes[level]++;
       levelMaxima[level] = Math.max(levelMaxima[level], Float.floatToRawIntBits(saturations[i]));
     }
-    int maxTieredCount = size / (FieldLayout.isLongField(averageLength) ? 32 : INVERSE_TIERED_SHARE);
+    int maxTieredCount =
+        size / (FieldLayout.isLongField(averageLength) ? 32 : INVERSE_TIERED_SHARE);
     IntArrayList starts = new IntArrayList();
     FloatArrayList maxima = new FloatArrayList();
     int tieredCount = 0;

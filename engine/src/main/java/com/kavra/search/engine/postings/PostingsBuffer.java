@@ -34,7 +34,9 @@ public final class PostingsBuffer {
     source.getDocuments().copyMembers(0, buffer.documents, 0, buffer.size);
     buffer.repeatingCount = source.getRepeatingDocuments().getSize();
     buffer.reserveRepeats(0);
-    source.getRepeatingDocuments().copyMembers(0, buffer.repeatingDocuments, 0, buffer.repeatingCount);
+    source
+        .getRepeatingDocuments()
+        .copyMembers(0, buffer.repeatingDocuments, 0, buffer.repeatingCount);
     source.getLaterStarts().copyTo(0, buffer.laterStarts, 0, buffer.repeatingCount + 1);
     return buffer;
   }

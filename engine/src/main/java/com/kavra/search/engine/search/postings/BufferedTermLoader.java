@@ -1,10 +1,10 @@
 package com.kavra.search.engine.search.postings;
 
-import com.kavra.search.engine.postings.CompactFrequencies;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.CompactFrequencies;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.GrowingPostings;
@@ -18,7 +18,8 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * Decodes a term of a buffer chunk. While the chunk grows, a frequent term is kept in the cache as
- * {@link GrowingPostings}, which each search extends. Once the chunk is frozen, the cache holds its {@link CompactFrequencies}.
+ * {@link GrowingPostings}, which each search extends. Once the chunk is frozen, the cache holds its
+ * {@link CompactFrequencies}.
  */
 record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
     implements LeafKey.Loader<Postings> {
@@ -65,7 +66,8 @@ record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
     int size = postings.getDocumentCount();
     if (size >= MIN_GROWING_SIZE) {
       // Filled by the next search that needs it, if there is one.
-      context.putOptionalValue(growingKey, new GrowingTerm(new GrowingPostings(terms, term, lengths), size));
+      context.putOptionalValue(
+          growingKey, new GrowingTerm(new GrowingPostings(terms, term, lengths), size));
     }
     return postings;
   }
