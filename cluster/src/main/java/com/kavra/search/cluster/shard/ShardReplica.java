@@ -95,11 +95,6 @@ public final class ShardReplica implements ReadableReplica {
     return snapshot;
   }
 
-  /** Passes the read barrier and acquires a snapshot. May complete on an I/O thread. */
-  public CompletableFuture<ShardSnapshot> readSnapshot() {
-    return awaitReadBarrier().thenApply(_ -> acquireSnapshot());
-  }
-
   public ShardReport getReport() {
     PartitionSizes sizes = partitionSizes;
     return new ShardReport(

@@ -59,14 +59,8 @@ final class NodeInstance implements Closeable {
               .formatted(config.dataDirectory()));
     }
 
-    ExecutorService fileExecutor =
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("kavra-file-", 0).daemon().factory());
-    closer.register(fileExecutor::shutdown);
-    ExecutorService writeHelperExecutor =
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("kavra-write-helper-", 0).daemon().factory());
-    closer.register(writeHelperExecutor::shutdown);
+    ExecutorService fileExecutor = createThreadPool("kavra-file-", closer);
+    ExecutorService writeHelperExecutor = createThreadPool("kavra-write-helper-", closer);
     ThreadExecutorFactory executors = new ThreadExecutorFactory();
     closer.register(executors::close);
     IdleMemoryReleaser.startIfEnabled(executors);
@@ -150,6 +144,13 @@ final class NodeInstance implements Closeable {
               return null;
             })
         .join();
+  }
+
+  private static ExecutorService createThreadPool(String namePrefix, Closer closer) {
+    ExecutorService pool =
+        Executors.newCachedThreadPool(Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    closer.register(pool::shutdown);
+    return pool;
   }
 
   private static Router createRouter(
