@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the read barrier rounds of all groups of a node, and sends one message to each peer for
@@ -44,7 +45,8 @@ final class BarrierRoundScheduler {
   private Set<LeaderlessBarrier> activeBarriers = new LinkedHashSet<>();
   private long lastStartNanos;
   private boolean isStartScheduled;
-  private boolean isCheckScheduled;
+  private SerialExecutor.@Nullable ScheduledTask scheduledCheck;
+  private long activationCount;
 
   /** Also the interval between checks. Racing updates may be lost, which only slows adaptation. */
   private volatile long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS;
@@ -103,9 +105,32 @@ final class BarrierRoundScheduler {
 
   private synchronized void scheduleCheck(List<LeaderlessBarrier> barriers) {
     activeBarriers.addAll(barriers);
-    if (!isCheckScheduled && !activeBarriers.isEmpty()) {
-      isCheckScheduled = true;
-      timerExecutor.schedule(Duration.ofNanos(hedgeDelayNanos), this::checkRounds);
+    activationCount++;
+    if (scheduledCheck == null && !activeBarriers.isEmpty()) {
+      scheduledCheck = timerExecutor.schedule(Duration.ofNanos(hedgeDelayNanos), this::checkRounds);
+    }
+  }
+
+  /** Spares a lightly loaded node a wake-up for each round, which costs as much as a message. */
+  private void cancelCheckIfIdle() {
+    List<LeaderlessBarrier> barriers;
+    long observedActivationCount;
+    synchronized (this) {
+      barriers = new ArrayList<>(activeBarriers);
+      observedActivationCount = activationCount;
+    }
+    for (LeaderlessBarrier barrier : barriers) {
+      if (barrier.needsCheck()) {
+        return;
+      }
+    }
+    synchronized (this) {
+      // A round that started meanwhile has either changed the count or will schedule a new check.
+      if (scheduledCheck != null && activationCount == observedActivationCount) {
+        scheduledCheck.cancel();
+        scheduledCheck = null;
+        activeBarriers.clear();
+      }
     }
   }
 
@@ -114,7 +139,7 @@ final class BarrierRoundScheduler {
     synchronized (this) {
       barriers = new ArrayList<>(activeBarriers);
       activeBarriers = new LinkedHashSet<>();
-      isCheckScheduled = false;
+      scheduledCheck = null;
     }
     long nowNanos = timerExecutor.getMonotonicNanos();
     List<Question> questions = new ArrayList<>();
@@ -163,7 +188,9 @@ final class BarrierRoundScheduler {
                 long index = failure == null ? indexes[i] : GroupMessages.NO_INDEX;
                 questions.get(i).barrier().recordAnswer(questions.get(i), index, furtherQuestions);
               }
-              if (!furtherQuestions.isEmpty()) {
+              if (furtherQuestions.isEmpty()) {
+                cancelCheckIfIdle();
+              } else {
                 sendQuestions(furtherQuestions);
               }
             });

@@ -146,6 +146,11 @@ final class LeaderlessBarrier implements ReadBarrier {
     onPublished();
   }
 
+  /** Returns whether {@link #checkRounds} has anything to look at. */
+  synchronized boolean needsCheck() {
+    return !rounds.isEmpty() || isStartDeferred;
+  }
+
   /** Fails the rounds that cannot pass, hedges slow ones, and returns whether any is left. */
   boolean checkRounds(long nowNanos, long hedgeDelayNanos, List<Question> questions) {
     List<Runnable> failures = new ArrayList<>();
