@@ -82,6 +82,17 @@ Helpers start only for an entry of 16 slices. The main job's entries have about 
 
 Term lookup and inversion then limited a bulk load: 9 of each entry's 14.5 ms were spent waiting for them. They are now two stages on two threads, which cut that wait to 5.5 ms.
 
+More helpers are not better on four cores. Four settings took turns of 5 s for 80 s at 260,000 updates a second, above the sustained rate. Each had only four turns, and merges differed between them, so this is weak evidence:
+
+| Preparing helpers | Postings stage | Median of each second's mean / slowest request, ms |
+|---|---|---|
+| Two | A helper | 65 / 153 |
+| Two, all helpers at nice 5 | A helper | 63 / 156 |
+| One | The writer | 54 / 124 |
+| One (chosen) | A helper | 39 / 90 |
+
+The last three rows also woke the term stage after 48 tasks instead of 128, which was kept.
+
 ### A title change still rewrites the document
 
 Title changes are 10% of updates and about 45% of the CPU, and the title is a tenth of the tokens. Keeping the document in its segment with an overlay of title postings would remove most of that. It was not built. Every title term of every search would have to merge the overlay and mask the replaced postings, and the stored impact tiers and cached rankings of the segment would no longer hold. That charges the main job, where all write work is 16% of the CPU, to speed up a workload without searches.
@@ -127,6 +138,10 @@ The benchmark reported 12 to 19 GB after a load, and we had explained that by me
 ### A merged segment is warmed before it is installed
 
 Searches took a new segment's page faults and rebuilt its column indexes, on all three replicas in the same second. The merge thread now does both, for the indexes that its inputs had. Each node also draws its own dead share, 25.5% to 34.5%, at which it rewrites a segment, so that replicas drift apart. This followed a guess about episodes of slow searches in the main job, and its gain was not measured by itself.
+
+### Merges sleep while searches queue
+
+At 24,000 and 27,000 searches a second the main job had one episode of 35 s with a search p99 of 200 to 400 ms, and most windows over 45 ms had background work. A merge's kernel priority leaves it a quarter of a core, which a node that is nine tenths busy does not have. A lower priority would guarantee nothing, and a thread cannot raise its own again. So a merge now sleeps 20 ms after each millisecond of work while simple searches would queue for over 1 ms. Flushes never sleep.
 
 ### Heap over time
 

@@ -13,8 +13,8 @@ import java.util.concurrent.Executor;
  * what the stages change. See journal/storage-speed.md.
  */
 public final class TokenPipeline {
-  // Each is about half a millisecond of work.
-  private static final int TERM_TASKS_PER_WAKE_UP = 128;
+  // Each is a few hundred microseconds of work.
+  private static final int TERM_TASKS_PER_WAKE_UP = 48;
   private static final int POSTINGS_TASKS_PER_WAKE_UP = 24;
 
   private final DeferredTasks termStage;

@@ -33,7 +33,11 @@ public final class PreparedWriteSequence implements WriteSequence {
   /** Fewer slices take the writer less than the time in which a busy machine runs a helper. */
   private static final int SLICES_PER_HELPER = 16;
 
-  private static final int MAX_HELPER_COUNT = 2;
+  /**
+   * The writer and the token stages take three cores, and more threads than cores slow the writer.
+   */
+  private static final int MAX_HELPER_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() - 3L, 1, 2);
 
   private final DocumentStore store;
   private final long timestampMillis;
