@@ -77,7 +77,8 @@ Listing the promises against the workload showed what the speed work had put out
 | Positions and conjunctions | One-word queries only | Phrase and all-words filters |
 | Recorded documents in merged segments | Each was rewritten too often to outlast several flushes | A fifth of the keys get only numeric updates |
 | Bitmaps, lists and score tiers of real segments | A shard had 300 documents with the recorded terms | 60,000 small documents that share them |
-| The optimizing compiler, vector instructions and helper threads | Every node ran with the small-footprint options | Two nodes of the long run use those of production |
+| Writes that are prepared on several threads | A bulk had at most 24 recorded writes | One of 1,200 every 2 s, which changes its hot keys many times |
+| The optimizing compiler and vector instructions | Every node ran with the small-footprint options | Two nodes of the long run use those of production |
 
 In a first round a node's counters showed 7,000 cache hits and 100 ranking hits within 30 s of its start, and
 shards of 10,000 to 16,000 documents in 3 to 8 segments.

@@ -1,5 +1,6 @@
 package com.kavra.search.acceptance.faults.workload;
 
+import java.util.stream.Stream;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static org.awaitility.Awaitility.await;
 
@@ -29,11 +30,16 @@ import java.util.stream.IntStream;
 public final class RecordedWorkload {
   private static final int CLIENT_PAIRS_PER_NODE = 2;
   private static final int MAX_BULK_SIZE = 24;
+
+  /** Large enough that each shard prepares its part on several threads. */
+  private static final int LARGE_BULK_SIZE = 1200;
+
   private static final int SEARCH_KEY_COUNT = 24;
   private static final int SCAN_KEY_COUNT = 500;
   private static final Duration CLIENT_INTERVAL = Duration.ofMillis(15);
   private static final Duration OPERATOR_INTERVAL = Duration.ofMillis(250);
   private static final Duration FILLER_INTERVAL = Duration.ofMillis(100);
+  private static final Duration LARGE_BULK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
@@ -86,6 +92,8 @@ public final class RecordedWorkload {
       RandomGenerator random = seedRandom.split();
       startLoop(CLIENT_INTERVAL, () -> sendWriteThenRead(client, random));
     }
+    RandomGenerator bulkRandom = seedRandom.split();
+    startLoop(LARGE_BULK_INTERVAL, () -> sendLargeBulk(bulkRandom));
     startLoop(OPERATOR_INTERVAL, operator::runStep);
     startLoop(FILLER_INTERVAL, fillerLoader::sendBulk);
   }
@@ -161,6 +169,11 @@ public final class RecordedWorkload {
     if (write.hasVersion()) {
       lastWrittenKey = write.command().key();
     }
+  }
+
+  private void sendLargeBulk(RandomGenerator random) {
+    List<Command> commands = Stream.generate(() -> createRandomCommand(random)).limit(LARGE_BULK_SIZE).toList();
+    writeClients.get(random.nextInt(writeClients.size())).send(commands, SERVER_TIMEOUTS.getLast());
   }
 
   /**
