@@ -1,6 +1,5 @@
 package com.kavra.search.acceptance.faults.workload;
 
-import java.util.stream.Stream;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static org.awaitility.Awaitility.await;
 
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Concurrent writers, readers and an operator on a new index, with every answer recorded.
@@ -172,7 +172,8 @@ public final class RecordedWorkload {
   }
 
   private void sendLargeBulk(RandomGenerator random) {
-    List<Command> commands = Stream.generate(() -> createRandomCommand(random)).limit(LARGE_BULK_SIZE).toList();
+    List<Command> commands =
+        Stream.generate(() -> createRandomCommand(random)).limit(LARGE_BULK_SIZE).toList();
     writeClients.get(random.nextInt(writeClients.size())).send(commands, SERVER_TIMEOUTS.getLast());
   }
 
