@@ -17,13 +17,13 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.awaitility.Awaitility;
@@ -88,7 +88,7 @@ interface LogEnvironment extends AutoCloseable {
   final class Real implements LogEnvironment {
     private final Path directory;
     private final Function<Transport, LogFactory> logFactoryProvider;
-    private final List<InetSocketAddress> addresses = new ArrayList<>();
+    private final List<InetSocketAddress> addresses;
     private final ExecutorService fileExecutor = Executors.newCachedThreadPool();
     private final ThreadSerialExecutor timerExecutor = new ThreadSerialExecutor("timer");
 
@@ -97,12 +97,22 @@ interface LogEnvironment extends AutoCloseable {
       this.directory = directory;
       this.logFactoryProvider =
           logFactoryProvider == null ? this::createRaftLogs : logFactoryProvider;
-      while (addresses.size() < NODE_COUNT) {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-          addresses.add((InetSocketAddress) socket.getLocalSocketAddress());
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+      // Below the ephemeral range, where a connection could take a port before its host listens.
+      addresses =
+          ThreadLocalRandom.current()
+              .ints(1_024, 4_000)
+              .distinct()
+              .mapToObj(port -> new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+              .filter(Real::isFree)
+              .limit(NODE_COUNT)
+              .toList();
+    }
+
+    private static boolean isFree(InetSocketAddress address) {
+      try (var _ = new ServerSocket(address.getPort(), 1, address.getAddress())) {
+        return true;
+      } catch (IOException _) {
+        return false;
       }
     }
 
