@@ -1,0 +1,52 @@
+# What limits the main job over minutes
+
+## Problem
+
+A rate that held for 5 s missed over 120 s by a fifth or more, and CPU an operation rose by 20% in long
+runs. The suspects were more segments, merges that emptied the postings cache, and checkpoints.
+
+Two of the causes were removed on their own evidence. Postings are [searched in place](search-caches.md),
+so a merge no longer costs a cache. Write p99 stopped being the limit once search workers ran
+[below the log's threads](scheduler.md) and [log files were deleted](storage-speed.md) off the log's thread.
+What remained were episodes of 5 to 35 s with a search p99 of 80 to 400 ms and some 429s, at a mean of
+83 to 89% CPU. Between them, 27,000 searches a second had a p99 of 20 to 50 ms.
+
+## A timeline
+
+Every 2 s we read each thread's CPU time from `/proc`, and each node's `/_kavra/stats`. The cluster had
+2M listings on 12 cores of a shared machine. The rows are typical of their phase.
+
+| Commit, rate | Phase | Workers, µs a search | Background cores | Mean queue delay, ms | 429s |
+|---|---|---|---|---|---|
+| 4013e21, 22,000/s | No flush or merge | 227 to 250 | 0 | 0.5 to 1.4 | None |
+| | A flush | 237 to 264 | 0.6 | 3 to 8 | None |
+| | The same large merge on all three replicas | 262 to 272 | 1.2 to 2.2 | 10 to 46 | 4,624 |
+| 6a7e03c, 24,000/s | Large merges, now staggered | 212 to 242 | 0.6 to 1.5 | 1 to 5 | None |
+| | From 122 s: the host takes CPU time | 246 to 266 | 0 to 1.0 | 2 to 8 | None |
+| | From 138 s: statistics are rebuilt, and merges run | 244 to 284 | 0.8 to 1.5 | 6 to 33 | Up to 3,000 a second |
+| | 154 s: the new statistics arrive | 347 | 0.8 | 28 to 41 | 4,400 a second |
+| | After that, with every core busy | 295 to 325 | 0.9 to 2.0 | 6 to 32 | 700 to 5,200 a second |
+
+- **The replicas apply one log, so they flushed and merged at the same moment,** and no node could take
+  another's searches. Large merges are now staggered, and give way while searches queue.
+- **New statistics arrive when half as many texts have changed as the index has documents,** which at this
+  rate is every 140 s. The scan costs one node part of a core for about 15 s. Then every cached ranking
+  is out of date at once, because its key holds the term weights. This is not fixed.
+- **The last row is not explained.** The host's contention began before it, and the HTTP threads slowed by
+  only 10% while the workers slowed by 45%. On an idle machine the same episode ended after 35 s.
+
+## Wrong guesses
+
+- **Garbage collection.** Pauses average 13 to 15 ms, and the longest was 31 ms.
+- **The number of segments.** Between 3 and 7 it moves a search's cost by less than the noise.
+- **That the machine had one speed.** The same build took 304 to 498 µs an operation within three minutes,
+  and 1,232 while the host took a third of the CPU time. Comparing two runs showed nothing. Small changes
+  were compared inside one run, by switching at random every 100 ms ([read-barrier.md](read-barrier.md),
+  [http-layer.md](http-layer.md)).
+
+## Considered and not built
+
+- **Pacing the statistics scan like a merge.** Under steady load a paced scan of a large shard could outlast
+  its timeout and start again for ever, holding a snapshot each time.
+- **Keeping a term's old count while the new one is within 1%,** so that most rankings survive a new version.
+  Scores would then depend on the history of versions, and not only on the corpus.
