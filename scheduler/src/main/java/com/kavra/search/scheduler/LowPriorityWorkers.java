@@ -1,14 +1,11 @@
 package com.kavra.search.scheduler;
 
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * The threads that run expensive slices in {@link ExpensiveWorkMode#LOW_PRIORITY_POOL}. A thread
  * cannot raise its priority, so there is a pool for each priority, and a {@link PriorityGovernor}
- * says which one works. A {@link SlicePacer} slows each thread on a saturated machine. Thread-safe.
+ * says which one works. Thread-safe.
  */
 final class LowPriorityWorkers implements AutoCloseable {
   private final ExpensiveQueue queue;
@@ -53,10 +50,6 @@ final class LowPriorityWorkers implements AutoCloseable {
   private final class Work implements WorkerPool.Work {
     private final boolean idlePriority;
 
-    /** Each element is confined to the worker with that index. */
-    private final List<SlicePacer> pacers =
-        Stream.generate(SlicePacer::new).limit(workerCount).toList();
-
     Work(boolean idlePriority) {
       this.idlePriority = idlePriority;
     }
@@ -81,12 +74,6 @@ final class LowPriorityWorkers implements AutoCloseable {
       updateState();
       if (!isActive(workerIndex)) {
         getActivePool().wakeWorker(0);
-      }
-      SlicePacer pacer = pacers.get(workerIndex);
-      long pauseNanos = pacer.recordSlice(nowNanos - startNanos, cpuNanos);
-      if (pauseNanos > 0 && isAvailable(workerIndex)) {
-        LockSupport.parkNanos(pauseNanos);
-        pacer.recordWakeUp(System.nanoTime() - nowNanos - pauseNanos);
       }
     }
 
