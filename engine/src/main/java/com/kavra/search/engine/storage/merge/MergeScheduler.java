@@ -31,6 +31,7 @@ public final class MergeScheduler {
   private static final int MAX_CHUNKS_PER_FLUSH = 2;
 
   private static final int MAX_DEFERRED_SEGMENT_COUNT = 16;
+  private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EngineContext context;
@@ -117,11 +118,20 @@ public final class MergeScheduler {
 
   private void start(MergePolicy.Merge merge) {
     MergeTask task = new MergeTask(context, merge, findSharedDictionary());
-    context.indexingExecutor().execute(() -> runInBackground(task));
+    boolean isUrgent = task.isFlush() && isBufferFilling();
+    context.indexingExecutor().execute(() -> runInBackground(task, isUrgent));
   }
 
-  private void runInBackground(MergeTask task) {
-    Exception failure = tryBuildSegment(task);
+  /** If not, the chunks that wait are a backlog that only shrinks, and its flushes can wait. */
+  private boolean isBufferFilling() {
+    long nowNanos = System.nanoTime();
+    return leaves.getLeaves().stream()
+        .filter(leaf -> leaf.isBuffered() && !leaves.isGrowing(leaf))
+        .anyMatch(chunk -> nowNanos - chunk.getFrozenNanos() < RECENT_FREEZE_NANOS);
+  }
+
+  private void runInBackground(MergeTask task, boolean isUrgent) {
+    Exception failure = tryBuildSegment(task, isUrgent);
     if (context.closed().get()) {
       task.release();
       return;
@@ -133,10 +143,10 @@ public final class MergeScheduler {
     }
   }
 
-  private @Nullable Exception tryBuildSegment(MergeTask task) {
+  private @Nullable Exception tryBuildSegment(MergeTask task, boolean isUrgent) {
     try {
       try {
-        task.buildSegment();
+        task.buildSegment(isUrgent);
       } finally {
         freeDiskBytes = context.workingDirectory().readFreeBytes();
       }

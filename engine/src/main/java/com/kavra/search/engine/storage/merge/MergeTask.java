@@ -62,8 +62,12 @@ final class MergeTask {
     return false;
   }
 
-  /** Writes the new segment, unless nothing in the inputs is current. */
-  void buildSegment() throws IOException {
+  /**
+   * Writes the new segment, unless nothing in the inputs is current.
+   *
+   * @param isUrgent whether to continue while simple searches queue
+   */
+  void buildSegment(boolean isUrgent) throws IOException {
     checkNotObsolete();
     DocumentSelection selection =
         new DocumentSelection(
@@ -73,8 +77,7 @@ final class MergeTask {
     if (selection.getDocumentCount() == 0) {
       return;
     }
-    // A flush frees memory, so it never gives way.
-    Runnable pacer = isFlush() ? () -> {} : context.mergePacers().get();
+    Runnable pacer = isUrgent ? () -> {} : context.mergePacers().get();
     Segment segment =
         SegmentWriter.write(
             context.workingDirectory(),
