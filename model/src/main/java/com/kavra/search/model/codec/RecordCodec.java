@@ -3,11 +3,16 @@ package com.kavra.search.model.codec;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.dataformat.smile.SmileMapper;
+import tools.jackson.dataformat.smile.SmileWriteFeature;
 
 /** Encodes a record as a length-prefixed Smile document. */
 record RecordCodec<T>(Class<T> type) implements Codec<T> {
   private static final ObjectMapper MAPPER =
-      SmileMapper.builder().enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY).build();
+      SmileMapper.builder()
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          // The default makes a byte array a seventh longer, which no size limit allows for.
+          .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
+          .build();
 
   @Override
   public void write(BinaryWriter writer, T value) {
