@@ -130,6 +130,17 @@ class JavaClientIT {
   }
 
   @Test
+  void catIndicesCountsEveryAcknowledgedDocument() throws IOException {
+    for (int count = 1; count <= 20; count++) {
+      client.index(i -> i.index("counted").document(Map.of("stock", 1)));
+
+      assertThat(client.cat().indices(c -> c.index("counted")).valueBody().getFirst().docsCount())
+          .isEqualTo(Integer.toString(count));
+    }
+    client.indices().delete(d -> d.index("counted"));
+  }
+
+  @Test
   void managesIndicesAndAliases() throws IOException {
     var indices = client.indices();
     indices.create(c -> c.index("blue").aliases("live", a -> a));

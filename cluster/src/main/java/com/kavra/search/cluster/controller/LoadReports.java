@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -76,12 +77,12 @@ final class LoadReports {
 
   /** Returns the loads reported by the most advanced replica of {@code shard}. */
   List<GenerationLoad> getShardLoads(ShardInfo shard) {
-    return shard.getVoters().stream()
-        .map(voter -> findReport(voter, shard.id()))
-        .filter(Objects::nonNull)
-        .max(Comparator.comparingLong(ReplicaReport::appliedIndex))
-        .map(ReplicaReport::generations)
-        .orElse(List.of());
+    return findLatestReport(shard).map(ReplicaReport::generations).orElse(List.of());
+  }
+
+  /** Counts every write that was acknowledged before a majority of the voters was polled. */
+  long getDocumentCount(ShardInfo shard) {
+    return findLatestReport(shard).map(ReplicaReport::documentCount).orElse(0L);
   }
 
   /**
@@ -100,6 +101,13 @@ final class LoadReports {
       GenerationLoad load = loads.get(generation);
       return load == null ? 0 : load.sizeBytes() / load.partitionCount();
     };
+  }
+
+  private Optional<ReplicaReport> findLatestReport(ShardInfo shard) {
+    return shard.getVoters().stream()
+        .map(voter -> findReport(voter, shard.id()))
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(ReplicaReport::appliedIndex));
   }
 
   private @Nullable ReplicaReport findReport(NodeId nodeId, ShardId shardId) {

@@ -66,7 +66,7 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
         leader,
         activeReplicas,
         copyCount,
-        loads.stream().mapToLong(GenerationLoad::documentCount).sum(),
+        context.reports().getDocumentCount(shard),
         loads.stream().mapToLong(GenerationLoad::sizeBytes).sum());
   }
 }

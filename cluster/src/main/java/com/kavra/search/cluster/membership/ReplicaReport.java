@@ -8,6 +8,7 @@ import java.util.stream.Stream;
  * What the controller needs to know about one shard replica.
  *
  * @param serving whether the replica runs and has caught up since it was opened
+ * @param documentCount as of {@code appliedIndex} or later, unlike {@code generations}, which lag
  * @param generations the sizes of its partitions, summed by generation to keep reports small
  */
 public record ReplicaReport(
@@ -16,6 +17,7 @@ public record ReplicaReport(
     boolean leader,
     boolean serving,
     long appliedIndex,
+    long documentCount,
     List<GenerationLoad> generations) {
 
   /**

@@ -172,6 +172,7 @@ final class LocalReplicas implements ReplicaHost {
         status.isLeader(),
         status.isRecovered() && status.failure() == null,
         report.appliedIndex(),
+        report.documentCount(),
         partitionsByGeneration.values().stream()
             .map(partitions -> summarizeGeneration(report, partitions))
             .toList());

@@ -21,9 +21,12 @@ import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * One node's copy of a shard: its state machine, and its member of the shard's replicated group.
@@ -42,6 +45,7 @@ public final class ShardReplica implements ReadableReplica {
   private volatile boolean isClosed;
   private volatile PartitionSizes partitionSizes =
       new PartitionSizes(ImmutableSortedMap.of(), ImmutableSortedSet.of());
+  private volatile long documentCount;
   private boolean isSizeUpdateScheduled;
 
   private record PartitionSizes(
@@ -64,7 +68,8 @@ public final class ShardReplica implements ReadableReplica {
     writeBatcher =
         new WriteBatcher(
             group, () -> stateMachine.getEngine().isBufferFull(), writerExecutor, settings);
-    stateMachine.setPublishAction(this::scheduleSizeUpdate);
+    stateMachine.setPublishAction(this::onPublish);
+    updateDocumentCount();
     updatePartitionSizes();
   }
 
@@ -101,6 +106,7 @@ public final class ShardReplica implements ReadableReplica {
         shardId,
         group.getStatus(),
         group.getAppliedIndex(),
+        documentCount,
         sizes.statistics(),
         sizes.sealedPartitions(),
         stateMachine.getEngine().getStatistics());
@@ -192,30 +198,41 @@ public final class ShardReplica implements ReadableReplica {
         });
   }
 
-  private void scheduleSizeUpdate() {
+  private void onPublish() {
+    updateDocumentCount();
     if (!isSizeUpdateScheduled) {
       isSizeUpdateScheduled = true;
       scheduleWhileOpen(REPORT_INTERVAL, this::updatePartitionSizes);
     }
   }
 
+  private void updateDocumentCount() {
+    documentCount =
+        streamHeldPartitions()
+            .map(stateMachine.getEngine()::getPartitionStatistics)
+            .mapToLong(PartitionStatistics::documentCount)
+            .sum();
+  }
+
+  private Stream<PartitionId> streamHeldPartitions() {
+    return stateMachine.getMetadata().getPartitions().getStates().entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().phase().isOwned()
+                    || entry.getValue().phase() == PartitionPhase.FENCED)
+        .map(Map.Entry::getKey);
+  }
+
   private void updatePartitionSizes() {
     isSizeUpdateScheduled = false;
-    ImmutableSortedMap.Builder<PartitionId, PartitionStatistics> sizes =
-        ImmutableSortedMap.naturalOrder();
-    stateMachine
-        .getMetadata()
-        .getPartitions()
-        .getStates()
-        .forEach(
-            (partition, state) -> {
-              if (state.phase().isOwned() || state.phase() == PartitionPhase.FENCED) {
-                sizes.put(partition, stateMachine.getEngine().getPartitionStatistics(partition));
-              }
-            });
     partitionSizes =
         new PartitionSizes(
-            sizes.buildOrThrow(),
+            streamHeldPartitions()
+                .collect(
+                    ImmutableSortedMap.toImmutableSortedMap(
+                        Comparator.naturalOrder(),
+                        partition -> partition,
+                        stateMachine.getEngine()::getPartitionStatistics)),
             ImmutableSortedSet.copyOf(
                 stateMachine.getMetadata().getPartitions().getSealedPartitions()));
   }

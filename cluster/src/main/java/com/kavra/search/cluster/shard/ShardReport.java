@@ -11,13 +11,16 @@ import java.util.SortedSet;
 /**
  * The role and the load of one replica, for the controller and for metrics.
  *
- * @param partitions the sizes of the owned and the fenced partitions, at most a moment old
+ * @param documentCount the documents of the owned and the fenced partitions, as of {@code
+ *     appliedIndex} or later
+ * @param partitions the sizes of those partitions, at most a moment old
  * @param sealedPartitions those of {@code partitions} that were sealed at that moment
  */
 public record ShardReport(
     ShardId shardId,
     GroupStatus group,
     long appliedIndex,
+    long documentCount,
     SortedMap<PartitionId, PartitionStatistics> partitions,
     SortedSet<PartitionId> sealedPartitions,
     EngineStatistics engine) {}
