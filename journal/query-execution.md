@@ -76,6 +76,16 @@ Separate processes on this machine differ by up to 40% even when they run at the
 | A fixed cost for each tier, 20 ns for each ranked document, fewer plans (ecd9559) | 76, 70, 75 | 74, 67, 73 |
 | Rankings of 64 to 384 matches instead of 128 to 768 (512 was shipped) | 74, 67, 73 | 72, 65, 73 |
 
+All of it together, against the build before the new format (8d476fe), in separate processes at the same time and with equal answer hashes:
+
+| Round of 40,000 searches | Before | After (ef7757e) |
+|---|---|---|
+| First, in a new JVM | 308, 270, 269 | 247, 205, 231 |
+| Third | 170, 154, 167 | 155, 126, 124 |
+| Third, cache off | 1,834 in an earlier run | 208 |
+
+So a warm query gained only 9 to 26%. A full partition went from 459 and 856 µs to between 313 and 533 at 1,000 searches a second. Two more runs of c38b496 gave 284 and 344, and one of ba7e3f8, straight after the load and 25,000 searches, 436.
+
 **Branch-free compaction was the wrong loop.** `documents[kept] = document; kept += bit` stores to an address that depends on the previous load, and the processor then hardly overlaps the misses. That is why the roofline above found 8 ns a line "however it is fetched". Nanoseconds for each probe of a bitmap:
 
 | Loop | Cached | From memory, one probe in four lines |
