@@ -36,6 +36,13 @@ This has a deadlock that the code must exclude: if no replica has the files, all
 
 The scripted crashes at every step, and the scenarios from other systems' bugs, found nothing.
 
+## Large documents
+
+A change of over 8 MB, half a log entry, used to abort the move. Raising that limit to fit the largest write, 15 MB,
+made the move hang instead: Smile encodes byte arrays in 7 bits, so the entry was a seventh larger than the size
+checked, and the target refused it for ever. Byte arrays are now written raw. `PartitionMoveIT` covers both the
+document that fits and the one that partial updates have grown too far.
+
 ## Measurements
 
 `kavra bench partition` with one partition, 300 searches and 2,000 writes a second, and one manual move. All nodes and the load generator shared 8 cores and one disk, on a machine that other work also used. Each row is one run; no run gave a wrong answer. Latencies are of the whole run.

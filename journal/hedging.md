@@ -40,7 +40,8 @@ now follows the median reply time; [scale-bottlenecks.md](scale-bottlenecks.md) 
 Probes miss a node that answers them and is slow all the same, because its worker is descheduled or its code is
 not compiled yet. They also need five ticks, which is most of the 50 ms. In a wide search the objection to
 hedging by time does not hold: the other sub-requests show what this search costs. So once seven eighths have
-answered, one that takes twice as long again is repeated without a probe, at the earliest after three ticks.
+answered, one that takes half as long again is repeated without a probe. The first version waited for twice as long, in
+whole ticks, which at 160 processes meant 30 to 45 ms and used 0.1% of the sub-requests; it now counts half ticks.
 
 Two limits keep this from repeating the collapse above. A token bucket allows 5% of a coordinator's sub-requests,
 and charges a slow fetch for the whole run that it repeats. And a straggler is hedged once and is not a failure,

@@ -151,7 +151,8 @@ Logging safepoints showed ten stalls a second of over 20 ms among 40 processes.
 
 A scan of 37,000 documents a shard was below the cost limit of a shard, so it ran as a simple search on 54
 nodes at once until each demoted it. The class now also depends on the cost over the whole index. And an
-expensive search runs on at most four nodes of a host at a time.
+expensive search runs on at most two nodes of a host at a time. With four, its median was 0.6 s in place of 1.0 s;
+the two values were not compared under equal conditions.
 
 **The wrong guess was thread priorities.** The launcher gives each node a session, Linux gives each session
 a scheduling group, and priorities count only within a group. That looked like the root cause, so dda49b1
@@ -178,6 +179,9 @@ the others stop. Bounding the low-priority work did what priorities could not.
 | Pinning each process to a core | 7% less, but one busy neighbour then stalls it, and joins took 2.4 times as long |
 | Netty's pooled allocator; more inlining in C1 | 2 to 6% less, within the noise |
 | Sending all of a shard's searches to one replica, so that a third of the processes are hot | No change |
+| Cancelling the barrier's hedge timer once its rounds have passed | About 8% fewer wake-ups of the transport thread, between two runs. Kept. |
+| Two or four event loops in place of one, at 160 processes, on the guess that the coordinator's sends were serial | Mean latency 15.0 and 15.0 ms against 15.3 |
+| Pinning each process to 8 of the 32 cores | p99 58 and 55 ms, alternated with 69 and 104 unpinned; 86 with 4 cores. Too few runs to adopt. |
 
 Half of the messages are read barriers. A leader lease would remove them, but makes correctness depend on clocks.
 
@@ -187,13 +191,40 @@ With 8 processes on each of 20 machines, most nodes had a queue delay of 1 to 3 
 few had 20 to 70 ms. A node sheds load above 20 ms, and a search needs 56 shards, so a handful of nodes
 decided the rejection rate. After sections 9 to 12, `stand-in` rejected 1 simple search of 881,000. A wide
 search now also asks such a node to queue it for up to 250 ms, for at most 5% of its coordinator's
-sub-requests. Under general overload that budget runs out, and searches are rejected as early as before.
+sub-requests. Under general overload that budget runs out, and searches are rejected as early as before. The next run
+rejected none of 911,000, which against one is no proof.
 
 ## 15. The idle controller
 
 It polled every node each second, for 5.2% of a core at 320 nodes. Changes of the map are pushed at once, so
 the periodic poll only detects failures and collects sizes, and neither reads nor writes wait for that. Its
-interval now grows to 5 s with the cluster. The controller of 160 nodes uses 1.9%.
+interval now grows to 5 s with the cluster. The controller of 160 nodes uses 1.9 to 2.1%.
+
+## 16. The runs on one machine
+
+| Run | Failed requests | Simple p99 of each 30 s window, ms |
+|---|---|---|
+| afb8e08's code, with other work taking 7 to 10 cores for the first eight windows | 0 | 30, 63, 112, 73, 68, 98, 83, 90, 78, 106, 85, 28, 126, 19 |
+| 515985e, alone, with the faster hedge and scans on two nodes of a host | 0 | 22, 34, 81, 70, 64, 96, 95, 84, 113, 105, 55, 16, 97, 18 |
+
+The second run had the whole machine and was no better, so neither of its changes showed a gain. Its nodes used
+23 cores at 160 processes without moves. A cluster that was loaded at 160 processes with half the listings had
+a p99 of 42 to 104 ms over eight periods of 15 s.
 
 ## Not fixed
 
+- **Simple p99 is about twice its limit at 160 processes on 32 cores.** It needs a cheaper cold sub-request or
+  fewer of them, and section 13 found no large gain. In that half-size cluster 7% of the young collections took over
+  40 ms, against a median of 3. Huge page faults as the old generation grows are suspected, but turning huge pages
+  off changed nothing in the model.
+- **The window in which 120 drained processes stop** had a p99 of 97 and 126 ms. The launcher signals them all at once.
+- **An idle node with data is just over 300 MB resident.** The larger young generation and the mapped AOT cache
+  are about 90 MB of that.
+- **Nodes with their own cores start cold.** The AOT cache is used only with config/shared-node.options, and was not
+  tried with the vector module. A restarted node is still slow for its first seconds.
+- **Slow fetches repeat whole searches:** 7 to 19% of them at 160 nodes under `stand-in`. Only the stalled node holds
+  the snapshot.
+- **A move's copy passes through the page cache**, and 3 to 4 nodes copies 3 times the minimum (placement.md).
+
+Two earlier reports could not be reproduced. Bulk writes at 48 nodes had a median of 17 to 23 ms at a low rate, not 72.
+And health did not turn green before a replay, on real processes or in `HealthScenarioTest`.
