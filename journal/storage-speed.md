@@ -143,6 +143,8 @@ Searches took a new segment's page faults and rebuilt its column indexes, on all
 
 At 24,000 and 27,000 searches a second the main job had one episode of 35 s with a search p99 of 200 to 400 ms, and most windows over 45 ms had background work. A merge's kernel priority leaves it a quarter of a core, which a node that is nine tenths busy does not have. A lower priority would guarantee nothing, and a thread cannot raise its own again. So a merge now sleeps 20 ms after each millisecond of work while simple searches would queue for over 1 ms. Flushes never sleep.
 
+The first version had no other limit, which left a merge about 4% of a core under lasting overload, where the main job's merges need about 10%. In one run, after 120 s of overload at 27,000 searches a second, a search cost 385 µs on the shard instead of 268, and only 17,300 a second were answered. Segments were not counted and the host was contended, so starved merges are the likely cause, not a proven one. A merge now earns 4 ms of sleep for each millisecond of work, and saves at most 1 s.
+
 ### Heap over time
 
 One node with 2M listings, 2,000 searches and 20,000 updates a second, sampled each minute after a full collection. The run was stopped after 21 of its 30 minutes, because the machine was needed. In bytes a listing:

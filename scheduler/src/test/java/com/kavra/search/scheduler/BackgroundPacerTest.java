@@ -13,8 +13,8 @@ final class BackgroundPacerTest {
   }
 
   @Test
-  void taskKeepsASmallShareWhileSearchesQueue() {
-    assertThat(computeWorkingShare(Long.MAX_VALUE)).isBetween(0.04, 0.06);
+  void taskKeepsAFifthOfTheTimeUnderLastingOverload() {
+    assertThat(computeWorkingShare(Long.MAX_VALUE)).isBetween(0.19, 0.22);
   }
 
   private double computeWorkingShare(long queueDelayNanos) {
