@@ -81,7 +81,8 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     lowPriorityWorkers =
         cooperative
             ? null
-            : new LowPriorityWorkers(workerCount, expensiveQueue, this::enqueueSimple);
+            : new LowPriorityWorkers(
+                workerCount, expensiveQueue, this::estimateQueueDelayNanos, this::enqueueSimple);
     // A long merge and a long export must leave a thread for flushes, even on one core.
     int backgroundThreadCount = workerCount + 2;
     backgroundExecutor =

@@ -1,6 +1,8 @@
 package com.kavra.search.scheduler;
 
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * The threads that run expensive slices in {@link ExpensiveWorkMode#LOW_PRIORITY_POOL}. A thread
@@ -8,14 +10,23 @@ import java.util.function.Consumer;
  * says which one works. Thread-safe.
  */
 final class LowPriorityWorkers implements AutoCloseable {
+  /** Leaves a thread a tenth of the time. */
+  private static final long YIELD_NANOS = 9 * ExpensiveQueue.SLICE_NANOS;
+
   private final ExpensiveQueue queue;
+  private final LongSupplier simpleQueueDelayNanos;
   private final Consumer<TaskEntry> endedTaskConsumer;
   private final int workerCount;
   private final PriorityGovernor governor = new PriorityGovernor(System.nanoTime());
   private final WorkerPool weightedPool;
   private final WorkerPool idlePool;
 
-  LowPriorityWorkers(int workerCount, ExpensiveQueue queue, Consumer<TaskEntry> endedTaskConsumer) {
+  LowPriorityWorkers(
+      int workerCount,
+      ExpensiveQueue queue,
+      LongSupplier simpleQueueDelayNanos,
+      Consumer<TaskEntry> endedTaskConsumer) {
+    this.simpleQueueDelayNanos = simpleQueueDelayNanos;
     this.workerCount = workerCount;
     this.queue = queue;
     this.endedTaskConsumer = endedTaskConsumer;
@@ -74,6 +85,11 @@ final class LowPriorityWorkers implements AutoCloseable {
       updateState();
       if (!isActive(workerIndex)) {
         getActivePool().wakeWorker(0);
+      }
+      // The kernel may leave a weighted thread alone on a core while the workers share the others.
+      if (!idlePriority
+          && simpleQueueDelayNanos.getAsLong() > BackgroundPacer.MAX_QUEUE_DELAY_NANOS) {
+        LockSupport.parkNanos(YIELD_NANOS);
       }
     }
 
