@@ -63,8 +63,48 @@ with 4 workers, 8 scans and 500 requests a second; its p99 is the mean over the 
 
 On dedicated cores the two are close: the pool has the better latency, and slicing gives scans about a quarter
 more CPU. On shared cores slicing fails, because one process's slices are normal-priority work to the others. The
-pool is the default. docs/scheduling.md has its figures on a real cluster; the two modes were not compared there
-under equal conditions.
+pool is the default.
+
+### The same comparison with real searches
+
+**Dedicated cores.** One node on 4 cores with 20M listings, 1,740 searches a second, of which 2% are wildcards and
+facet scans. Each figure is one phase of 25 s on the same machine; the modes ran on neighbouring commits.
+
+| Mode | Simple p50, ms | Simple p99, ms | Scans answered a second |
+|---|---|---|---|
+| No scans | 1.3 to 2.3 | 8.1, 75, 123, 8.6, 13 | |
+| Cooperative | 1.6, 2.1, 1.9 | 9.9, 77, 13 | 10, 11, 12 |
+| Low-priority pool | 1.4, 1.5, 1.3 | 9.2, 24, 12 | 13, 12, 10 |
+
+The pool has the lower median. The p99 does not separate the modes, because a phase with a flush can be ten times
+worse in either ([below](#what-still-disturbs-simple-searches)). Slicing has one more weakness, seen on a machine whose index did not fit its
+memory: the first phase of scans had a p99 of 187 and 352 ms, probably because a scan that waits for the disk holds a worker.
+
+**Shared cores.** Nine nodes on 3 cores with 300,000 listings, and a quarter of the searches expensive so that they
+ask for more than is free. Phases of 20 s, the modes in turn:
+
+    bin/kavra bench small --nodes 9 --cores 0-2 --load-cores 3 --heap 256m --listings 300000 --bulk-size 10 \
+        --variant main,expensive --expensive-percent 25 --rate 100 --seconds 20
+
+| Mode | p99 at 100 a second, ms | Scans a second | p99 at 190 a second, ms | Scans a second |
+|---|---|---|---|---|
+| No scans | 41 to 61, and twice over 370 | | | |
+| Cooperative | 223, 272 | 5, 5 | 1,712, 356 | 3, 5 |
+| Low-priority pool | 85, 61, 95 | 8, 5, 4 | 130, 121, 128, 229 | 4, 4, 3, 3 |
+| The pool with pacing | 77, 84 | 2, 2 | 121, 138, 192, 128 | 2, 1, 1, 2 |
+
+This confirms the synthetic result: on shared cores slicing is three or more times worse, and answers no more scans.
+
+### Tried and removed: pacing on a saturated machine
+
+Low-priority threads of many processes queue behind each other, and one that waits for a core holds up its JVM's
+safepoints. So a thread whose mean wait passed three slices paused between slices, for up to 25 ms. On nine nodes and 4 cores
+that their JIT compilers kept saturated, simple p99 was 287, 155, 159, 33 and 63 ms with pacing, against 541, 461, 412, 121
+and 420 without. It cost three quarters of the scans' throughput.
+
+Then shared nodes got a larger young generation, and a scan was limited to a few nodes of a host
+([scale-bottlenecks.md](scale-bottlenecks.md)). After that, pacing gained nothing (the last row above, with pauses of up to 10 ms) and
+still halved the scans. It is commit 5082dbb.
 
 ## Searches that only look cheap
 
@@ -76,6 +116,22 @@ Those ordinary ones must not wait behind scans, which suggests least-attained-se
 order advances all impostors equally and finishes none. So slices alternate between the shortest demoted task and the
 oldest task, and overflow evicts the demoted task that has used most. An ordinary search that is as costly as the
 impostors can be evicted with them; nothing distinguishes the two.
+
+### Ordinary searches in a flood
+
+On 20M listings that last sentence came true. In 25 s at 3,000 searches a second, 6 ordinary searches were evicted with
+the impostors, and 4 more were refused by admission during a flood of scans. Impostors waited up to 26 s, close to their deadline.
+
+- The 4 were estimated above the fixed limit of 1M documents, which is 5% of that index. The limit is now half of the index.
+- For the 6, CPU time cannot help, but the search's template can. Demoted searches now form one flow for each *shape*, a
+  hash of the body's keys, as in fair queueing: the largest flow loses its oldest task, and a task's CPU time is multiplied by its
+  flow's size when the next slice is chosen. The hash is computed only at a demotion.
+- A demoted search that has waited 5 s behind its own shape gets 429.
+
+No ordinary search was evicted or refused admission in the floods that followed, and impostors are answered within 10 s. The three changes were not measured
+apart. A flood that has the shape of the ordinary searches still evicts the costly ones among them.
+
+### The threshold
 
 The threshold is CPU time, since elapsed time would demote everything that ran during a collection.
 
@@ -89,6 +145,9 @@ The check runs before the body is parsed.
 Writes first had only a limit of 32 MB pending. At three times the peak rate that was never reached: requests waited
 4 s and none got a 429. They now use the same rule on the latency of finished requests, so that an election refuses
 nothing.
+
+A node that other processes starved once shed load with ten requests in flight, since a few slow steps passed 20 ms. Shedding
+now also needs 32 queued tasks.
 
 When all three nodes were overloaded, about a fifth of the searches were passed to another node that was just as busy,
 because its load report had expired and read as zero. Reports now last 250 ms, and a search leaves its node only if
@@ -105,9 +164,9 @@ Profile of one node that served 50,000 tiny sub-requests a second:
 
 In the main job on 2M listings, waking and parking are 1.7% of a node's CPU.
 
-## Tried without gain: search workers below the write path
+## Search workers below the write path
 
-Near peak load the write p99 reached 50 ms before the search p99 did, so the workers were reniced in a running
+The first attempt showed no gain. Near peak load the write p99 reached 50 ms before the search p99 did, so the workers were reniced in a running
 cluster (3 nodes on 6 cores, 5,500 searches and 11,000 updates a second, 12 s each, in turn):
 
 | Workers | Search p99, ms | Write p99, ms |
@@ -117,4 +176,52 @@ cluster (3 nodes on 6 cores, 5,500 searches and 11,000 updates a second, 12 s ea
 | `SCHED_BATCH` | 34, 43, 55 | 49, 57, 53 |
 | Both | 50, 41, 67 | 47, 48, 48 |
 
-That moves latency from writes to searches and gains nothing overall, so workers keep the normal priority.
+That moves latency from writes to searches and gains nothing overall, so workers kept the normal priority.
+
+With faster searches the same experiment came out differently. On 1M listings at 25,000 searches a second, in steps of
+6 s in turn, at the same CPU:
+
+| Workers | Write p99, ms |
+|---|---|
+| Normal | 92, 241, 52 |
+| **Nice 5** | 40, 22, 36 |
+| A longer kernel time slice | 64, 29, 41 |
+| Nice 5 and the longer slice | 55, 28, 37 |
+| Nice 5 and `SCHED_BATCH` | 40, 36 |
+
+Workers now run at nice 5, background threads at 10 and expensive ones at 15, which keeps the ratios between them.
+
+## What still disturbs simple searches
+
+At 60% of the peak rate most windows of 5 s have a p99 of 6 to 15 ms, with or without scans, and a few have 100 to 200 ms.
+Sampling each thread's CPU time and the queue twice a second showed three causes.
+
+| Cause | Evidence | State |
+|---|---|---|
+| Swapping | Collector pauses of 150 and 190 ms, the second while 30 MB were swapped in | A fault of the test machine. They stopped when the JVM's memory was locked. |
+| Recompilation | At a node's first flush or first wildcard, 200 searches queued while the workers had 1.9 cores and C2 had 1 to 1.7. Compiler threads stay at nice 0, so they now outrank the workers. | Open. Lowering their priority is untried, and would slow a cold node's warm-up. |
+| The guaranteed share | 176 searches queued while the workers had 2.3 cores and the one nice-15 thread had a whole core. As with nice 10 above, the kernel leaves that thread alone on its core. | Fixed: a weighted thread now sleeps for nine slices when simple searches would queue for over 1 ms. |
+
+That last fix, under 2% of phrases that look cheap, in phases of 30 s on one machine. The runs did not alternate.
+
+| | Simple p99, ms | Worst window, ms | Ratio to the phase without them | Simple searches rejected |
+|---|---|---|---|---|
+| Before | 45, 14, 198 | 127, 36, 287 | 5.2, 1.9, 4.4 | 0, 0, 509 |
+| After | 23, 18 | 35, 26 | 1.2, 2.0 | 0, 0 |
+
+The load generator also fell behind in the worst run, so the host was probably contended.
+
+## Three machines
+
+The scenarios were first run on three virtual machines with three copies of 20M listings, and a fourth for the load generator.
+Their network's round trip was 3 ms when idle and 5 to 9 ms under load, and one host took 30% of its node's CPU. The main job
+alone then had a simple p99 of 52 ms and a write p99 of 101 ms at 1,500 searches a second, so no limit of 50 ms could be judged, and the
+figures in docs/scheduling.md come from one node on loopback. What those runs did show, before the fair queueing above:
+
+| Load | Result |
+|---|---|
+| 3,000 searches a second, with scans / impostors / disconnects | Simple p99 73 / 120 / 54 ms. The first two asked for 4.5 and 2.8 times the free CPU, and got 66% and 69% of it. |
+| 21,000 searches a second for 20 s | 8,800 a second answered, the rest 429. The next second's p99 was 47 ms, as before the overload. |
+| 180,000 updates a second for 20 s | 162,000 a second accepted, the rest 429. After 1 s, p99 was 72 ms, against 50 to 113 before. |
+
+No replica changed its term, no node restarted, and the index then matched the naive model.
