@@ -143,7 +143,7 @@ Searches took a new segment's page faults and rebuilt its column indexes, on all
 
 At 24,000 and 27,000 searches a second the main job had one episode of 35 s with a search p99 of 200 to 400 ms, and most windows over 45 ms had background work. A merge's kernel priority leaves it a quarter of a core, which a node that is nine tenths busy does not have. A lower priority would guarantee nothing, and a thread cannot raise its own again. So a merge now sleeps 20 ms after each millisecond of work while simple searches would queue for over 1 ms. Flushes never sleep.
 
-The first version had no other limit, which left a merge about 4% of a core under lasting overload, where the main job's merges need about 10%. In one run, after 120 s of overload at 27,000 searches a second, a search cost 385 µs on the shard instead of 268, and only 17,300 a second were answered. Segments were not counted and the host was contended, so starved merges are the likely cause, not a proven one. A merge now earns 4 ms of sleep for each millisecond of work, and saves at most 1 s.
+The first version had no other limit, which left a merge about 4% of a core under lasting overload, where the main job's merges need about 10%. In one run, after 120 s of overload at 27,000 searches a second, a search cost 385 µs on the shard instead of 268, and only 17,300 a second were answered. Segments were not counted and the host was contended, so starved merges are the likely cause, not a proven one. A merge now earns 4 ms of sleep for each millisecond of work, and saves at most 1 s. With that, 90 s at 36,000 offered searches a second took a replica from 7 segments to 18 and back to 7 to 12 while still overloaded. Only 18,500 searches a second were answered, at 632 µs of CPU each with the updates and the rejections.
 
 ### Heap over time
 
@@ -155,3 +155,36 @@ One node with 2M listings, 2,000 searches and 20,000 updates a second, sampled e
 | Without the write buffer and the search cache | 67 to 87 | 72 to 88 | 72 to 91 |
 
 The second row is a sawtooth that follows the dead documents. The buffer adds 7 to 51 bytes, by the phase of its flush cycle, and the cache 5 to 26.
+
+### Results
+
+Commit 1f5592d, 3 nodes on 12 cores with 8 GB heaps, 2M listings, a new cluster and seed for each run. Other tests used the other 16 cores and the same disk. The host took up to 14% of the nodes' CPU time in runs 1 and 2, and almost none in run 3.
+
+```sh
+bin/kavra bench small --cores 16-27 --load-cores 28-31 --heap 8g --variant VARIANT --rate RATE --seconds SECONDS
+```
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Bulk load, listings a second | 48,584 | 47,168 | 58,135 |
+| Disk when the load ends, GB | 9.9 | 10.0 | 9.8 |
+| Disk after the price and stock run that followed the load, with its log, GB | | 7.1 | 7.6 |
+| Price and stock at 500,000 a second: p99, ms | 44 (60 s) | 49 (120 s) | 24 (60 s) |
+| Updates alone: rate and p99, ms | 180,000: 123 (60 s) | 140,000: 101 (120 s) | 140,000: 52 (60 s) |
+| Single-document updates at 45,000 a second: p99, ms | | 22 (60 s) | |
+
+Updates alone kept pace in every run, with no error, but missed the p99 of 50 ms in all three, so no sustained rate is established. The first build of this round had a p99 of 133 ms at 120,000 a second. An update takes 30 to 42 µs of CPU on three replicas, down from 55 to 60. At 282,000 a second that is 8.5 to 12 cores before bursts of 1.5 times the rate. A profile at 200,000 a second:
+
+| Work | Share |
+|---|---|
+| Flushes and merges | 20% (33% averaged over a longer run at 260,000, which includes the large merges) |
+| HTTP, coordination and transport | 19% |
+| Term lookup and inversion | 15% |
+| The writer's own work | 13% |
+| Patching, parsing and analysing documents | 14% |
+| Finding ids | 7% |
+| Compilation, garbage collection, the log and the rest | 12% |
+
+About half of it is the reindexing that a title change causes, which only an overlay of the changed field would remove.
+
+A load ends with a merge in flight, whose output is the difference between the two disk rows. Under updates alone the disk cycled between 9 and 17 GB, because each replica rewrote its largest segment about every 30 s.
