@@ -67,8 +67,17 @@ public final class NumericColumn {
       flatValues.gather(documents, count, values);
       return;
     }
+    int[] members = sparseDocuments.documents();
+    int entry = 0;
+    int nextMember = -1;
     for (int i = 0; i < count; i++) {
-      values[i] = get(documents[i]);
+      int document = documents[i];
+      // Ascending documents need a search only when they pass a member.
+      if (document > nextMember || document < documents[i - 1]) {
+        entry = sparseDocuments.findFirstEntry(document);
+        nextMember = entry < members.length ? members[entry] : Integer.MAX_VALUE;
+      }
+      values[i] = document == nextMember ? flatValues.get(entry) : ABSENT;
     }
   }
 
