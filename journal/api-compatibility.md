@@ -56,6 +56,9 @@ Health is still slower. It polls every node, so that a failure that preceded the
 that takes two hand-offs. Answering from the previous poll would remove them, and was rejected: a script that stops
 a node and waits for green would continue at once.
 
+Sparse columns later made a facet over all documents take 9 to 10 ms instead of 3, against OpenSearch's 6 to 7,
+because a batch did a binary search for each document. One search for each member gives 5 ms.
+
 The run that confirmed the `range` fix used an OpenSearch that had just restarted and was 2 to 4 times
 slower than before, so its figures were discarded and the earlier ones kept.
 

@@ -99,6 +99,18 @@ No run of the shipping code broke a promise. Each series used new seeds. A clust
 | d0c03a8, after the speed work | Final | 10, of 3 to 7 nodes | 783 |
 | 78767c0, after a change to the fan-out | Final | 10, of 3 to 5 nodes | 263 |
 
+These used the workload of the second review, on 5 to 10 busy cores for each cluster:
+
+| Commit | Clusters | Faults | Writes sent | Reads | Moves | Rollovers | New simulation seeds |
+|---|---|---|---|---|---|---|---|
+| Four, while postings and the write path were replaced | 4, of 4 or 5 nodes | 120 | 641,000 | 105,000 | 844 | 132 | 1,000 |
+| be4f0a4 | 2, of 4 and 5 nodes | 159 | 1,282,000 | 118,000 | 1,086 | 140 | 8,000 |
+| 16c100e, after two changes to the scheduler | 2, of 3 and 5 nodes | 80 | 559,000 | 69,000 | 531 | 63 | 600 |
+
+The runs at be4f0a4 were stopped for lack of time just after their third round had been checked. One change to the
+product came after 16c100e, a faster scan of sparse columns, which only the engine's tests have checked.
+
 On five separate machines, `RunningClusterIT` passed at fab28f4 and at d0c03a8 under power loss on one
 node and on all, two-way and one-way partitions, a slow disk, a clock jump, and a full disk on one node
-and on all. A destroyed and replaced machine was tested only at fab28f4.
+and on all. A destroyed and replaced machine was tested only at fab28f4. Power loss was not tested again after
+the segment files and the deletion of log files had changed.
