@@ -91,4 +91,54 @@ alternating runs. These runs took less time than that, in these ways:
 | Its three-shard bulk load ran once, on the development machine. Its heap size was not tuned. | Kavra Search |
 | Its write latency is waived (p99 0.6 to 1.3 s in the main job), and its searches may be stale. | OpenSearch |
 
-Neither system ran with 20M listings.
+Neither system ran with 20M listings in those runs.
+
+## Both systems for 120 s
+
+The same kind of machine, 8 GB heaps, a new corpus for each run, and only 120 s runs, 10% lower after a
+miss. Kavra Search ran alone, with 8 generator cores, and passed the naive model each time. OpenSearch
+had a second benchmark on the other 16 cores, which favours Kavra Search. The rows are in time order.
+
+| System | Held, searches/s | Missed | Search p99, ms | CPU, µs |
+|---|---|---|---|---|
+| OpenSearch | 1,630 | 2,012 after 72 s; 1,811 after 23 s | 47 | 5,820 |
+| OpenSearch | 1,665 | 1,850 after 16 s | 45 | 5,400 |
+| be4f0a4, contended host | None | 24,200; 21,780; 19,602; 17,641 after 114 s | 55 | 528 |
+| OpenSearch, contended host | 1,602 | 1,780 after 65 s | 47 | 5,470 |
+| be4f0a4 | 15,877 | Nothing higher tried | 6 | 484 |
+| OpenSearch | 1,720 | Nothing higher tried | 41 | 4,991 |
+| be4f0a4 | 17,641 | Nothing higher tried | 8 | 467 |
+| ffe51a9 | 22,400 | Nothing higher tried | 18 | 425 |
+| ffe51a9 | 22,400 | Nothing higher tried | 20 | 438 |
+
+22,400 was chosen as 13 times 1,720. That ratio has no margin: neither system's limit was bracketed,
+and the last two runs did not alternate with OpenSearch. Against its best 10 s step, 2,012, it is 11.1.
+
+Earlier commits missed on a few 5 s windows: 6789eb5 had a p99 of 92 ms at 22,000 a second, and
+6a7e03c 101 ms at 24,000 and 338 ms at 27,000. Most bad windows had flush or merge work, which led to
+pacing merges. With the first pacer (4a9b4a5, beside another benchmark), 120 s of overload doubled the
+disk use, and the next run answered only 17,300 searches a second. We suspected starved merges, and gave
+them a minimum share; that overload was not repeated on this machine.
+
+## Other sizes and variants
+
+Single runs beside another benchmark, on be4f0a4, with 6 to 12 s steps, unless stated.
+
+| | OpenSearch | Kavra Search |
+|---|---|---|
+| Distinct texts | 1,897 | 22,761 |
+| Result pages | No rate: p99 55 to 79 ms; 14 ms of CPU | 4,427; 2.3 ms of CPU |
+| Expensive alone | 50, at a median of 1.2 s | 600 at a median of 36 ms; 800 at 397 ms |
+| Cache off | Not run | 21,121 |
+| `refresh=wait_for` | 1,620, with a write median of 2.5 s | |
+| 200k listings | 3,000 for a step; 2,430 missed within 120 s | 32,000 for 120 s |
+| 20M listings, one copy on tmpfs | No rate: p99 70 to 105 ms; 16 to 17 ms of CPU | 6a7e03c, alone, about 1 ms of CPU. Steps of 7,197 / 10,858 / 8,094. Only the third run held a rate for 120 s, 8,094; the others missed 7,197 and 9,772. |
+| Three shards | Loads 27,579 a second. Keeps up with 18,000 updates; passed a step at 28,800 with a median of 5.6 s. 9,600 single-document updates. | |
+
+### What failed in the method
+
+- **Deriving a run's start rate from the run before.** The host withheld 366 s of CPU from the first
+  run of be4f0a4, and the next two, which only search downward, started far below their limit.
+- **Loading 20M listings into OpenSearch with replicas.** They had 3.7M listings when the primary
+  had 20M and 36.8 GB, and the cluster did not restart. The default copy limit of 40 MB/s and a
+  full disk are the likely causes. Loading without replicas and adding them afterwards works.
