@@ -142,3 +142,14 @@ Single runs beside another benchmark, on be4f0a4, with 6 to 12 s steps, unless s
 - **Loading 20M listings into OpenSearch with replicas.** They had 3.7M listings when the primary
   had 20M and 36.8 GB, and the cluster did not restart. The default copy limit of 40 MB/s and a
   full disk are the likely causes. Loading without replicas and adding them afterwards works.
+
+## Against `baseline`, alternately
+
+Commit 16c100e and `baseline` took turns on 16 cores, each with its own load generator and one loaded index, with 30 s of warm-up and 5 s steps. Tests and a 20M load used the other 16 cores.
+
+| | Run 1 | Run 2 | Run 3 | CPU a search, µs |
+|---|---|---|---|---|
+| 16c100e | 24,000 | 26,992 | 18,974 | 374 to 454 |
+| `baseline` | 9,000 | 9,545 | 8,002 | 920 to 1,010 |
+
+The ratio of the medians is 2.7. The third search of `baseline` was interrupted after one miss at 8,486.

@@ -173,7 +173,7 @@ bin/kavra bench small --cores 16-27 --load-cores 28-31 --heap 8g --variant VARIA
 | Updates alone: rate and p99, ms | 180,000: 123 (60 s) | 140,000: 101 (120 s) | 140,000: 52 (60 s) |
 | Single-document updates at 45,000 a second: p99, ms | | 22 (60 s) | |
 
-Updates alone kept pace in every run, with no error, but missed the p99 of 50 ms in all three, so no sustained rate is established. The first build of this round had a p99 of 133 ms at 120,000 a second. An update takes 30 to 42 µs of CPU on three replicas, down from 55 to 60. At 282,000 a second that is 8.5 to 12 cores before bursts of 1.5 times the rate. A profile at 200,000 a second:
+Updates alone kept pace in every run, with no error, but missed the p99 of 50 ms in all three, so no sustained rate is established. Commit 8d476fe had a p99 of 133 ms at 120,000 a second. An update takes 30 to 42 µs of CPU on three replicas, down from 55 to 60. At 282,000 a second that is 8.5 to 12 cores before bursts of 1.5 times the rate. A profile at 200,000 a second:
 
 | Work | Share |
 |---|---|
