@@ -50,3 +50,7 @@ Every 2 s we read each thread's CPU time from `/proc`, and each node's `/_kavra/
   its timeout and start again for ever, holding a snapshot each time.
 - **Keeping a term's old count while the new one is within 1%,** so that most rankings survive a new version.
   Scores would then depend on the history of versions, and not only on the corpus.
+
+## Where it stands
+
+With merges paced, commit 16c100e ran 22,500 searches a second for three periods of 120 s in a row, on a shared machine. Search p99 was 21, 61 and 46 ms, at 416, 453 and 453 µs an operation. The second period had 941 answers of 429. It is the one in which the statistics are first due to be rebuilt, but no timeline was taken.
