@@ -29,7 +29,7 @@ final class TrafficOptions {
       paramLabel = "NAME",
       converter = BenchCommand.VariantConverter.class,
       description = {
-        "Traffic mixes to run in turn: main, distinct, expensive, disguised, disconnecting, title-storm, "
+        "Traffic mixes to run in turn: main, distinct, popularity, expensive, disguised, disconnecting, title-storm, "
             + "result-pages, single-document, searches-alone, expensive-alone, updates-alone, price-stock-alone, single-document-alone."
       })
   List<Variant> variants = new ArrayList<>();

@@ -51,11 +51,16 @@ public final class ExpectedState implements RowDirectory {
   /** Creates the state of a freshly loaded corpus. */
   public ExpectedState(ListingGenerator listings) {
     this.listings = listings;
-    this.cells = new int[listings.getListingCount() * INTS_PER_ROW];
+    this.cells = new int[Math.multiplyExact(listings.getRowCount(), INTS_PER_ROW)];
   }
 
   public ListingGenerator getListings() {
     return listings;
+  }
+
+  @Override
+  public int getRowCount() {
+    return listings.getRowCount();
   }
 
   @Override
@@ -138,7 +143,7 @@ public final class ExpectedState implements RowDirectory {
   public List<Update> takeRepairs() {
     List<Update> repairs = new ArrayList<>(failedDeletes);
     failedDeletes.clear();
-    for (int row = 0; row < listings.getListingCount(); row++) {
+    for (int row = 0; row < getRowCount(); row++) {
       if (cells[row * INTS_PER_ROW + STATUS] != SETTLED) {
         cells[row * INTS_PER_ROW + STATUS] = SETTLED;
         repairs.add(new Update.Create(getListing(row)));
@@ -187,7 +192,7 @@ public final class ExpectedState implements RowDirectory {
   }
 
   private long getCurrentNumber(int row) {
-    return row + (long) cells[row * INTS_PER_ROW + REPLACEMENT_COUNT] * listings.getListingCount();
+    return listings.getNumber(row, cells[row * INTS_PER_ROW + REPLACEMENT_COUNT]);
   }
 
   private int getField(int cell, int initialValue) {

@@ -14,7 +14,7 @@ import java.util.zip.GZIPOutputStream;
 /** Stores a settled {@link ExpectedState}, so that a later run can reuse the loaded index. */
 public final class ExpectedStateFile {
   /** Changes with the row layout, and whenever the listing generator's output does. */
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private static final int CHUNK_INTS = 1 << 16;
 

@@ -28,6 +28,7 @@ public final class ModelComparison {
       "stock":{"sum":{"field":"stock"}},"popularity":{"sum":{"field":"popularity"}}}}""";
 
   private static final int SIMPLE_SEARCH_COUNT = 120;
+  private static final int POPULARITY_SEARCH_COUNT = 20;
   private static final int RESULT_PAGE_COUNT = 40;
   private static final int EXPENSIVE_SEARCH_COUNT = 4;
   private static final int TITLE_PROBE_COUNT = 500;
@@ -64,6 +65,7 @@ public final class ModelComparison {
     SearchGenerator generator = new SearchGenerator(state.getListings(), seed);
     List<Search> searches = new ArrayList<>();
     addSearches(searches, generator::generateSimpleSearch, SIMPLE_SEARCH_COUNT);
+    addSearches(searches, generator::generatePopularitySearch, POPULARITY_SEARCH_COUNT);
     addSearches(searches, generator::generateResultPage, RESULT_PAGE_COUNT);
     addSearches(searches, generator::generateExpensiveSearch, EXPENSIVE_SEARCH_COUNT);
     addSearches(searches, generator::generateDisguisedExpensiveSearch, 2);
@@ -168,9 +170,8 @@ public final class ModelComparison {
       for (Answer answer : answers) {
         Search search = answer.search();
         NaiveScorer scorer =
-            search.sort() == Search.Sort.RELEVANCE
-                    && search.query() instanceof TextQuery.Words words
-                ? new NaiveScorer(words, title, description)
+            search.sort().isByScore() && search.query() instanceof TextQuery.Words words
+                ? new NaiveScorer(words, search.sort(), title, description)
                 : null;
         searches.add(new NaiveSearch(search, answer.response(), scorer));
       }

@@ -1,6 +1,7 @@
 package com.kavra.search.benchmark.check;
 
 import com.kavra.search.benchmark.workload.Listing;
+import com.kavra.search.benchmark.workload.Search;
 import com.kavra.search.benchmark.workload.Text;
 import com.kavra.search.benchmark.workload.TextQuery;
 import com.kavra.search.benchmark.workload.TextQuery.Mode;
@@ -29,9 +30,11 @@ final class NaiveScorer {
   }
 
   private final TextQuery.Words query;
+  private final boolean usesPopularity;
   private final List<Field> fields;
 
-  NaiveScorer(TextQuery.Words query, Field title, Field description) {
+  NaiveScorer(TextQuery.Words query, Search.Sort sort, Field title, Field description) {
+    this.usesPopularity = sort == Search.Sort.RELEVANCE_TIMES_POPULARITY;
     this.query = query;
     this.fields =
         switch (query.mode()) {
@@ -101,9 +104,10 @@ final class NaiveScorer {
     }
     boolean isPhrase = query.mode() == Mode.TITLE_PHRASE || query.mode() == Mode.DESCRIPTION_PHRASE;
     double lengthNorm = K1 * (1 - B + B * quantizeLength(text.getLength()) / field.averageLength());
+    double weight = usesPopularity ? Math.log10(1.0 + listing.popularity()) : 1;
     for (int word = 0; word < factors.length; word++) {
       int frequency = isPhrase ? text.countPhrase(words) : text.countTerm(words.getTermId(word));
-      factors[word] = frequency / (frequency + lengthNorm);
+      factors[word] = weight * frequency / (frequency + lengthNorm);
     }
     return factors;
   }

@@ -54,7 +54,7 @@ final class NaiveSearch {
     if (search.hasFacets()) {
       facets.addListing(listing);
     }
-    if (search.sort() != Search.Sort.RELEVANCE) {
+    if (!search.sort().isByScore()) {
       smallestSortKeys.add(search.sort().getAscendingKey(listing));
     }
     List<Hit> hits = response.hits();
@@ -83,7 +83,7 @@ final class NaiveSearch {
     if (search.hasFacets()) {
       facets.checkAggregations(search, response.json().path("aggregations"), results);
     }
-    if (search.sort() != Search.Sort.RELEVANCE) {
+    if (!search.sort().isByScore()) {
       List<Integer> expected = smallestSortKeys.stream().sorted().skip(search.from()).toList();
       List<Integer> actual =
           response.hits().stream()

@@ -71,7 +71,7 @@ public final class ResponseChecker {
         Check.HIT_MATCHES,
         NaiveMatcher.matchesSearch(search, listing),
         () -> describe(search, "hit %s does not match: %s".formatted(id, source)));
-    if (search.sort() == Search.Sort.RELEVANCE) {
+    if (search.sort().isByScore()) {
       return new Hit(listing, hit.required("_score").doubleValue());
     }
     String field = search.sort() == Search.Sort.POPULARITY_DESCENDING ? "popularity" : "price";

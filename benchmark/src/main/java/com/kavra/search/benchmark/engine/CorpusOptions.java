@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark.engine;
 
+import com.kavra.search.benchmark.workload.Corpus;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
@@ -18,7 +19,10 @@ final class CorpusOptions {
   @Option(names = "--seed", description = "The seed of the listings and of the traffic.")
   long seed = 1;
 
+  @Option(names = "--description-percent", description = "The length of descriptions.")
+  int descriptionPercent = 100;
+
   ListingGenerator createListings() {
-    return new ListingGenerator(seed, listingCount);
+    return new ListingGenerator(new Corpus(seed, listingCount, descriptionPercent, 1), 0);
   }
 }

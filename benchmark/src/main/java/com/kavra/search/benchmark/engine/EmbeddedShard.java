@@ -80,7 +80,13 @@ final class EmbeddedShard implements AutoCloseable {
   static EmbeddedShard openLoaded(
       Path directory, ListingGenerator listings, EngineSettings settings) throws IOException {
     Path checkpoint =
-        directory.resolve("listings-" + listings.getListingCount() + "-seed-" + listings.getSeed());
+        directory.resolve(
+            "listings-%d-of-%d-description-%d-seed-%d"
+                .formatted(
+                    listings.getRowCount(),
+                    listings.getListingCount(),
+                    listings.getCorpus().descriptionPercent(),
+                    listings.getSeed()));
     if (!Files.exists(checkpoint)) {
       try (EmbeddedShard shard = new EmbeddedShard(directory, null, SETTINGS)) {
         shard.loadListings(listings, 0, listings.getListingCount());

@@ -33,6 +33,7 @@ public final class EngineBenchCommand implements Callable<Integer> {
   enum Mix {
     MAIN,
     DISTINCT,
+    POPULARITY,
     PAGES,
     EXPENSIVE
   }
@@ -86,6 +87,7 @@ public final class EngineBenchCommand implements Callable<Integer> {
     return switch (mix) {
       case MAIN -> searches.generateSimpleSearch();
       case DISTINCT -> searches.generateDistinctSearch();
+      case POPULARITY -> searches.generatePopularitySearch();
       case PAGES -> searches.generateResultPage();
       case EXPENSIVE -> searches.generateExpensiveSearch();
     };

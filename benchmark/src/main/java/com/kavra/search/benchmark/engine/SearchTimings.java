@@ -22,7 +22,7 @@ final class SearchTimings {
         search.query() instanceof TextQuery.Words words
             ? words.mode().name()
             : search.query().getClass().getSimpleName();
-    String order = search.sort() == Search.Sort.RELEVANCE ? "relevance" : "column";
+    String order = search.sort().isByScore() ? "relevance" : "column";
     queryNanosByKind
         .computeIfAbsent(
             "%s, by %s, count %s".formatted(text, order, search.hitCount()), _ -> new Histogram(3))

@@ -35,7 +35,7 @@ public final class StorageBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ListingGenerator listings = corpus.createListings();
-    RowDirectory rows = RowDirectory.createSequential(corpus.listingCount);
+    RowDirectory rows = RowDirectory.createSequential(listings);
     UpdateGenerator numeric =
         new UpdateGenerator(listings, UpdateMix.PRICE_AND_STOCK, corpus.seed, rows);
     UpdateGenerator mixed = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, corpus.seed, rows);

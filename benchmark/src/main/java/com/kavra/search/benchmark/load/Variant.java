@@ -11,6 +11,8 @@ public enum Variant {
   MAIN,
   /** The main job with no query text repeated. */
   DISTINCT,
+  /** The main job with each score multiplied by a function of the listing's popularity. */
+  POPULARITY,
   /** The main job with 2% wildcards, short prefixes and facet scans. */
   EXPENSIVE,
   /** The main job with 2% searches that look simple and scan much of the index. */
@@ -70,6 +72,7 @@ public enum Variant {
   Search generateSimpleSearch(SearchGenerator generator) {
     return switch (this) {
       case DISTINCT -> generator.generateDistinctSearch();
+      case POPULARITY -> generator.generatePopularitySearch();
       case RESULT_PAGES -> generator.generateResultPage();
       default -> generator.generateSimpleSearch();
     };

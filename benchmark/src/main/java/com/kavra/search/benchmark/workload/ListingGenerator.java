@@ -2,15 +2,17 @@ package com.kavra.search.benchmark.workload;
 
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
  * Generates listings as a pure function of the seed and the listing number. Thread-safe.
  *
- * <p>The initial corpus is the numbers {@code [0, listingCount)}. Listing {@code n} occupies row
- * {@code n % listingCount}; when it is deleted, listing {@code n + listingCount} replaces it, so
- * the corpus keeps its size at any update rate. The seller belongs to the row.
+ * <p>The initial corpus is the numbers {@code [0, listingCount)}. Each listing of this generator's
+ * share occupies a row. When listing {@code n} is deleted, listing {@code n + listingCount}
+ * replaces it in its row, so the corpus keeps its size at any update rate. The seller belongs to
+ * the row.
  */
 public final class ListingGenerator {
   public static final int CATEGORY_COUNT = 200;
@@ -22,36 +24,78 @@ public final class ListingGenerator {
   private static final long ROW_MULTIPLIER = 2_147_483_647L; // Prime: coprime to any row count.
   private static final long FIRST_CREATED_EPOCH_SECOND = 1_700_000_000L;
   private static final int CREATED_RANGE_SECONDS = 2 * 365 * 86_400;
+  private static final int MIN_TITLE_LENGTH = 3;
+  private static final int MAX_TITLE_LENGTH = 30;
+  private static final int OFF_TOPIC_TITLE_PERCENT = 10;
+  private static final int OFF_TOPIC_WORD_COUNT = 3;
+  private static final int WRONG_CATEGORY_PERCENT = 10;
+
+  /** With the words that repeat by chance, 4% of title postings have a frequency above 1. */
+  private static final double REPEATED_WORD_PROBABILITY = 0.042;
+
   private static final Zipf GENERAL_TERMS = new Zipf(Vocabulary.SIZE, 5);
   private static final Zipf TOPIC_TERMS = new Zipf(5_000, 2);
   private static final Zipf CATEGORIES = new Zipf(CATEGORY_COUNT, 20);
   private static final Zipf CATEGORY_BRANDS = new Zipf(400, 2);
 
+  private final Corpus corpus;
+  private final int shareIndex;
   private final long seed;
   private final int listingCount;
+  private final int rowCount;
   private final long inverseRowMultiplier;
 
+  /** Generates a corpus of one share, with full descriptions. */
   public ListingGenerator(long seed, int listingCount) {
-    if (listingCount < 100 || listingCount > 100_000_000) {
-      throw new IllegalArgumentException(
-          "listingCount must be between 100 and 100000000, got " + listingCount);
-    }
-    this.seed = seed;
-    this.listingCount = listingCount;
+    this(new Corpus(seed, listingCount, 100, 1), 0);
+  }
+
+  /**
+   * Generates any listing of {@code corpus}, and has rows for those of share {@code shareIndex}.
+   */
+  public ListingGenerator(Corpus corpus, int shareIndex) {
+    this.corpus = corpus;
+    this.shareIndex = Objects.checkIndex(shareIndex, corpus.shareCount());
+    this.seed = corpus.seed();
+    this.listingCount = corpus.listingCount();
+    this.rowCount = corpus.getShareSize();
     this.inverseRowMultiplier =
-        BigInteger.valueOf(ROW_MULTIPLIER).modInverse(BigInteger.valueOf(listingCount)).longValue();
+        BigInteger.valueOf(ROW_MULTIPLIER).modInverse(BigInteger.valueOf(rowCount)).longValue();
+  }
+
+  public Corpus getCorpus() {
+    return corpus;
+  }
+
+  public int getShareIndex() {
+    return shareIndex;
   }
 
   public long getSeed() {
     return seed;
   }
 
+  /** Returns the number of listings in all shares. */
   public int getListingCount() {
     return listingCount;
   }
 
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public boolean isInShare(long number) {
+    return number % corpus.shareCount() == shareIndex;
+  }
+
+  /** Returns the row of listing {@code number} in its share. */
   public int getRow(long number) {
-    return (int) (number % listingCount);
+    return (int) (number % listingCount) / corpus.shareCount();
+  }
+
+  /** Returns the listing that is in {@code row} after {@code replacementCount} deletes. */
+  public long getNumber(int row, int replacementCount) {
+    return (long) replacementCount * listingCount + (long) row * corpus.shareCount() + shareIndex;
   }
 
   /** Returns the listing as it is created. */
@@ -69,8 +113,10 @@ public final class ListingGenerator {
         generateTitle(number, titleRevision),
         drawDescription(random, identity.category()),
         identity.brand(),
-        identity.category(),
-        getSeller(getRow(number)),
+        random.nextInt(100) < WRONG_CATEGORY_PERCENT
+            ? CATEGORIES.drawRank(random)
+            : identity.category(),
+        getSeller(number),
         condition,
         drawPriceCents(random, identity),
         drawStock(random),
@@ -78,13 +124,25 @@ public final class ListingGenerator {
         FIRST_CREATED_EPOCH_SECOND + random.nextInt(CREATED_RANGE_SECONDS));
   }
 
-  /** Returns 7 to 15 words: usually the brand, the category's noun, and Zipf-distributed words. */
+  /** Returns 3 to 30 words: usually the brand, the category's noun, and Zipf-distributed words. */
   public Text generateTitle(long number, int titleRevision) {
     Identity identity = generateIdentity(number);
     SplittableRandom random = Seeds.createRandom(Seeds.deriveSeed(~seed, number), titleRevision);
-    int[] termIds = new int[random.nextInt(7, 16)];
+    int[] termIds = new int[drawTitleLength(random)];
     for (int position = 0; position < termIds.length; position++) {
-      termIds[position] = drawTermId(random, identity.category(), 45);
+      termIds[position] =
+          position > 0 && random.nextDouble() < REPEATED_WORD_PROBABILITY
+              ? termIds[random.nextInt(position)]
+              : drawTermId(random, identity.category(), 45);
+    }
+    if (random.nextInt(100) < OFF_TOPIC_TITLE_PERCENT) {
+      int otherCategory = CATEGORIES.drawRank(random);
+      for (int count = 0; count < OFF_TOPIC_WORD_COUNT; count++) {
+        termIds[random.nextInt(termIds.length)] =
+            random.nextInt(8) == 0
+                ? getNounTermId(otherCategory)
+                : drawTermId(random, otherCategory, 100);
+      }
     }
     if (random.nextInt(10) < 7) {
       termIds[0] = getBrandTermId(identity.brand());
@@ -93,7 +151,11 @@ public final class ListingGenerator {
     return new Text(termIds);
   }
 
-  /** The attributes that no update changes and that searches and price changes depend on. */
+  /**
+   * The attributes that no update changes and that searches and price changes depend on.
+   *
+   * @param category the topic of the text, which the listing's category field may misstate
+   */
   record Identity(int category, int brand, int basePriceCents) {}
 
   Identity generateIdentity(long number) {
@@ -104,7 +166,7 @@ public final class ListingGenerator {
    * Maps a position to a row. Each seller's rows have consecutive positions, large sellers first.
    */
   int getRowAtSellerPosition(long position) {
-    return (int) (position % listingCount * inverseRowMultiplier % listingCount);
+    return (int) (position % rowCount * inverseRowMultiplier % rowCount);
   }
 
   static int getNounTermId(int category) {
@@ -134,8 +196,16 @@ public final class ListingGenerator {
     return (int) StrictMath.exp(uniform * uniform * 13.8);
   }
 
-  private int getSeller(int row) {
-    double position = (double) (row * ROW_MULTIPLIER % listingCount) / listingCount;
+  /** Roughly log-normal, with a median of 10 and a mean of 11.5. */
+  private static int drawTitleLength(RandomGenerator random) {
+    double spread = random.nextDouble(-0.62, 0.62) + random.nextDouble(-0.62, 0.62);
+    return Math.clamp((int) StrictMath.exp(2.37 + spread), MIN_TITLE_LENGTH, MAX_TITLE_LENGTH);
+  }
+
+  private int getSeller(long number) {
+    long rowPosition = getRow(number) * ROW_MULTIPLIER % rowCount;
+    double position =
+        (double) (rowPosition * corpus.shareCount() + number % corpus.shareCount()) / listingCount;
     return (int) (position * position * position * listingCount / LISTINGS_PER_SELLER);
   }
 
@@ -147,8 +217,8 @@ public final class ListingGenerator {
     return new Identity(category, brand, (int) StrictMath.exp(6.9 + category % 7 * 0.5 + spread));
   }
 
-  private static Text drawDescription(RandomGenerator random, int category) {
-    int remainingBytes = random.nextInt(470, 960);
+  private Text drawDescription(RandomGenerator random, int category) {
+    int remainingBytes = random.nextInt(470, 960) * corpus.descriptionPercent() / 100;
     int[] termIds = new int[remainingBytes / 4 + 1];
     int length = 0;
     while (remainingBytes > 0) {

@@ -5,6 +5,9 @@ public interface RowDirectory {
   /** Marks a row that must not be written now, because its listing may not exist yet. */
   long UNAVAILABLE = -1;
 
+  /** Returns the number of rows that are loaded, which are the first ones. */
+  int getRowCount();
+
   /** Returns the number of the listing in {@code row}, or {@link #UNAVAILABLE}. */
   long getListingNumber(int row);
 
@@ -15,12 +18,17 @@ public interface RowDirectory {
   long beginReplacement(int row);
 
   /** Returns a single-threaded directory for a caller that applies every update in order. */
-  static RowDirectory createSequential(int listingCount) {
-    int[] replacementCounts = new int[listingCount];
+  static RowDirectory createSequential(ListingGenerator listings) {
+    int[] replacementCounts = new int[listings.getRowCount()];
     return new RowDirectory() {
       @Override
+      public int getRowCount() {
+        return replacementCounts.length;
+      }
+
+      @Override
       public long getListingNumber(int row) {
-        return row + (long) replacementCounts[row] * listingCount;
+        return listings.getNumber(row, replacementCounts[row]);
       }
 
       @Override

@@ -27,6 +27,8 @@ public record Search(
   /** The order of the hits. Every field here is one that updates change. */
   public enum Sort {
     RELEVANCE(""),
+    /** BM25 times {@code log10(1 + popularity)}. */
+    RELEVANCE_TIMES_POPULARITY(""),
     PRICE_ASCENDING(",\"sort\":[{\"price\":\"asc\"}]"),
     PRICE_DESCENDING(",\"sort\":[{\"price\":\"desc\"}]"),
     POPULARITY_DESCENDING(",\"sort\":[{\"popularity\":\"desc\"}]");
@@ -37,10 +39,14 @@ public record Search(
       this.json = json;
     }
 
-    /** Returns a key that ascends in this order. It is constant for {@link #RELEVANCE}. */
+    public boolean isByScore() {
+      return json.isEmpty();
+    }
+
+    /** Returns a key that ascends in this order. It is constant if the order is by score. */
     public int getAscendingKey(Listing listing) {
       return switch (this) {
-        case RELEVANCE -> 0;
+        case RELEVANCE, RELEVANCE_TIMES_POPULARITY -> 0;
         case PRICE_ASCENDING -> listing.priceCents();
         case PRICE_DESCENDING -> -listing.priceCents();
         case POPULARITY_DESCENDING -> -listing.popularity();
@@ -64,6 +70,20 @@ public record Search(
 
   public String toJson() {
     StringBuilder json = new StringBuilder(320).append("{\"query\":");
+    if (sort == Sort.RELEVANCE_TIMES_POPULARITY) {
+      appendFilteredQuery(json.append("{\"function_score\":{\"query\":"));
+      json.append(",\"field_value_factor\":{\"field\":\"popularity\",\"modifier\":\"log1p\"}}}");
+    } else {
+      appendFilteredQuery(json);
+    }
+    if (from > 0) {
+      json.append(",\"from\":").append(from);
+    }
+    json.append(",\"size\":").append(size).append(sort.json).append(hitCount.json);
+    return json.append(hasFacets ? FACETS_JSON : "").append('}').toString();
+  }
+
+  private void appendFilteredQuery(StringBuilder json) {
     if (filters.isEmpty()) {
       query.appendJson(json);
     } else {
@@ -76,10 +96,5 @@ public record Search(
       json.setCharAt(json.length() - 1, ']');
       json.append("}}");
     }
-    if (from > 0) {
-      json.append(",\"from\":").append(from);
-    }
-    json.append(",\"size\":").append(size).append(sort.json).append(hitCount.json);
-    return json.append(hasFacets ? FACETS_JSON : "").append('}').toString();
   }
 }

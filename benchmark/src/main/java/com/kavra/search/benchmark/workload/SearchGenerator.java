@@ -48,12 +48,17 @@ public final class SearchGenerator {
 
   /** Returns a search of the main job: 70% have a Zipf-distributed text and 30% a new one. */
   public Search generateSimpleSearch() {
-    return createSimpleSearch(drawMixedIntent());
+    return createSimpleSearch(drawMixedIntent(), Sort.RELEVANCE);
   }
 
   /** Returns a search of the main job whose text was never sent before. */
   public Search generateDistinctSearch() {
-    return createSimpleSearch(drawNewIntent());
+    return createSimpleSearch(drawNewIntent(), Sort.RELEVANCE);
+  }
+
+  /** Returns a search of the main job whose scores, if it has any, depend on live popularity. */
+  public Search generatePopularitySearch() {
+    return createSimpleSearch(drawMixedIntent(), Sort.RELEVANCE_TIMES_POPULARITY);
   }
 
   /** Returns a storefront page with four facets; 30% ask for one of the pages 2 to 10. */
@@ -63,7 +68,7 @@ public final class SearchGenerator {
     return new Search(
         intent.query(),
         drawFilters(intent.identity()),
-        drawSort(),
+        drawSort(Sort.RELEVANCE),
         page * RESULT_PAGE_SIZE,
         RESULT_PAGE_SIZE,
         HitCount.DEFAULT,
@@ -101,11 +106,11 @@ public final class SearchGenerator {
         query, List.of(drawWidePriceRange()), Sort.PRICE_ASCENDING, 0, 10, HitCount.DEFAULT, false);
   }
 
-  private Search createSimpleSearch(Intent intent) {
+  private Search createSimpleSearch(Intent intent, Sort scoreOrder) {
     return new Search(
         intent.query(),
         drawFilters(intent.identity()),
-        drawSort(),
+        drawSort(scoreOrder),
         0,
         PAGE_SIZES[random.nextInt(PAGE_SIZES.length)],
         random.nextBoolean() ? HitCount.DEFAULT : HitCount.NONE,
@@ -138,8 +143,7 @@ public final class SearchGenerator {
     int number = source.nextInt(listings.getListingCount());
     Identity identity = listings.generateIdentity(number);
     Text title = listings.generateTitle(number, 0);
-    int lengthDraw = source.nextInt(100);
-    int wordCount = lengthDraw < 25 ? 1 : lengthDraw < 65 ? 2 : lengthDraw < 90 ? 3 : 4;
+    int wordCount = Math.min(drawWordCount(source), title.getLength());
     Mode mode = drawMode(source, wordCount);
     IntStream termIds;
     if (mode == Mode.TITLE_PHRASE && wordCount > 2) {
@@ -153,6 +157,15 @@ public final class SearchGenerator {
     }
     Text words = new Text(termIds.limit(wordCount).distinct().toArray());
     return new Intent(new TextQuery.Words(mode, words), identity);
+  }
+
+  /** 25% of texts have one word, 38% two, 23% three, 9% four and 5% five to seven. */
+  private static int drawWordCount(RandomGenerator source) {
+    int draw = source.nextInt(100);
+    if (draw >= 95) {
+      return source.nextInt(5, 8);
+    }
+    return draw < 25 ? 1 : draw < 63 ? 2 : draw < 86 ? 3 : 4;
   }
 
   /** Long texts more often match on any word, as storefronts arrange to avoid empty pages. */
@@ -215,12 +228,12 @@ public final class SearchGenerator {
     return new Filter.PriceRange(random.nextInt(500), random.nextInt(50_000, 500_000));
   }
 
-  private Sort drawSort() {
+  private Sort drawSort(Sort scoreOrder) {
     return switch (random.nextInt(18)) {
       case 0, 1, 2 -> Sort.PRICE_ASCENDING;
       case 3 -> Sort.PRICE_DESCENDING;
       case 4, 5 -> Sort.POPULARITY_DESCENDING;
-      default -> Sort.RELEVANCE;
+      default -> scoreOrder;
     };
   }
 }

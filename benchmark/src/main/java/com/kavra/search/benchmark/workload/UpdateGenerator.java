@@ -28,7 +28,7 @@ public final class UpdateGenerator {
 
   /** Creates a generator whose updates are valid when applied in order to the initial corpus. */
   public UpdateGenerator(ListingGenerator listings, UpdateMix mix, long seed) {
-    this(listings, mix, seed, RowDirectory.createSequential(listings.getListingCount()));
+    this(listings, mix, seed, RowDirectory.createSequential(listings));
   }
 
   public UpdateGenerator(ListingGenerator listings, UpdateMix mix, long seed, RowDirectory rows) {
@@ -36,7 +36,7 @@ public final class UpdateGenerator {
     this.mix = mix;
     this.rows = rows;
     this.random = new SplittableRandom(seed);
-    this.hotRanks = new Zipf(listings.getListingCount(), 20);
+    this.hotRanks = new Zipf(rows.getRowCount(), 20);
   }
 
   public Update generateUpdate() {
@@ -49,7 +49,7 @@ public final class UpdateGenerator {
     double replacementShare = mix.createOrDeleteShare / 2;
     double kind = random.nextDouble(1 - replacementShare);
     if (kind < replacementShare) {
-      long deleted = rows.beginReplacement(random.nextInt(listings.getListingCount()));
+      long deleted = rows.beginReplacement(random.nextInt(rows.getRowCount()));
       if (deleted != RowDirectory.UNAVAILABLE) {
         pendingCreate =
             new Update.Create(listings.generateListing(deleted + listings.getListingCount()));
@@ -93,21 +93,21 @@ public final class UpdateGenerator {
   }
 
   private int drawRow() {
-    int listingCount = listings.getListingCount();
+    int rowCount = rows.getRowCount();
     if (sellerRunRemaining == 0 && random.nextDouble() < SELLER_RUN_PROBABILITY) {
       double uniform = random.nextDouble();
-      sellerPosition = (long) (uniform * uniform * listingCount);
+      sellerPosition = (long) (uniform * uniform * rowCount);
       sellerRunRemaining = random.nextInt(10, 91);
     }
     if (sellerRunRemaining > 0) {
       sellerRunRemaining--;
-      return listings.getRowAtSellerPosition(sellerPosition++);
+      return listings.getRowAtSellerPosition(sellerPosition++) % rowCount;
     }
     if (random.nextDouble() < HOT_LISTING_PROBABILITY) {
       // Hashing the rank scatters hot listings over the load order and over the sellers.
       return Math.floorMod(
-          Seeds.deriveSeed(listings.getSeed(), ~hotRanks.drawRank(random)), listingCount);
+          Seeds.deriveSeed(listings.getSeed(), ~hotRanks.drawRank(random)), rowCount);
     }
-    return random.nextInt(listingCount);
+    return random.nextInt(rowCount);
   }
 }

@@ -68,7 +68,7 @@ record ScanningIndex(List<Listing> listings) {
     double titleLength =
         listings.stream().mapToInt(listing -> listing.title().getLength()).average().orElseThrow();
     Field title = new Field(true, titleLength);
-    NaiveScorer scorer = new NaiveScorer(query, title, title);
+    NaiveScorer scorer = new NaiveScorer(query, Search.Sort.RELEVANCE, title, title);
     int[] frequencies = scorer.createDocumentFrequencies();
     listings.forEach(listing -> scorer.addDocumentFrequencies(listing, frequencies));
     return listing -> scorer.computeScore(listing, frequencies, listings.size());

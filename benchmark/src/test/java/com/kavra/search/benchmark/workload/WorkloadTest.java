@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -32,12 +35,37 @@ class WorkloadTest {
     BitSet termIds = new BitSet();
     for (int number = 0; number < LISTING_COUNT; number++) {
       Listing listing = listings.generateListing(number);
-      assertThat(listing.toJson().length()).isBetween(690, 1_330);
+      assertThat(listing.toJson().length()).isBetween(650, 1_450);
       for (int position = 0; position < listing.description().getLength(); position++) {
         termIds.set(listing.description().getTermId(position));
       }
     }
     assertThat(termIds.cardinality()).isGreaterThan(200_000);
+  }
+
+  @Test
+  void titlesAndCategoriesHaveTheStatedNoise() {
+    IntSummaryStatistics lengths = new IntSummaryStatistics();
+    List<Integer> frequencies = new ArrayList<>();
+    int wrongCategoryCount = 0;
+    for (int number = 0; number < LISTING_COUNT; number++) {
+      Listing listing = listings.generateListing(number);
+      Text title = listing.title();
+      lengths.accept(title.getLength());
+      IntStream.range(0, title.getLength())
+          .map(title::getTermId)
+          .distinct()
+          .map(title::countTerm)
+          .forEach(frequencies::add);
+      wrongCategoryCount +=
+          listing.category() == listings.generateIdentity(number).category() ? 0 : 1;
+    }
+
+    assertThat(List.of(lengths.getMin(), lengths.getMax())).containsExactly(3, 30);
+    assertThat(lengths.getAverage()).isCloseTo(11.5, within(0.3));
+    assertThat(computeShare(frequencies, frequency -> frequency > 1))
+        .isCloseTo(0.04, within(0.003));
+    assertThat((double) wrongCategoryCount / LISTING_COUNT).isCloseTo(0.10, within(0.005));
   }
 
   @Test
