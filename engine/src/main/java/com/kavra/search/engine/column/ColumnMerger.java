@@ -2,112 +2,140 @@ package com.kavra.search.engine.column;
 
 import static com.kavra.search.engine.column.VersionedArray.ABSENT;
 
+import com.kavra.search.engine.permutation.DocumentPermutation;
+import com.kavra.search.engine.permutation.DocumentPermutation.OutputRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the columns of a new segment from those of other leaves. Used once, by one thread. */
 public final class ColumnMerger {
-  /**
-   * The columns of a leaf, with the new number of each document or -1. New numbers of live
-   * documents increase, also from one input to the next.
-   */
-  public record Input(LeafColumns columns, int[] documentMap) {}
-
-  /** Receives a selected document that has a value, and returns whether to continue. */
-  private interface ValueVisitor {
-    boolean visit(MutableColumn source, NumericColumn values, int document, int newDocument);
-  }
+  /** One field of one input. */
+  private record Source(MutableColumn column, NumericColumn values) {}
 
   /** A column is sparse if fewer than one document in this many has a value. */
   private static final int SPARSE_DIVISOR = 8;
 
-  private final List<Input> inputs;
+  private final LeafColumns[] inputs;
+  private final DocumentPermutation permutation;
+  private final OutputRange output;
   private final long version;
   private final UndoLog undoLog;
 
-  /** Creates a merger of {@code inputs} as of log position {@code version}. */
-  public ColumnMerger(List<Input> inputs, long version, UndoLog undoLog) {
-    this.inputs = inputs;
+  /**
+   * Creates a merger of one {@code output} of {@code inputs}, as of log position {@code version}.
+   */
+  public ColumnMerger(
+      List<LeafColumns> inputs,
+      DocumentPermutation permutation,
+      OutputRange output,
+      long version,
+      UndoLog undoLog) {
+    this.inputs = inputs.toArray(LeafColumns[]::new);
+    this.permutation = permutation;
+    this.output = output;
     this.version = version;
     this.undoLog = undoLog;
   }
 
-  /** Returns the columns of {@code documentCount} documents, of which the first have values. */
-  public LeafColumns mergeColumns(int documentCount, int liveDocumentLimit) {
-    LeafColumns columns = new LeafColumns(undoLog, documentCount, liveDocumentLimit);
-    int ordinalLimit = 0;
-    for (Input input : inputs) {
-      ordinalLimit = Math.max(ordinalLimit, input.columns.getOrdinalLimit());
-      for (int document = 0; document < input.documentMap.length; document++) {
-        if (input.documentMap[document] >= 0) {
-          columns.copyStatusAndRevision(
-              input.columns, version, document, input.documentMap[document]);
-        }
-      }
+  public LeafColumns mergeColumns() {
+    LeafColumns columns =
+        new LeafColumns(undoLog, output.documentCount(), output.liveDocumentLimit());
+    for (int document = 0; document < output.documentCount(); document++) {
+      columns.copyStatusAndRevision(
+          inputs[getInputIndex(document)], version, getOldDocument(document), document);
     }
+    int ordinalLimit = Arrays.stream(inputs).mapToInt(LeafColumns::getOrdinalLimit).max().orElse(0);
     for (int ordinal = 0; ordinal < ordinalLimit; ordinal++) {
-      MutableColumn column = createColumn(ordinal, liveDocumentLimit);
+      MutableColumn column = mergeColumn(openSources(ordinal));
       if (column != null) {
-        copyValues(ordinal, column);
         columns.addColumn(ordinal, column);
       }
     }
     return columns;
   }
 
-  /** Returns an empty column of the right form, or null if no selected document has the field. */
-  private @Nullable MutableColumn createColumn(int ordinal, int liveDocumentLimit) {
-    int minDenseCount = Math.ceilDiv(liveDocumentLimit, SPARSE_DIVISOR);
-    IntList documents = new IntArrayList();
-    visitValues(
-        ordinal,
-        (_, _, _, newDocument) -> {
-          documents.add(newDocument);
-          return documents.size() < minDenseCount;
-        });
-    if (documents.isEmpty()) {
+  /** Returns the field with {@code ordinal} of each input that has it. */
+  private @Nullable Source[] openSources(int ordinal) {
+    @Nullable Source[] sources = new Source[inputs.length];
+    for (int index = 0; index < inputs.length; index++) {
+      MutableColumn column = inputs[index].getColumn(ordinal);
+      if (column != null) {
+        int documentCount = permutation.getNewNumbers(index).length;
+        sources[index] = new Source(column, column.openReader(version, documentCount));
+      }
+    }
+    return sources;
+  }
+
+  /** Returns null if no document of the output has the field. */
+  private @Nullable MutableColumn mergeColumn(@Nullable Source[] sources) {
+    int minDenseCount = Math.ceilDiv(output.liveDocumentLimit(), SPARSE_DIVISOR);
+    int[] documents = findDocumentsWithValue(sources, minDenseCount);
+    if (documents.length == 0) {
       return null;
     }
-    return documents.size() < minDenseCount
-        ? MutableColumn.createSparse(undoLog, new SparseDocuments(documents.toIntArray()))
-        : MutableColumn.createDense(undoLog, liveDocumentLimit);
+    if (documents.length < minDenseCount) {
+      Arrays.sort(documents);
+      MutableColumn column = MutableColumn.createSparse(undoLog, new SparseDocuments(documents));
+      for (int document : documents) {
+        copyValues(sources, document, column);
+      }
+      return column;
+    }
+    MutableColumn column = MutableColumn.createDense(undoLog, output.liveDocumentLimit());
+    for (int document = 0; document < output.liveDocumentLimit(); document++) {
+      copyValues(sources, document, column);
+    }
+    return column;
   }
 
-  private void copyValues(int ordinal, MutableColumn column) {
-    visitValues(
-        ordinal,
-        (source, values, document, newDocument) -> {
-          long value = values.get(document);
-          if (value != ABSENT) {
-            column.addFlatValue(newDocument, value);
-            column.initializeLiteralFormat(newDocument, source.getLiteralFormat(document, version));
-          } else {
-            long[] overflowValues = values.getValues(document);
-            column.addOverflowValues(newDocument, overflowValues, overflowValues.length);
-          }
-          return true;
-        });
-  }
-
-  private void visitValues(int ordinal, ValueVisitor visitor) {
-    for (Input input : inputs) {
-      MutableColumn source = input.columns.getColumn(ordinal);
+  /** Returns up to {@code maxCount} live documents of the output that have a value, unordered. */
+  private int[] findDocumentsWithValue(@Nullable Source[] sources, int maxCount) {
+    IntArrayList documents = new IntArrayList();
+    for (int index = 0; index < sources.length; index++) {
+      Source source = sources[index];
       if (source == null) {
         continue;
       }
-      int[] documentMap = input.documentMap;
-      NumericColumn values = source.openReader(version, documentMap.length);
-      for (int document = source.findNextCandidate(0);
-          document < documentMap.length;
-          document = source.findNextCandidate(document + 1)) {
-        if (documentMap[document] >= 0
-            && values.hasValue(document)
-            && !visitor.visit(source, values, document, documentMap[document])) {
-          return;
+      int[] newNumbers = permutation.getNewNumbers(index);
+      for (int oldDocument = source.column.findNextCandidate(0);
+          oldDocument < newNumbers.length && documents.size() < maxCount;
+          oldDocument = source.column.findNextCandidate(oldDocument + 1)) {
+        int document = newNumbers[oldDocument] - output.start();
+        if (document >= 0
+            && document < output.liveDocumentLimit()
+            && source.values.hasValue(oldDocument)) {
+          documents.add(document);
         }
       }
     }
+    return documents.toIntArray();
+  }
+
+  private void copyValues(@Nullable Source[] sources, int document, MutableColumn target) {
+    Source source = sources[getInputIndex(document)];
+    if (source == null) {
+      return;
+    }
+    int oldDocument = getOldDocument(document);
+    long value = source.column.getFlatValue(oldDocument, version);
+    if (value != ABSENT) {
+      target.addFlatValue(document, value);
+      target.initializeLiteralFormat(
+          document, source.column.getLiteralFormat(oldDocument, version));
+    } else if (source.values.hasValue(oldDocument)) {
+      long[] overflowValues = source.values.getValues(oldDocument);
+      target.addOverflowValues(document, overflowValues, overflowValues.length);
+    }
+  }
+
+  private int getInputIndex(int document) {
+    return permutation.getInputIndex(output.start() + document);
+  }
+
+  private int getOldDocument(int document) {
+    return permutation.getOldDocument(output.start() + document);
   }
 }

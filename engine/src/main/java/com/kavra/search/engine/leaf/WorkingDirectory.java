@@ -2,6 +2,7 @@ package com.kavra.search.engine.leaf;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.kavra.search.engine.io.DamageRecorder;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import java.io.IOException;
@@ -24,6 +25,7 @@ public final class WorkingDirectory {
   private final FSDirectory directory;
   private final String namePrefix;
   private final AtomicLong nextLeafNumber = new AtomicLong();
+  private final DamageRecorder damageRecorder = new DamageRecorder();
 
   /** Creates {@code path}, or deletes its content. */
   public WorkingDirectory(Path path) throws IOException {
@@ -41,6 +43,10 @@ public final class WorkingDirectory {
 
   public FSDirectory getDirectory() {
     return directory;
+  }
+
+  public DamageRecorder getDamageRecorder() {
+    return damageRecorder;
   }
 
   /** Returns the free space of this directory's file system, or 0 if it is unknown. */

@@ -1,57 +1,39 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.permutation.DocumentPermutation;
+import org.apache.lucene.util.FixedBitSet;
+
 /**
- * The new numbers of the live documents of one merge input, as a bit set with ranks. It takes 2
- * bits a document, so the random lookups of a postings merge hit the cache where an int array would
- * not. Immutable.
+ * The new numbers of the documents of one merge input. The selected documents are also a bit set,
+ * which stays in the processor's cache where the numbers would not. Immutable.
  */
-public final class DocumentMap {
-  /** For each 32 documents: the new number of the first selected one, above their bits. */
-  private final long[] blocks;
+final class DocumentMap {
+  private final int[] newNumbers;
+  private final FixedBitSet selectedDocuments;
+  private final boolean isSparse;
 
-  private final int inputCount;
-  private final int selectedCount;
-
-  /**
-   * Keeps the entries of {@code newNumbers} from 0 to {@code liveDocumentLimit - 1}, which are
-   * consecutive numbers in ascending order.
-   */
-  public DocumentMap(int[] newNumbers, int liveDocumentLimit) {
-    inputCount = newNumbers.length;
-    blocks = new long[Math.ceilDiv(newNumbers.length, Integer.SIZE)];
-    int count = 0;
+  DocumentMap(int[] newNumbers) {
+    this.newNumbers = newNumbers;
+    selectedDocuments = new FixedBitSet(newNumbers.length);
     for (int document = 0; document < newNumbers.length; document++) {
-      int newNumber = newNumbers[document];
-      if (newNumber >= 0 && newNumber < liveDocumentLimit) {
-        int block = document / Integer.SIZE;
-        if (blocks[block] == 0) {
-          blocks[block] = (long) newNumber << Integer.SIZE;
-        }
-        blocks[block] |= 1L << (document % Integer.SIZE);
-        count++;
+      if (newNumbers[document] != DocumentPermutation.SKIPPED) {
+        selectedDocuments.set(document);
       }
     }
-    selectedCount = count;
-  }
-
-  int getInputCount() {
-    return inputCount;
+    isSparse = selectedDocuments.cardinality() < newNumbers.length / 4;
   }
 
   /** Returns whether few documents are selected, as when one partition of many is exported. */
   boolean isSparse() {
-    return selectedCount < inputCount / 4;
+    return isSparse;
   }
 
   boolean contains(int document) {
-    return ((int) blocks[document >>> 5] >>> document & 1) != 0;
+    return selectedDocuments.get(document);
   }
 
-  /** Returns the new number of {@code document}, or -1. Free of branches. */
+  /** Returns the new number of {@code document}, or {@link DocumentPermutation#SKIPPED}. */
   int get(int document) {
-    long block = blocks[document >>> 5];
-    int newNumber =
-        (int) (block >>> Integer.SIZE) + Integer.bitCount((int) block & ((1 << document) - 1));
-    return newNumber | (((int) block >>> document & 1) - 1);
+    return newNumbers[document];
   }
 }

@@ -1,64 +1,70 @@
 package com.kavra.search.engine.postings;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the files of {@link SegmentPostings} from the fields of other leaves. No text is analyzed
- * again. It holds one term's postings at a time. Confined to one background thread.
+ * Writes the files of {@link SegmentPostings}, one field after another and one term at a time.
+ * Confined to one background thread.
  */
-public final class PostingsWriter {
+public final class PostingsWriter implements Closeable {
+  /** The field between {@link #startField} and {@link #finishField}. */
+  private record OpenField(
+      int ordinal,
+      FieldLayout layout,
+      long lengthsOffset,
+      int lengthBits,
+      IntUnaryOperator normByDocument,
+      Bm25 bm25,
+      TermDictionaryWriter dictionary) {}
+
   private final int maxDocument;
+  private final IndexOutput termsFile;
+  private final IndexOutput postingsFile;
   private final PostingsOutput terms;
   private final PostingsOutput postings;
-  private final Runnable cancellationCheck;
   private final List<StoredField.Description> descriptions = new ArrayList<>();
+  private @Nullable OpenField openField;
 
-  /** A field of one leaf. The documents of a field's inputs get ascending numbers, in order. */
-  public record FieldInput(FieldTerms terms, FieldLengths lengths, DocumentMap documentMap) {}
-
-  private PostingsWriter(
-      int maxDocument, IndexOutput terms, IndexOutput postings, Runnable cancellationCheck) {
+  private PostingsWriter(int maxDocument, IndexOutput termsFile, IndexOutput postingsFile) {
     this.maxDocument = maxDocument;
-    this.terms = new PostingsOutput(terms);
-    this.postings = new PostingsOutput(postings);
-    this.cancellationCheck = cancellationCheck;
+    this.termsFile = termsFile;
+    this.postingsFile = postingsFile;
+    this.terms = new PostingsOutput(termsFile);
+    this.postings = new PostingsOutput(postingsFile);
   }
 
-  /**
-   * Writes the index of a segment of {@code maxDocument} documents and tombstones.
-   *
-   * @param cancellationCheck called for each term; it throws to stop the work
-   */
-  public static void write(
-      Directory directory,
-      String baseName,
-      int maxDocument,
-      Map<Integer, List<FieldInput>> inputsByOrdinal,
-      Runnable cancellationCheck)
+  /** Creates the files of a segment of {@code maxDocument} documents and tombstones. */
+  public static PostingsWriter create(Directory directory, String baseName, int maxDocument)
       throws IOException {
-    SegmentPostings.TERMS_FORMAT.write(
-        directory,
-        baseName + "." + SegmentPostings.TERMS_EXTENSION,
-        terms ->
-            SegmentPostings.POSTINGS_FORMAT.write(
-                directory,
-                baseName + "." + SegmentPostings.POSTINGS_EXTENSION,
-                postings ->
-                    new PostingsWriter(maxDocument, terms, postings, cancellationCheck)
-                        .writeFields(inputsByOrdinal)));
+    IndexOutput termsFile =
+        SegmentPostings.TERMS_FORMAT.createOutput(
+            directory, baseName + "." + SegmentPostings.TERMS_EXTENSION);
+    try {
+      return new PostingsWriter(
+          maxDocument,
+          termsFile,
+          SegmentPostings.POSTINGS_FORMAT.createOutput(
+              directory, baseName + "." + SegmentPostings.POSTINGS_EXTENSION));
+    } catch (IOException | RuntimeException e) {
+      IOUtils.closeWhileHandlingException(termsFile);
+      throw e;
+    }
   }
 
-  private void writeFields(Map<Integer, List<FieldInput>> inputsByOrdinal) throws IOException {
-    for (Map.Entry<Integer, List<FieldInput>> entry : inputsByOrdinal.entrySet()) {
-      writeField(entry.getKey(), entry.getValue());
-    }
+  /** Completes the files. Without it, {@link #close} leaves them unreadable. */
+  public void finish() throws IOException {
     long descriptionsOffset = terms.getOffset();
     for (StoredField.Description description : descriptions) {
       description.writeTo(terms);
@@ -66,10 +72,21 @@ public final class PostingsWriter {
     terms.writeLong(descriptionsOffset);
     terms.flush();
     postings.flush();
+    CodecUtil.writeFooter(termsFile);
+    CodecUtil.writeFooter(postingsFile);
   }
 
-  private void writeField(int ordinal, List<FieldInput> inputs) throws IOException {
-    int[] storedLengths = mergeLengths(inputs);
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(termsFile, postingsFile);
+  }
+
+  /**
+   * Starts a field that at least one document has.
+   *
+   * @param storedLengths each document's token count plus 1, or 0 if it lacks the field
+   */
+  void startField(int ordinal, int[] storedLengths, boolean hasPositions) throws IOException {
     long documentCount = 0;
     long tokenCount = 0;
     byte[] norms = new byte[maxDocument];
@@ -79,69 +96,41 @@ public final class PostingsWriter {
       tokenCount += length;
       norms[document] = (byte) Bm25.encodeLength(length);
     }
-    if (documentCount == 0) {
-      return;
-    }
     long lengthsOffset = postings.getOffset();
     int lengthBits = PackedInts.computeBitWidth(storedLengths, maxDocument);
     postings.writePacked(storedLengths, maxDocument, lengthBits);
     Bm25 bm25 = new Bm25(documentCount, tokenCount);
-    boolean hasPositions = inputs.stream().anyMatch(input -> input.terms.hasPositions());
-    FieldLayout layout = new FieldLayout(maxDocument, hasPositions, bm25.getAverageLength());
+    openField =
+        new OpenField(
+            ordinal,
+            new FieldLayout(maxDocument, hasPositions, bm25.getAverageLength()),
+            lengthsOffset,
+            lengthBits,
+            document -> Byte.toUnsignedInt(norms[document]),
+            bm25,
+            new TermDictionaryWriter(terms));
+  }
+
+  /** Adds the next term in byte order. {@code buffer} has documents, in ascending order. */
+  void addTerm(BytesRef term, PostingsBuffer buffer) throws IOException {
+    OpenField field = requireNonNull(openField);
+    field.dictionary.addTerm(term, buffer.size, postings.getOffset());
+    ImpactTiers tiers =
+        field.layout.hasPositions()
+            ? buffer.buildTiers(field.normByDocument, field.bm25)
+            : ImpactTiers.UNBOUNDED;
+    StoredPostings.write(buffer, tiers, field.layout, postings);
+  }
+
+  void finishField() throws IOException {
+    OpenField field = requireNonNull(openField);
+    openField = null;
     descriptions.add(
         new StoredField.Description(
-            ordinal, layout, lengthsOffset, lengthBits, writeTerms(inputs, layout, norms, bm25)));
-  }
-
-  /** Returns each document's token count plus 1, or 0 if it lacks the field. */
-  private int[] mergeLengths(List<FieldInput> inputs) {
-    int[] storedLengths = new int[maxDocument];
-    for (FieldInput input : inputs) {
-      for (int document = 0; document < input.documentMap.getInputCount(); document++) {
-        int newNumber = input.documentMap.get(document);
-        if (newNumber >= 0) {
-          storedLengths[newNumber] = input.lengths.get(document) + 1;
-        }
-      }
-    }
-    return storedLengths;
-  }
-
-  private TermDictionary.Description writeTerms(
-      List<FieldInput> inputs, FieldLayout layout, byte[] norms, Bm25 bm25) throws IOException {
-    List<TermIterator> iterators =
-        inputs.stream().map(input -> input.terms.openIterator()).toList();
-    MergedTermIterator merged = new MergedTermIterator(iterators);
-    TermDictionaryWriter dictionary = new TermDictionaryWriter(terms);
-    PostingsBuffer buffer = new PostingsBuffer(layout.hasPositions());
-    IntUnaryOperator normByDocument = document -> Byte.toUnsignedInt(norms[document]);
-    for (BytesRef term = merged.nextTerm(); term != null; term = merged.nextTerm()) {
-      cancellationCheck.run();
-      buffer.clear();
-      for (int match = 0; match < merged.getMatchCount(); match++) {
-        int index = merged.getInputIndex(match);
-        appendTerm(inputs.get(index), iterators.get(index), buffer);
-      }
-      if (buffer.size > 0) {
-        dictionary.addTerm(term, buffer.size, postings.getOffset());
-        ImpactTiers tiers =
-            layout.hasPositions() ? buffer.buildTiers(normByDocument, bm25) : ImpactTiers.UNBOUNDED;
-        StoredPostings.write(buffer, tiers, layout, postings);
-      }
-    }
-    return dictionary.finishDictionary();
-  }
-
-  /** Appends the selected postings of the term on which {@code iterator} is positioned. */
-  private static void appendTerm(FieldInput input, TermIterator iterator, PostingsBuffer buffer) {
-    // A buffer chunk has to decode every position of a term anyway.
-    if (input.documentMap.isSparse() && input.terms instanceof StoredField) {
-      buffer.appendSelectedPostings(iterator.openPostings(), input.documentMap);
-    } else {
-      int oldSize = buffer.size;
-      int oldRepeatingCount = buffer.repeatingCount;
-      iterator.readPostings(buffer);
-      buffer.renumberDocuments(oldSize, oldRepeatingCount, input.documentMap);
-    }
+            field.ordinal,
+            field.layout,
+            field.lengthsOffset,
+            field.lengthBits,
+            field.dictionary.finishDictionary()));
   }
 }

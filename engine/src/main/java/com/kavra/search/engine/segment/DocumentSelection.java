@@ -1,116 +1,121 @@
 package com.kavra.search.engine.segment;
 
-import com.kavra.search.engine.column.ColumnMerger;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
-import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.permutation.DocumentPermutation;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The documents of some leaves that go into a new segment, and their numbers there. Live documents
- * keep their order and come first, then the tombstones.
+ * The documents of some leaves that go into new segments, and their numbers there. In each segment
+ * the live documents come first, then the tombstones. Immutable.
  */
 public final class DocumentSelection {
-  /** The new number of a document that is not selected. */
-  public static final int SKIPPED = -1;
+  /** The output index of a partition that is not selected. */
+  public static final int NO_OUTPUT = -1;
 
-  /** The first {@code documentMap.length} documents of a leaf, with the new number of each. */
-  public record Input(LeafContent content, LeafColumns columns, int[] documentMap) {
-    /** Returns an input of which nothing is selected yet. */
-    public static Input create(LeafContent content, LeafColumns columns, int documentCount) {
-      int[] documentMap = new int[documentCount];
-      Arrays.fill(documentMap, SKIPPED);
-      return new Input(content, columns, documentMap);
+  /** The first {@code documentCount} documents of a leaf. */
+  public record Input(LeafContent content, LeafColumns columns, int documentCount) {}
+
+  /** The documents of one output, each as its input's index above its number there. */
+  private record Candidates(
+      LongArrayList liveDocuments, LongArrayList tombstones, IntSet partitionOrdinals) {
+    Candidates() {
+      this(new LongArrayList(), new LongArrayList(), new IntOpenHashSet());
+    }
+
+    int getCount() {
+      return liveDocuments.size() + tombstones.size();
     }
   }
 
-  /** Receives a selected document by its old number. */
-  interface DocumentVisitor {
-    void visit(LeafContent content, int document) throws IOException;
-  }
-
   private final List<Input> inputs;
-  private final IntSet partitionOrdinals = new IntOpenHashSet();
-  private final int liveDocumentLimit;
-  private int documentCount;
+  private final DocumentPermutation permutation;
+  private final List<SelectedSegment> segments;
 
-  /** Selects the documents and tombstones of the accepted partitions, as of {@code version}. */
-  public DocumentSelection(List<Input> inputs, long version, IntPredicate partitionFilter) {
-    this.inputs = new ArrayList<>(inputs);
-    select(DocumentStatus.LIVE, version, partitionFilter);
-    liveDocumentLimit = documentCount;
-    select(DocumentStatus.TOMBSTONE, version, partitionFilter);
+  /**
+   * Selects documents and tombstones as of {@code version}.
+   *
+   * @param outputByPartition gives a partition's ordinal the index of its segment, below {@code
+   *     outputCount}, or {@link #NO_OUTPUT}
+   */
+  public DocumentSelection(
+      List<Input> inputs, long version, int outputCount, IntUnaryOperator outputByPartition) {
+    this.inputs = List.copyOf(inputs);
+    List<Candidates> outputs = Stream.generate(Candidates::new).limit(outputCount).toList();
+    for (int index = 0; index < inputs.size(); index++) {
+      collectCandidates(inputs.get(index), index, version, outputByPartition, outputs);
+    }
+    DocumentPermutation numbers = createPermutation(inputs, outputs);
+    permutation = numbers;
+    segments =
+        IntStream.range(0, outputCount)
+            .mapToObj(
+                index ->
+                    new SelectedSegment(
+                        inputs,
+                        numbers,
+                        numbers.getOutputs().get(index),
+                        outputs.get(index).partitionOrdinals))
+            .toList();
   }
 
   public List<Input> getInputs() {
     return inputs;
   }
 
-  public int getDocumentCount() {
-    return documentCount;
+  public DocumentPermutation getPermutation() {
+    return permutation;
   }
 
-  public IntSet getPartitionOrdinals() {
-    return partitionOrdinals;
+  /** Returns the documents of each output, which may be none. */
+  public List<SelectedSegment> getSegments() {
+    return segments;
   }
 
-  /** Returns the columns of the new segment as of {@code version}. */
-  public LeafColumns copyColumns(UndoLog undoLog, long version) {
-    List<ColumnMerger.Input> columnInputs =
-        inputs.stream()
-            .map(input -> new ColumnMerger.Input(input.columns, input.documentMap))
-            .toList();
-    return new ColumnMerger(columnInputs, version, undoLog)
-        .mergeColumns(documentCount, liveDocumentLimit);
-  }
-
-  int getLiveDocumentLimit() {
-    return liveDocumentLimit;
-  }
-
-  /** Visits everything selected, in the new order. */
-  void visitAll(DocumentVisitor visitor) throws IOException {
-    visitLiveDocuments(visitor);
-    visitTombstones(visitor);
-  }
-
-  void visitLiveDocuments(DocumentVisitor visitor) throws IOException {
-    visitRange(0, liveDocumentLimit, visitor);
-  }
-
-  void visitTombstones(DocumentVisitor visitor) throws IOException {
-    visitRange(liveDocumentLimit, documentCount, visitor);
-  }
-
-  private void visitRange(int from, int to, DocumentVisitor visitor) throws IOException {
-    for (Input input : inputs) {
-      int[] documentMap = input.documentMap;
-      for (int document = 0; document < documentMap.length; document++) {
-        if (documentMap[document] >= from && documentMap[document] < to) {
-          visitor.visit(input.content, document);
-        }
+  private static void collectCandidates(
+      Input input,
+      int inputIndex,
+      long version,
+      IntUnaryOperator outputByPartition,
+      List<Candidates> outputs) {
+    for (int document = 0; document < input.documentCount; document++) {
+      DocumentStatus status = input.columns.getStatus(document, version);
+      if (status == DocumentStatus.DEAD) {
+        continue;
+      }
+      int partitionOrdinal = input.content.getPartitionOrdinal(document);
+      int outputIndex = outputByPartition.applyAsInt(partitionOrdinal);
+      if (outputIndex != NO_OUTPUT) {
+        Candidates output = outputs.get(outputIndex);
+        (status == DocumentStatus.LIVE ? output.liveDocuments : output.tombstones)
+            .add((long) inputIndex << Integer.SIZE | document);
+        output.partitionOrdinals.add(partitionOrdinal);
       }
     }
   }
 
-  private void select(DocumentStatus status, long version, IntPredicate partitionFilter) {
-    for (Input input : inputs) {
-      for (int document = 0; document < input.documentMap.length; document++) {
-        if (input.columns.getStatus(document, version) == status) {
-          int partitionOrdinal = input.content.getPartitionOrdinal(document);
-          if (partitionFilter.test(partitionOrdinal)) {
-            input.documentMap[document] = documentCount++;
-            partitionOrdinals.add(partitionOrdinal);
-          }
+  private static DocumentPermutation createPermutation(
+      List<Input> inputs, List<Candidates> outputs) {
+    DocumentPermutation.Builder builder =
+        new DocumentPermutation.Builder(
+            inputs.stream().mapToInt(Input::documentCount).toArray(),
+            outputs.stream().mapToInt(Candidates::getCount).sum());
+    for (Candidates output : outputs) {
+      for (LongArrayList addresses : List.of(output.liveDocuments, output.tombstones)) {
+        for (int i = 0; i < addresses.size(); i++) {
+          long address = addresses.getLong(i);
+          builder.addDocument((int) (address >>> Integer.SIZE), (int) address);
         }
       }
+      builder.finishOutput(output.liveDocuments.size());
     }
+    return builder.build();
   }
 }

@@ -1,10 +1,11 @@
 package com.kavra.search.engine.segment;
 
 import com.kavra.search.engine.leaf.LeafContent;
-import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.source.SourceDictionary;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -22,6 +23,25 @@ final class LinkedSourceFiles {
 
   private static final int MAX_FILE_COUNT = 4_096;
 
+  /** The selected records in each source file of one input. */
+  private static final class FileUsage {
+    private final DocumentRows rows;
+    private final int[] recordCounts;
+    private final long[] recordBytes;
+
+    FileUsage(Segment segment) {
+      rows = segment.getRows();
+      recordCounts = new int[rows.getSourceFileCount()];
+      recordBytes = new long[recordCounts.length];
+    }
+
+    void addDocument(int document) {
+      int fileNumber = rows.getSourceFileNumber(document);
+      recordCounts[fileNumber]++;
+      recordBytes[fileNumber] += rows.getStoredLength(document);
+    }
+  }
+
   private final List<String> fileNames = new ArrayList<>();
   private final Map<LeafContent, int[]> newFileNumbersByInput = new HashMap<>();
   private long unreferencedBytes;
@@ -32,12 +52,16 @@ final class LinkedSourceFiles {
    * @param dictionary the new segment's, which a linked file must have been written with
    * @param minRecordCount the selected records that make a file worth a mapping of its own
    */
-  LinkedSourceFiles(DocumentSelection selection, SourceDictionary dictionary, int minRecordCount) {
-    for (Input input : selection.getInputs()) {
-      if (input.content() instanceof Segment segment && segment.getDictionary() == dictionary) {
-        addFiles(segment, input.documentMap(), minRecordCount);
-      }
-    }
+  LinkedSourceFiles(SelectedSegment selected, SourceDictionary dictionary, int minRecordCount)
+      throws IOException {
+    Map<Segment, FileUsage> usageByInput = new LinkedHashMap<>();
+    selected.visitAll(
+        (content, document) -> {
+          if (content instanceof Segment segment && segment.getDictionary() == dictionary) {
+            usageByInput.computeIfAbsent(segment, FileUsage::new).addDocument(document);
+          }
+        });
+    usageByInput.forEach((segment, usage) -> addFiles(segment, usage, minRecordCount));
   }
 
   /** Returns the names in the working directory, in the order of their new numbers. */
@@ -58,17 +82,10 @@ final class LinkedSourceFiles {
         : newFileNumbers[segment.getRows().getSourceFileNumber(document)];
   }
 
-  private void addFiles(Segment segment, int[] documentMap, int minRecordCount) {
+  private void addFiles(Segment segment, FileUsage usage, int minRecordCount) {
     DocumentRows rows = segment.getRows();
-    int[] selectedCounts = new int[rows.getSourceFileCount()];
-    long[] selectedBytes = new long[selectedCounts.length];
-    for (int document = 0; document < documentMap.length; document++) {
-      if (documentMap[document] != DocumentSelection.SKIPPED) {
-        int fileNumber = rows.getSourceFileNumber(document);
-        selectedCounts[fileNumber]++;
-        selectedBytes[fileNumber] += rows.getStoredLength(document);
-      }
-    }
+    int[] selectedCounts = usage.recordCounts;
+    long[] selectedBytes = usage.recordBytes;
     int[] newFileNumbers = new int[selectedCounts.length];
     for (int fileNumber = 0; fileNumber < newFileNumbers.length; fileNumber++) {
       long fileBytes = rows.getSourceFileBytes(fileNumber);

@@ -2,12 +2,14 @@ package com.kavra.search.engine.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.Closer;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
-import com.kavra.search.engine.postings.DocumentMap;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.PostingsMerger;
+import com.kavra.search.engine.postings.PostingsMerger.FieldInput;
 import com.kavra.search.engine.postings.PostingsWriter;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.source.SourceDictionary;
@@ -25,22 +27,22 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a {@link DocumentSelection} as one segment. Flushes, merges and exports differ only in
- * their selection. Runs on a background thread, and leaves durability to checkpoints.
+ * Writes a {@link DocumentSelection} as segments. Flushes, merges and exports differ only in their
+ * selection. Runs on a background thread, and leaves durability to checkpoints.
  */
 public final class SegmentWriter {
 
   private static final int MAX_ID_WIDTH = 48;
 
   private final WorkingDirectory workingDirectory;
-  private final DocumentSelection selection;
+  private final SelectedSegment selection;
   private final TrackingDirectoryWrapper directory;
   private final String baseName;
   private final Runnable cancellationCheck;
   private final List<String> linkNames = new ArrayList<>();
 
   private SegmentWriter(
-      WorkingDirectory workingDirectory, DocumentSelection selection, Runnable cancellationCheck) {
+      WorkingDirectory workingDirectory, SelectedSegment selection, Runnable cancellationCheck) {
     this.workingDirectory = workingDirectory;
     this.selection = selection;
     this.directory = new TrackingDirectoryWrapper(workingDirectory.getDirectory());
@@ -49,13 +51,13 @@ public final class SegmentWriter {
   }
 
   /**
-   * Writes and opens a segment, or leaves no file behind.
+   * Writes and opens a segment for each output of {@code selection}, or leaves no file behind.
    *
    * @param sharedDictionary the dictionary to use, unless the selection can train a better one
    * @param minLinkedRecordCount a source file with fewer selected records is copied, not linked
    * @param cancellationCheck called often; it throws to stop the work
    */
-  public static Segment write(
+  public static List<Segment> write(
       WorkingDirectory workingDirectory,
       DocumentSelection selection,
       @Nullable SourceDictionary sharedDictionary,
@@ -66,18 +68,38 @@ public final class SegmentWriter {
     for (Input input : selection.getInputs()) {
       input.content().verifyChecksums();
     }
-    SegmentWriter writer = new SegmentWriter(workingDirectory, selection, cancellationCheck);
+    List<SegmentWriter> writers =
+        selection.getSegments().stream()
+            .map(selected -> new SegmentWriter(workingDirectory, selected, cancellationCheck))
+            .toList();
+    List<Segment> segments = new ArrayList<>();
     try {
-      SourceDictionary dictionary = writer.chooseDictionary(sharedDictionary);
-      LinkedSourceFiles linkedFiles =
-          new LinkedSourceFiles(selection, dictionary, minLinkedRecordCount);
-      writer.linkSourceFiles(linkedFiles);
-      writer.writeFiles(writer.createMetadata(dictionary, linkedFiles), linkedFiles);
-      return Segment.open(workingDirectory, writer.listCreatedFiles());
+      for (SegmentWriter writer : writers) {
+        writer.writeDocuments(sharedDictionary, minLinkedRecordCount);
+      }
+      writePostings(selection, writers, cancellationCheck);
+      for (SegmentWriter writer : writers) {
+        segments.add(Segment.open(workingDirectory, writer.listCreatedFiles()));
+      }
+      return segments;
     } catch (IOException | RuntimeException e) {
-      workingDirectory.delete(writer.listCreatedFiles());
+      for (Segment segment : segments) {
+        segment.delete();
+      }
+      for (SegmentWriter writer : writers) {
+        workingDirectory.delete(writer.listCreatedFiles());
+      }
       throw e;
     }
+  }
+
+  private void writeDocuments(@Nullable SourceDictionary sharedDictionary, int minLinkedRecordCount)
+      throws IOException {
+    SourceDictionary dictionary = chooseDictionary(sharedDictionary);
+    LinkedSourceFiles linkedFiles =
+        new LinkedSourceFiles(selection, dictionary, minLinkedRecordCount);
+    linkSourceFiles(linkedFiles);
+    writeFiles(createMetadata(dictionary, linkedFiles), linkedFiles);
   }
 
   private LeafFiles listCreatedFiles() {
@@ -96,7 +118,7 @@ public final class SegmentWriter {
     return new SegmentMetadata(
         selection.getDocumentCount(),
         selection.getLiveDocumentLimit(),
-        Math.min(idLengths.getMax(), MAX_ID_WIDTH),
+        Math.clamp(idLengths.getMax(), 0, MAX_ID_WIDTH),
         linkedFiles.getFileNames().size() + 1,
         linkedFiles.getUnreferencedBytes(),
         dictionary);
@@ -153,7 +175,6 @@ public final class SegmentWriter {
           selection.visitTombstones(
               (content, document) -> documents.writeLong(content.getDeletedAtMillis(document)));
         });
-    writePostings();
   }
 
   private void writeRows(DocumentRowsWriter rowsWriter) throws IOException {
@@ -182,22 +203,41 @@ public final class SegmentWriter {
     }
   }
 
-  private void writePostings() throws IOException {
-    Map<Integer, List<PostingsWriter.FieldInput>> inputsByOrdinal = new TreeMap<>();
-    for (Input input : selection.getInputs()) {
-      DocumentMap documentMap =
-          new DocumentMap(input.documentMap(), selection.getLiveDocumentLimit());
+  private static void writePostings(
+      DocumentSelection selection, List<SegmentWriter> writers, Runnable cancellationCheck)
+      throws IOException {
+    try (Closer closer = Closer.create()) {
+      List<PostingsWriter> outputs = new ArrayList<>();
+      for (SegmentWriter writer : writers) {
+        outputs.add(
+            closer.register(
+                PostingsWriter.create(
+                    writer.directory, writer.baseName, writer.selection.getDocumentCount())));
+      }
+      PostingsMerger merger =
+          new PostingsMerger(selection.getPermutation(), outputs, cancellationCheck);
+      for (Map.Entry<Integer, List<FieldInput>> field : groupFields(selection).entrySet()) {
+        merger.mergeField(field.getKey(), field.getValue());
+      }
+      for (PostingsWriter output : outputs) {
+        output.finish();
+      }
+    }
+  }
+
+  /** Returns the inverted fields of the inputs by ordinal. */
+  private static Map<Integer, List<FieldInput>> groupFields(DocumentSelection selection) {
+    Map<Integer, List<FieldInput>> inputsByOrdinal = new TreeMap<>();
+    for (int index = 0; index < selection.getInputs().size(); index++) {
+      Input input = selection.getInputs().get(index);
       for (int ordinal : input.content().getInvertedFields()) {
-        FieldTerms terms = input.content().getTerms(ordinal, input.documentMap().length);
+        FieldTerms terms = input.content().getTerms(ordinal, input.documentCount());
         FieldLengths lengths = input.content().getFieldLengths(ordinal);
         inputsByOrdinal
             .computeIfAbsent(ordinal, _ -> new ArrayList<>())
-            .add(
-                new PostingsWriter.FieldInput(
-                    requireNonNull(terms), requireNonNull(lengths), documentMap));
+            .add(new FieldInput(index, requireNonNull(terms), requireNonNull(lengths)));
       }
     }
-    PostingsWriter.write(
-        directory, baseName, selection.getDocumentCount(), inputsByOrdinal, cancellationCheck);
+    return inputsByOrdinal;
   }
 }

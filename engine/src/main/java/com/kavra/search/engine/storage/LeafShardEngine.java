@@ -85,7 +85,6 @@ final class LeafShardEngine implements ShardEngine {
             context,
             leaves,
             totals,
-            verifier,
             () -> {
               onLayoutChange();
               layoutListener.run();

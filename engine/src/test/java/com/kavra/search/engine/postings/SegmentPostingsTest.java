@@ -3,10 +3,13 @@ package com.kavra.search.engine.postings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.permutation.DocumentPermutation;
+import com.kavra.search.engine.postings.PostingsMerger.FieldInput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -45,38 +48,54 @@ class SegmentPostingsTest {
   void mergedSegmentEqualsModel(long seed, int documentCount, int averageLength)
       throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
-    List<PostingsWriter.FieldInput> inputs = new ArrayList<>();
-    Model expected = new Model(new TreeMap<>(), new int[2 * documentCount]);
-    int keptCount = 0;
+    List<FieldInput> inputs = new ArrayList<>();
+    List<Model> models = new ArrayList<>();
+    List<Integer> keptNumbers = new ArrayList<>();
     for (int input = 0; input < 2; input++) {
       // A merge keeps most documents, and the export of one partition few.
       int keptPercent = (seed + input) % 2 == 0 ? 80 : 10;
       Model model = generateModel(random, documentCount, averageLength);
-      int[] numbers = IntStream.range(0, documentCount).toArray();
       FieldLengths lengths = document -> model.lengths[document];
       StoredField field =
           writeField(
-              documentCount,
-              List.of(
-                  new PostingsWriter.FieldInput(
-                      new ModelTerms(model.terms),
-                      lengths,
-                      new DocumentMap(numbers, documentCount))));
+              createPermutation(IntStream.range(0, documentCount).boxed().toList(), documentCount),
+              List.of(new FieldInput(0, new ModelTerms(model.terms), lengths)));
       verifyField(field, model, documentCount, random);
       for (int document = 0; document < documentCount; document++) {
-        numbers[document] = random.nextInt(100) < keptPercent ? keptCount++ : -1;
+        if (random.nextInt(100) < keptPercent) {
+          keptNumbers.add(input * documentCount + document);
+        }
       }
-      addRenumbered(model, numbers, expected);
-      inputs.add(new PostingsWriter.FieldInput(field, field, new DocumentMap(numbers, keptCount)));
+      models.add(model);
+      inputs.add(new FieldInput(input, field, field));
     }
-    verifyField(writeField(keptCount, inputs), expected, keptCount, random);
+    Collections.shuffle(keptNumbers, random);
+    DocumentPermutation permutation = createPermutation(keptNumbers, documentCount);
+    Model expected = new Model(new TreeMap<>(), new int[2 * documentCount]);
+    for (int input = 0; input < 2; input++) {
+      addRenumbered(models.get(input), permutation.getNewNumbers(input), expected);
+    }
+    verifyField(writeField(permutation, inputs), expected, keptNumbers.size(), random);
   }
 
-  private StoredField writeField(int maxDocument, List<PostingsWriter.FieldInput> inputs)
+  /** Selects documents of two inputs of {@code inputSize}, which are numbered consecutively. */
+  private static DocumentPermutation createPermutation(List<Integer> numbers, int inputSize) {
+    DocumentPermutation.Builder builder =
+        new DocumentPermutation.Builder(new int[] {inputSize, inputSize}, numbers.size());
+    numbers.forEach(number -> builder.addDocument(number / inputSize, number % inputSize));
+    builder.finishOutput(numbers.size());
+    return builder.build();
+  }
+
+  private StoredField writeField(DocumentPermutation permutation, List<FieldInput> inputs)
       throws IOException {
     try (FSDirectory directory = FSDirectory.open(path)) {
       String baseName = "segment" + segments.size();
-      PostingsWriter.write(directory, baseName, maxDocument, Map.of(FIELD, inputs), () -> {});
+      try (PostingsWriter writer =
+          PostingsWriter.create(directory, baseName, permutation.getDocumentCount())) {
+        new PostingsMerger(permutation, List.of(writer), () -> {}).mergeField(FIELD, inputs);
+        writer.finish();
+      }
       segments.add(SegmentPostings.open(directory, baseName));
       return segments.getLast().findField(FIELD);
     }

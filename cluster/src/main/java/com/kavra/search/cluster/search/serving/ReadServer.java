@@ -8,6 +8,8 @@ import com.kavra.search.cluster.search.protocol.ShardCover;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.cluster.shard.ReadableReplica;
 import com.kavra.search.cluster.shard.state.ShardSnapshot;
+import com.kavra.search.engine.io.DamagedFileException;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.ReadBarrierException;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -236,7 +239,24 @@ public final class ReadServer {
     } catch (RuntimeException e) {
       result = CompletableFuture.failedFuture(e);
     }
-    return result.whenComplete((_, _) -> read.release());
+    return result.handle(
+        (value, failure) -> {
+          read.release();
+          if (failure != null) {
+            throw translateFailure(KavraException.unwrap(failure));
+          }
+          return value;
+        });
+  }
+
+  /**
+   * Makes a failure that only this replica's files cause retryable on another replica. The JVM
+   * reports an unreadable page of a mapped file as an {@link InternalError}.
+   */
+  private static RuntimeException translateFailure(Throwable failure) {
+    return failure instanceof DamagedFileException || failure instanceof InternalError
+        ? new KavraException(ErrorType.UNAVAILABLE, "a file of the replica is damaged", failure)
+        : new CompletionException(failure);
   }
 
   private CompletableFuture<List<Long>> handleProbe(NodeId sender, List<Long> requestIds) {

@@ -9,6 +9,7 @@ import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.segment.DocumentSelection;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.segment.SegmentWriter;
+import com.kavra.search.engine.segment.SelectedSegment;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSnapshot;
@@ -116,10 +117,15 @@ public final class CheckpointWriter {
           new DocumentSelection(
               sharedViews.stream().map(CheckpointWriter::createInput).toList(),
               version,
-              ordinal -> extraction != null && ordinal == extraction.partition.toOrdinal());
-      if (selection.getDocumentCount() > 0) {
-        LeafColumns columns = selection.copyColumns(context.undoLog(), version);
-        writeColumns(directory, EXTRACTED_BASE_NAME, columns, selection.getDocumentCount(), LATEST);
+              /* outputCount= */ 1,
+              ordinal ->
+                  extraction != null && ordinal == extraction.partition.toOrdinal()
+                      ? 0
+                      : DocumentSelection.NO_OUTPUT);
+      SelectedSegment selected = selection.getSegments().getFirst();
+      if (selected.getDocumentCount() > 0) {
+        LeafColumns columns = selected.copyColumns(context.undoLog(), version);
+        writeColumns(directory, EXTRACTED_BASE_NAME, columns, selected.getDocumentCount(), LATEST);
       }
       return selection;
     } finally {
@@ -137,7 +143,7 @@ public final class CheckpointWriter {
               content.linkFiles(view.getMaxDocument(), path, Integer.toString(i)),
               view.getPartitions().stream().mapToInt(PartitionId::toOrdinal).toArray()));
     }
-    if (extraction != null && selection.getDocumentCount() > 0) {
+    if (extraction != null && selection.getPermutation().getDocumentCount() > 0) {
       entries.add(
           new Manifest.LeafEntry(
               writeSegment(path, selection, extraction.dictionary),
@@ -156,13 +162,14 @@ public final class CheckpointWriter {
       throws IOException {
     Segment segment =
         SegmentWriter.write(
-            context.workingDirectory(),
-            selection,
-            dictionary,
-            context.settings().getMinLinkedRecordCount(),
-            context::checkNotClosed);
+                context.workingDirectory(),
+                selection,
+                dictionary,
+                context.settings().getMinLinkedRecordCount(),
+                context::checkNotClosed)
+            .getFirst();
     try {
-      return segment.linkFiles(selection.getDocumentCount(), path, EXTRACTED_BASE_NAME);
+      return segment.linkFiles(segment.getDocumentCount(), path, EXTRACTED_BASE_NAME);
     } finally {
       segment.delete();
     }
@@ -179,7 +186,6 @@ public final class CheckpointWriter {
 
   private static DocumentSelection.Input createInput(LeafView view) {
     OpenLeaf leaf = view.getOpenLeaf();
-    return DocumentSelection.Input.create(
-        leaf.getContent(), leaf.getColumns(), view.getMaxDocument());
+    return new DocumentSelection.Input(leaf.getContent(), leaf.getColumns(), view.getMaxDocument());
   }
 }

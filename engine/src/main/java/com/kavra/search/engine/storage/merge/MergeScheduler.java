@@ -37,7 +37,6 @@ public final class MergeScheduler {
   private final EngineContext context;
   private final LeafSet leaves;
   private final PartitionTotals totals;
-  private final SegmentVerifier verifier;
   private final MergePolicy policy;
   private final Runnable installListener;
   private int flushCount;
@@ -49,15 +48,10 @@ public final class MergeScheduler {
   private volatile long freeDiskBytes = Long.MAX_VALUE;
 
   public MergeScheduler(
-      EngineContext context,
-      LeafSet leaves,
-      PartitionTotals totals,
-      SegmentVerifier verifier,
-      Runnable installListener) {
+      EngineContext context, LeafSet leaves, PartitionTotals totals, Runnable installListener) {
     this.context = context;
     this.leaves = leaves;
     this.totals = totals;
-    this.verifier = verifier;
     this.policy = new MergePolicy(context.settings());
     this.installListener = installListener;
   }
@@ -162,7 +156,7 @@ public final class MergeScheduler {
       return;
     }
     if (failure instanceof CorruptIndexException damage) {
-      verifier.recordDamage(damage);
+      context.workingDirectory().getDamageRecorder().recordDamage(damage);
       task.release();
       return;
     }

@@ -3,10 +3,12 @@ package com.kavra.search.engine.storage.merge;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.segment.DocumentSelection;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.segment.SegmentWriter;
+import com.kavra.search.engine.segment.SelectedSegment;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.state.ChangedDocuments;
 import com.kavra.search.engine.storage.state.EngineContext;
@@ -73,30 +75,36 @@ final class MergeTask {
         new DocumentSelection(
             inputLeaves.stream().map(MergeTask::createInput).toList(),
             LATEST,
-            ordinal -> extractedPartition == null || ordinal == extractedPartition.toOrdinal());
-    if (selection.getDocumentCount() == 0) {
+            /* outputCount= */ 1,
+            ordinal ->
+                extractedPartition == null || ordinal == extractedPartition.toOrdinal()
+                    ? 0
+                    : DocumentSelection.NO_OUTPUT);
+    SelectedSegment selected = selection.getSegments().getFirst();
+    if (selected.getDocumentCount() == 0) {
       return;
     }
     Runnable pacer = isUrgent ? () -> {} : context.mergePacers().get();
     Segment segment =
         SegmentWriter.write(
-            context.workingDirectory(),
-            selection,
-            dictionary,
-            context.settings().getMinLinkedRecordCount(),
-            () -> {
-              checkNotObsolete();
-              pacer.run();
-            });
+                context.workingDirectory(),
+                selection,
+                dictionary,
+                context.settings().getMinLinkedRecordCount(),
+                () -> {
+                  checkNotObsolete();
+                  pacer.run();
+                })
+            .getFirst();
     segment.prefaultPages();
     changedDocuments.forEach(changed -> changed.drain(_ -> {}));
-    LeafColumns columns = selection.copyColumns(context.undoLog(), LATEST);
+    LeafColumns columns = selected.copyColumns(context.undoLog(), LATEST);
     OpenLeaf leaf =
         new OpenLeaf(
-            segment, columns, selection.getPartitionOrdinals(), context.backgroundExecutor());
+            segment, columns, selected.getPartitionOrdinals(), context.backgroundExecutor());
     output = new Output(leaf, selection);
     columns.buildIndexesOf(
-        inputLeaves.stream().map(OpenLeaf::getColumns).toList(), selection.getDocumentCount());
+        inputLeaves.stream().map(OpenLeaf::getColumns).toList(), selected.getDocumentCount());
     int round = 0;
     while (copyChanges(output) > MAX_CHANGES_FOR_WRITER && round < MAX_CATCH_UP_ROUNDS) {
       round++;
@@ -151,13 +159,14 @@ final class MergeTask {
     int changeCount = 0;
     for (int i = 0; i < inputLeaves.size(); i++) {
       Input input = target.selection.getInputs().get(i);
+      int[] newNumbers = target.selection.getPermutation().getNewNumbers(i);
       changeCount +=
           changedDocuments
               .get(i)
               .drain(
                   document -> {
-                    int newDocument = input.documentMap()[document];
-                    if (newDocument != DocumentSelection.SKIPPED) {
+                    int newDocument = newNumbers[document];
+                    if (newDocument != DocumentPermutation.SKIPPED) {
                       columns.refreshDocument(input.columns(), document, newDocument);
                     }
                   });
@@ -166,6 +175,6 @@ final class MergeTask {
   }
 
   private static Input createInput(OpenLeaf leaf) {
-    return Input.create(leaf.getContent(), leaf.getColumns(), leaf.getContent().getDocumentCount());
+    return new Input(leaf.getContent(), leaf.getColumns(), leaf.getContent().getDocumentCount());
   }
 }

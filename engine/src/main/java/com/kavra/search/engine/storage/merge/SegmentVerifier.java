@@ -4,14 +4,11 @@ import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the checksums of the segments in turn, because searches do not verify what they read and
- * a large segment may never be merged again. Confined to the writer thread, except for {@link
- * #recordDamage}.
+ * Verifies the checksums of the segments in turn, so that damage to data that nothing reads is
+ * found while the other replicas are intact. Confined to the writer thread.
  */
 public final class SegmentVerifier {
   /** The average rate of reading: a 2 GiB replica is verified every 17 minutes. */
@@ -22,7 +19,6 @@ public final class SegmentVerifier {
   private final EngineContext context;
   private final LeafSet leaves;
   private volatile boolean isVerifying;
-  private volatile @Nullable IOException damage;
 
   public SegmentVerifier(EngineContext context, LeafSet leaves) {
     this.context = context;
@@ -45,24 +41,16 @@ public final class SegmentVerifier {
     }
   }
 
-  /** Records that a segment failed its checksum or cannot be read. Thread-safe. */
-  void recordDamage(IOException cause) {
-    damage = cause;
-  }
-
   /** Throws if a segment is damaged, so that the replica stops. */
   public void checkUndamaged() {
-    IOException cause = damage;
-    if (cause != null) {
-      throw new UncheckedIOException("a segment is damaged", cause);
-    }
+    context.workingDirectory().getDamageRecorder().checkUndamaged();
   }
 
   private void verifyAndRelease(OpenLeaf segment) {
     try {
       segment.getContent().verifyChecksums();
     } catch (IOException e) {
-      recordDamage(e);
+      context.workingDirectory().getDamageRecorder().recordDamage(e);
     } finally {
       segment.release();
       isVerifying = false;

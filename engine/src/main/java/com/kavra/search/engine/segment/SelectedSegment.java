@@ -1,0 +1,75 @@
+package com.kavra.search.engine.segment;
+
+import com.kavra.search.engine.column.ColumnMerger;
+import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.column.UndoLog;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.permutation.DocumentPermutation;
+import com.kavra.search.engine.permutation.DocumentPermutation.OutputRange;
+import com.kavra.search.engine.segment.DocumentSelection.Input;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.util.List;
+
+/** The documents of a {@link DocumentSelection} that form one segment. Immutable. */
+public final class SelectedSegment {
+  /** Receives a selected document by its old number. */
+  interface DocumentVisitor {
+    void visit(LeafContent content, int document) throws IOException;
+  }
+
+  private final List<Input> inputs;
+  private final DocumentPermutation permutation;
+  private final OutputRange range;
+  private final IntSet partitionOrdinals;
+
+  SelectedSegment(
+      List<Input> inputs,
+      DocumentPermutation permutation,
+      OutputRange range,
+      IntSet partitionOrdinals) {
+    this.inputs = inputs;
+    this.permutation = permutation;
+    this.range = range;
+    this.partitionOrdinals = partitionOrdinals;
+  }
+
+  public int getDocumentCount() {
+    return range.documentCount();
+  }
+
+  public IntSet getPartitionOrdinals() {
+    return partitionOrdinals;
+  }
+
+  /** Returns the columns of the new segment as of {@code version}. */
+  public LeafColumns copyColumns(UndoLog undoLog, long version) {
+    List<LeafColumns> columns = inputs.stream().map(Input::columns).toList();
+    return new ColumnMerger(columns, permutation, range, version, undoLog).mergeColumns();
+  }
+
+  int getLiveDocumentLimit() {
+    return range.liveDocumentLimit();
+  }
+
+  /** Visits the documents and tombstones in the new order. */
+  void visitAll(DocumentVisitor visitor) throws IOException {
+    visitRange(0, range.documentCount(), visitor);
+  }
+
+  void visitLiveDocuments(DocumentVisitor visitor) throws IOException {
+    visitRange(0, range.liveDocumentLimit(), visitor);
+  }
+
+  void visitTombstones(DocumentVisitor visitor) throws IOException {
+    visitRange(range.liveDocumentLimit(), range.documentCount(), visitor);
+  }
+
+  private void visitRange(int from, int to, DocumentVisitor visitor) throws IOException {
+    for (int newNumber = range.start() + from; newNumber < range.start() + to; newNumber++) {
+      visitor.visit(
+          inputs.get(permutation.getInputIndex(newNumber)).content(),
+          permutation.getOldDocument(newNumber));
+    }
+  }
+}
