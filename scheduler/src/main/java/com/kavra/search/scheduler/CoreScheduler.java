@@ -61,6 +61,9 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private final MovingAverage stepNanos = new MovingAverage(SIMPLE_SLICE_NANOS);
 
   private final LoadShedder loadShedder = new LoadShedder(TARGET_QUEUE_DELAY, System.nanoTime());
+  private final OverrunMonitor overrunMonitor = new OverrunMonitor(this::createBackgroundPacer);
+  private final MemoryBudget memoryBudget =
+      MemoryBudget.createForHeap(Runtime.getRuntime().maxMemory());
   private final ExpensiveQueue expensiveQueue;
   private final WorkerPool searchWorkers;
   private final @Nullable LowPriorityWorkers lowPriorityWorkers;
@@ -77,12 +80,17 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
             workerCount,
             KernelPriority.SEARCH,
             "search-",
-            cooperative ? new CooperativeWork() : new SimpleWork());
+            cooperative ? new CooperativeWork() : new SimpleWork(),
+            overrunMonitor);
     lowPriorityWorkers =
         cooperative
             ? null
             : new LowPriorityWorkers(
-                workerCount, expensiveQueue, this::estimateQueueDelayNanos, this::enqueueSimple);
+                workerCount,
+                expensiveQueue,
+                this::estimateQueueDelayNanos,
+                this::enqueueSimple,
+                overrunMonitor);
     // A long merge and a long export must leave a thread for flushes, even on one core.
     int backgroundThreadCount = workerCount + 2;
     backgroundExecutor =
@@ -97,11 +105,12 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     indexingExecutor = new PausableExecutor(backgroundExecutor, BACKGROUND_CAPACITY);
   }
 
-  /** Returns a running scheduler. It starts one thread now and the others on demand. */
+  /** Returns a running scheduler. It starts two threads now and the others on demand. */
   public static CoreScheduler start(SchedulerConfig config) {
     CoreScheduler scheduler = new CoreScheduler(config);
     // Low-priority threads hand outcomes to a search worker, but may not start one.
     scheduler.searchWorkers.wakeWorker(0);
+    scheduler.overrunMonitor.start();
     return scheduler;
   }
 
@@ -127,6 +136,18 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   @Override
   public long estimateQueueDelayNanos() {
     return searchWorkers.getQueuedCount() / workerCount * stepNanos.getMean();
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
+  }
+
+  /**
+   * Returns the number of steps that have lost their worker because they did not return in time.
+   */
+  public long getOverrunCount() {
+    return overrunMonitor.getOverrunCount();
   }
 
   @Override
@@ -173,6 +194,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   /** Stops the threads without waiting for them. Queued searches are dropped. */
   @Override
   public void close() {
+    overrunMonitor.close();
     searchWorkers.close();
     if (lowPriorityWorkers != null) {
       lowPriorityWorkers.close();

@@ -60,7 +60,9 @@ enum KernelPriority {
 
   /** Returns whether a thread started by the calling thread could have this priority. */
   boolean isReachableFromCurrentThread() {
-    return compareTo(getCurrent()) >= 0;
+    boolean isDetached =
+        Thread.currentThread() instanceof WorkerThread thread && thread.isDetached();
+    return compareTo(getCurrent()) >= 0 && (!isDetached || compareTo(LOW) >= 0);
   }
 
   /**
@@ -79,16 +81,36 @@ enum KernelPriority {
                 });
   }
 
-  /** A failure is logged, and leaves the thread at a higher priority than intended. */
-  private void applyToCurrentThread() {
+  void applyToCurrentThread() {
     CURRENT.set(this);
+    applyToThread(0);
+  }
+
+  /** Returns the kernel's id of the calling thread, or 0 where priorities are not supported. */
+  static int getCurrentThreadId() {
+    try {
+      return isSupported() ? (int) Libc.GET_THREAD_ID.invokeExact() : 0;
+    } catch (Throwable e) {
+      throw new IllegalStateException("gettid failed", e);
+    }
+  }
+
+  /**
+   * Lowers the thread with {@code kernelThreadId}, or the calling one for 0, to this priority. A
+   * failure is logged, and leaves the thread at a higher priority than intended.
+   */
+  void applyToThread(int kernelThreadId) {
     if (this == NORMAL || !isSupported()) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
-      int status = (int) Libc.SET_PRIORITY.invokeExact(Libc.PRIO_PROCESS, 0, niceValue);
+      int status =
+          (int) Libc.SET_PRIORITY.invokeExact(Libc.PRIO_PROCESS, kernelThreadId, niceValue);
       if (this == IDLE) {
-        status = (int) Libc.SET_SCHEDULER.invokeExact(0, Libc.SCHED_IDLE, arena.allocate(JAVA_INT));
+        status =
+            (int)
+                Libc.SET_SCHEDULER.invokeExact(
+                    kernelThreadId, Libc.SCHED_IDLE, arena.allocate(JAVA_INT));
       }
       if (status != 0) {
         LOGGER.debug("The kernel refused priority {}; the process may have a lower one", this);
@@ -102,6 +124,7 @@ enum KernelPriority {
   private static final class Libc {
     static final int PRIO_PROCESS = 0;
     static final int SCHED_IDLE = 5;
+    static final MethodHandle GET_THREAD_ID = link("gettid");
     static final MethodHandle SET_PRIORITY = link("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
     static final MethodHandle SET_SCHEDULER =
         link("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);

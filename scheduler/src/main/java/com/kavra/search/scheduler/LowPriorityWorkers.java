@@ -25,13 +25,15 @@ final class LowPriorityWorkers implements AutoCloseable {
       int workerCount,
       ExpensiveQueue queue,
       LongSupplier simpleQueueDelayNanos,
-      Consumer<TaskEntry> endedTaskConsumer) {
+      Consumer<TaskEntry> endedTaskConsumer,
+      OverrunMonitor monitor) {
     this.simpleQueueDelayNanos = simpleQueueDelayNanos;
     this.workerCount = workerCount;
     this.queue = queue;
     this.endedTaskConsumer = endedTaskConsumer;
-    weightedPool = new WorkerPool(workerCount, KernelPriority.LOW, "expensive-", new Work(false));
-    idlePool = new WorkerPool(workerCount, KernelPriority.IDLE, "scan-", new Work(true));
+    weightedPool =
+        new WorkerPool(workerCount, KernelPriority.LOW, "expensive-", new Work(false), monitor);
+    idlePool = new WorkerPool(workerCount, KernelPriority.IDLE, "scan-", new Work(true), monitor);
   }
 
   /** Wakes a worker for a task that has just been added to the queue. */

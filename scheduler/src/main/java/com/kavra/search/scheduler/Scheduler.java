@@ -29,6 +29,11 @@ public interface Scheduler {
     return 0;
   }
 
+  /** Returns the memory that the requests on this node share. */
+  default MemoryBudget getMemoryBudget() {
+    return MemoryBudget.createUnlimited();
+  }
+
   /** Returns the number of tasks that can run at once. */
   default int getWorkerCount() {
     return 1;

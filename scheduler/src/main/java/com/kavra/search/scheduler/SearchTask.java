@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Resumable search work.
  *
@@ -32,6 +34,11 @@ public interface SearchTask {
    */
   default int computeShape() {
     return 0;
+  }
+
+  /** Returns the account that {@link CurrentTask} charges, or null if the task reserves nothing. */
+  default @Nullable MemoryAccount getMemoryAccount() {
+    return null;
   }
 
   /** Returns whether nobody waits for the result. May be called from any thread at any time. */

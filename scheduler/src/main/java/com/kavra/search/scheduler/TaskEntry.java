@@ -75,10 +75,13 @@ final class TaskEntry implements TimeSlice {
   }
 
   private void callTask() {
+    WorkerThread.setRunningTask(task);
     try {
       ended = task.runSlice(this);
     } catch (RuntimeException | Error e) {
       endWithFailure(e);
+    } finally {
+      WorkerThread.setRunningTask(null);
     }
   }
 

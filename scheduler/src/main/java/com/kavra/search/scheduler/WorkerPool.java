@@ -1,8 +1,8 @@
 package com.kavra.search.scheduler;
 
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
  */
 final class WorkerPool implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerPool.class);
+
+  private static final Duration SEARCH_STEP_CPU_LIMIT = Duration.ofMillis(8);
+  private static final Duration LOW_PRIORITY_STEP_CPU_LIMIT = Duration.ofMillis(50);
 
   /** What the workers do. */
   interface Work {
@@ -38,17 +41,26 @@ final class WorkerPool implements AutoCloseable {
   private final Worker[] workers;
   private final KernelPriority priority;
   private final Work work;
+  private final OverrunMonitor monitor;
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final AtomicInteger awakeCount = new AtomicInteger();
   private volatile boolean closed;
 
-  WorkerPool(int workerCount, KernelPriority priority, String threadNamePrefix, Work work) {
+  WorkerPool(
+      int workerCount,
+      KernelPriority priority,
+      String threadNamePrefix,
+      Work work,
+      OverrunMonitor monitor) {
     this.priority = priority;
-    ThreadFactory threadFactory = priority.createThreadFactory(threadNamePrefix);
     this.work = work;
+    this.monitor = monitor;
     workers = new Worker[workerCount];
     for (int i = 0; i < workerCount; i++) {
-      workers[i] = new Worker(i, threadFactory);
+      workers[i] = new Worker(i, threadNamePrefix + i);
+      monitor.addWorker(
+          workers[i],
+          priority == KernelPriority.SEARCH ? SEARCH_STEP_CPU_LIMIT : LOW_PRIORITY_STEP_CPU_LIMIT);
     }
   }
 
@@ -120,15 +132,27 @@ final class WorkerPool implements AutoCloseable {
     return workers[wrappingIndex < workers.length ? wrappingIndex : wrappingIndex - workers.length];
   }
 
-  private final class Worker implements Runnable {
+  private final class Worker implements OverrunMonitor.MonitoredWorker {
     private final int index;
-    private final Thread thread;
+    private volatile WorkerThread thread;
     private final Queue<TaskEntry> queue = new ConcurrentLinkedQueue<>();
     private final AtomicReference<State> state = new AtomicReference<>(State.NOT_STARTED);
 
-    Worker(int index, ThreadFactory threadFactory) {
+    Worker(int index, String threadName) {
       this.index = index;
-      thread = threadFactory.newThread(this);
+      thread = new WorkerThread(threadName, priority, this::runSteps);
+    }
+
+    @Override
+    public WorkerThread getThread() {
+      return thread;
+    }
+
+    @Override
+    public void replaceThread() {
+      WorkerThread replacement = new WorkerThread(thread.getName(), priority, this::runSteps);
+      thread = replacement;
+      replacement.start();
     }
 
     boolean tryActivate(State expectedState) {
@@ -140,23 +164,28 @@ final class WorkerPool implements AutoCloseable {
       return activated;
     }
 
-    @Override
-    public void run() {
+    private void runSteps(WorkerThread ownThread) {
       while (!closed) {
-        if (work.isAvailable(index)) {
-          runStep();
-        } else {
+        if (!work.isAvailable(index)) {
           awaitWork();
+        } else if (!runStep(ownThread)) {
+          // The step may have requeued its task, counting on this thread to take it.
+          wakeWorker(index);
+          return;
         }
       }
     }
 
-    private void runStep() {
+    /** Returns false if the thread was detached during the step. */
+    private boolean runStep(WorkerThread ownThread) {
+      long stepNumber = ownThread.beginStep();
+      monitor.wakeIfParked();
       try {
         work.runStep(index);
       } catch (RuntimeException | Error e) {
-        LOGGER.error("Uncaught failure on {}", thread.getName(), e);
+        LOGGER.error("Uncaught failure on {}", ownThread.getName(), e);
       }
+      return ownThread.endStep(stepNumber);
     }
 
     private void awaitWork() {

@@ -7,8 +7,8 @@ import com.kavra.search.engine.search.highlight.Highlighter;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.sort.TopHits;
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,16 +18,11 @@ import java.util.Map;
 final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   private static final int PREFETCH_COUNT = 32;
 
-  /** Bounds the memory of one search (I12). */
-  private static final long MAX_SOURCE_BYTES =
-      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
-
   private final CompiledSearch search;
   private final EngineSnapshot snapshot;
   private final List<Leaf> leaves;
   private final List<RankedHit> hits;
   private final List<FetchedDocument> documents;
-  private long sourceBytes;
 
   FetchTask(CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits) {
     this.search = search;
@@ -44,7 +39,10 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
       if (documents.size() % PREFETCH_COUNT == 0 && search.getRequest().source().fetch()) {
         prefetchSources(documents.size());
       }
-      documents.add(fetchDocument(hits.get(documents.size()).address()));
+      FetchedDocument document = fetchDocument(hits.get(documents.size()).address());
+      CurrentTask.reserveMemory(document.estimateMemoryBytes());
+      CurrentTask.pollPreemption();
+      documents.add(document);
       if (documents.size() % documentsPerStep == 0 && slice.isExpired()) {
         break;
       }
@@ -74,11 +72,7 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
     int document = TopHits.getDocument(address);
     byte[] source =
         request.source().fetch() || highlighter != null ? leaf.getSource(document) : null;
-    sourceBytes += source == null ? 0 : source.length;
-    if (sourceBytes > MAX_SOURCE_BYTES && !documents.isEmpty()) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "the hits of one shard exceed %d bytes of _source; lower [size]", MAX_SOURCE_BYTES);
-    }
+
     return new FetchedDocument(
         leaf.getId(document),
         request.version() ? leaf.getVersion(document) : 0,

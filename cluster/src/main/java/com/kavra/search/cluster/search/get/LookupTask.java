@@ -3,7 +3,7 @@ package com.kavra.search.cluster.search.get;
 import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.search.ResumableTask;
-import com.kavra.search.model.ErrorType;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -11,12 +11,10 @@ import java.util.List;
 
 /** Finds the live documents with given ids in one view. */
 final class LookupTask implements ResumableTask<List<DocumentState>> {
-  private static final long MAX_SOURCE_BYTES = 32 << 20;
 
   private final ShardView view;
   private final Iterator<String> remainingIds;
   private final List<DocumentState> documents = new ArrayList<>();
-  private long sourceBytes;
 
   LookupTask(ShardView view, List<String> ids) {
     this.view = view;
@@ -45,12 +43,7 @@ final class LookupTask implements ResumableTask<List<DocumentState>> {
     if (document == null || source == null) {
       return;
     }
-    if (sourceBytes > MAX_SOURCE_BYTES) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "the requested documents exceed %d bytes on one shard; request fewer ids at once",
-          MAX_SOURCE_BYTES);
-    }
-    sourceBytes += source.length;
+    CurrentTask.reserveMemory(source.length);
     documents.add(document);
   }
 }

@@ -4,6 +4,7 @@ import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class ActiveRead {
   private final Scheduler scheduler;
   private final IndexId indexId;
+  private final MemoryAccount memoryAccount;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final AtomicBoolean closed = new AtomicBoolean();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
@@ -48,6 +50,7 @@ public final class ActiveRead {
   ActiveRead(Scheduler scheduler, IndexId indexId, long expiryNanos) {
     this.scheduler = scheduler;
     this.indexId = indexId;
+    this.memoryAccount = scheduler.getMemoryBudget().openAccount();
     this.expiryNanos = expiryNanos;
   }
 
@@ -135,6 +138,7 @@ public final class ActiveRead {
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
       views.forEach(view -> view.snapshot().release());
+      memoryAccount.close();
     }
   }
 
@@ -152,6 +156,7 @@ public final class ActiveRead {
     private final Supplier<ResumableTask<T>> taskFactory;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private @Nullable ResumableTask<T> task;
+    private @Nullable T value;
 
     Task(Supplier<ResumableTask<T>> taskFactory) {
       this.taskFactory = taskFactory;
@@ -159,12 +164,19 @@ public final class ActiveRead {
 
     @Override
     public boolean runSlice(TimeSlice slice) {
-      return getTask().run(slice);
+      if (task == null) {
+        task = taskFactory.get();
+      }
+      if (!task.run(slice)) {
+        return false;
+      }
+      value = task.getResult();
+      return true;
     }
 
     @Override
     public void complete() {
-      result.completeAsync(getTask()::getResult, Runnable::run);
+      result.complete(value);
     }
 
     @Override
@@ -184,11 +196,9 @@ public final class ActiveRead {
       return ActiveRead.this.isCancelled();
     }
 
-    private ResumableTask<T> getTask() {
-      if (task == null) {
-        task = taskFactory.get();
-      }
-      return task;
+    @Override
+    public MemoryAccount getMemoryAccount() {
+      return memoryAccount;
     }
   }
 }

@@ -4,6 +4,7 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -66,6 +67,7 @@ public final class AggregationSet {
 
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
     for (Aggregator aggregator : aggregators) {
+      CurrentTask.pollPreemption();
       aggregator.collect(documents, parents, count, scratch);
     }
   }

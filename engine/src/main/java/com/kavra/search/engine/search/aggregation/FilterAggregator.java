@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.aggregation;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.plan.LeafBinder;
+import com.kavra.search.engine.search.result.BucketLimits;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.ValueFormat;
@@ -41,6 +42,7 @@ final class FilterAggregator extends BucketAggregator {
 
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
+    BucketLimits.reserveResultBuckets(plan.definition(), 1);
     return new PartialAggregation.Buckets(
         ValueFormat.UNMAPPED,
         0,

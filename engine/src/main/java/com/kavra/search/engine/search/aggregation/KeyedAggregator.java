@@ -2,8 +2,10 @@ package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
+import com.kavra.search.engine.search.result.BucketLimits;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -104,10 +106,13 @@ abstract class KeyedAggregator extends BucketAggregator {
 
   final PartialAggregation buildBuckets(
       IntArrayList buckets, long omittedDocCount, boolean isOnlyResult) {
+    BucketLimits.reserveResultBuckets(plan.definition(), buckets.size());
     List<PartialAggregation.PartialBucket> results = new ArrayList<>(buckets.size());
     for (int i = 0; i < buckets.size(); i++) {
       int bucket = buckets.getInt(i);
-      results.add(buildBucket(getKey(getKeyIdOfBucket(bucket)), bucket, isOnlyResult));
+      SortValue key = getKey(getKeyIdOfBucket(bucket));
+      CurrentTask.reserveMemory(key.estimateMemoryBytes());
+      results.add(buildBucket(key, bucket, isOnlyResult));
     }
     results.sort(Comparator.comparing(PartialAggregation.PartialBucket::key));
     return new PartialAggregation.Buckets(plan.values().format(), omittedDocCount, results);

@@ -2,10 +2,12 @@ package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
+import com.kavra.search.engine.search.result.BucketLimits;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,6 +58,7 @@ final class RangeAggregator extends BucketAggregator {
 
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
+    BucketLimits.reserveResultBuckets(plan.definition(), lowerBounds.length);
     List<PartialAggregation.PartialBucket> buckets = new ArrayList<>(lowerBounds.length);
     ensureBucketCount((parent + 1L) * lowerBounds.length);
     for (int range = 0; range < lowerBounds.length; range++) {
@@ -77,6 +80,7 @@ final class RangeAggregator extends BucketAggregator {
         values[i] = Double.doubleToRawLongBits(field.decodeValue(values[i]));
       }
       for (int range = 0; range < lowerBounds.length; range++) {
+        CurrentTask.pollPreemption();
         long inRangeCount =
             countBelow(values, count, upperBounds[range])
                 - countBelow(values, count, lowerBounds[range]);
@@ -99,6 +103,7 @@ final class RangeAggregator extends BucketAggregator {
 
   private void addValue(int document, int parent, long encodedValue, RowBatch rows) {
     ensureBucketCount((parent + 1L) * lowerBounds.length);
+    CurrentTask.pollPreemption();
     double value = plan.values().field().decodeValue(encodedValue);
     long row = (long) parent << Integer.SIZE | document;
     for (int range = 0; range < lowerBounds.length && lowerBounds[range] <= value; range++) {

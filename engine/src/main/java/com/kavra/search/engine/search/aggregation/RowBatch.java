@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.scheduler.CurrentTask;
 
 /**
  * Collects rows of (document, bucket, value) in borrowed arrays, and passes them on whenever the
@@ -42,6 +43,7 @@ final class RowBatch {
   }
 
   private void flush() {
+    CurrentTask.pollPreemption();
     consumer.accept(documents, buckets, values, count);
     count = 0;
   }

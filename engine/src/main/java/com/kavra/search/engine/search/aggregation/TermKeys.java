@@ -7,6 +7,7 @@ import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -87,6 +88,7 @@ abstract sealed class TermKeys {
     private final BytesRef leftTerm = new BytesRef();
     private final BytesRef rightTerm = new BytesRef();
     private ValueReader.@Nullable OfKeywords reader;
+    private int keyCount;
 
     /** By ordinal of the current leaf, the id plus 2, or 0 until it is known. */
     private int[] idsByOrdinal = new int[0];
@@ -98,6 +100,7 @@ abstract sealed class TermKeys {
     @Override
     void startLeaf(ValueReader leafReader) {
       reader = (ValueReader.OfKeywords) leafReader;
+      CurrentTask.releaseMemory((long) idsByOrdinal.length * Integer.BYTES);
       idsByOrdinal = new int[0];
     }
 
@@ -105,7 +108,9 @@ abstract sealed class TermKeys {
     int getKeyId(long value) {
       int ordinal = (int) value;
       if (idsByOrdinal.length == 0) {
-        idsByOrdinal = new int[requireNonNull(reader).getIdCount()];
+        int idCount = requireNonNull(reader).getIdCount();
+        CurrentTask.reserveMemory((long) idCount * Integer.BYTES);
+        idsByOrdinal = new int[idCount];
       }
       if (idsByOrdinal[ordinal] == 0) {
         idsByOrdinal[ordinal] = lookUpKeyId(ordinal) + 2;
@@ -126,9 +131,15 @@ abstract sealed class TermKeys {
     @Override
     int lookUpKeyId(long value) {
       BytesRef term = requireNonNull(reader).getTerm((int) value, leftTerm);
-      return selector.test(term)
-          ? terms.add(term.bytes, term.offset, term.length)
-          : KeyedAggregator.EXCLUDED;
+      if (!selector.test(term)) {
+        return KeyedAggregator.EXCLUDED;
+      }
+      int keyId = terms.add(term.bytes, term.offset, term.length);
+      if (keyId == keyCount) {
+        keyCount++;
+        CurrentTask.reserveMemory(term.length);
+      }
+      return keyId;
     }
   }
 }

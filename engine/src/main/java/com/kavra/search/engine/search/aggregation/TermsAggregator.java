@@ -7,6 +7,7 @@ import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.BucketOrder;
+import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
@@ -49,6 +50,7 @@ final class TermsAggregator extends KeyedAggregator {
       return;
     }
     if (leafCounts.length == 0) {
+      CurrentTask.reserveMemory((long) keywords.getIdCount() * Integer.BYTES);
       leafCounts = new int[keywords.getIdCount()];
     }
     int[] counts = leafCounts;
@@ -77,6 +79,7 @@ final class TermsAggregator extends KeyedAggregator {
     if (end < leafCounts.length) {
       return false;
     }
+    CurrentTask.releaseMemory((long) leafCounts.length * Integer.BYTES);
     leafCounts = new int[0];
     keyedIdCount = 0;
     return true;

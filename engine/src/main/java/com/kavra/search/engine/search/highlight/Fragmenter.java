@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.highlight;
 import com.google.common.html.HtmlEscapers;
 import com.kavra.search.engine.analysis.Token;
 import com.kavra.search.model.search.Highlight;
+import com.kavra.search.scheduler.CurrentTask;
 import java.text.BreakIterator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,10 +17,16 @@ import org.jspecify.annotations.Nullable;
  * many whole sentences as fit in the fragment size, or else whole words. Not thread-safe.
  */
 final class Fragmenter {
+  /** A builder has up to twice the capacity that it needs, and is then copied. */
+  private static final long BYTES_PER_FORMATTED_CHAR = 3;
+
+  private static final long MAX_ESCAPE_LENGTH = "&quot;".length();
+
   private final Highlight.Field options;
   private final boolean keepsValuesWhole;
   private final List<Fragment> fragments = new ArrayList<>();
   private @Nullable String firstValue;
+  private long reservedBytes;
 
   /** A part of a value, with its matches in order. */
   private record Fragment(int ordinal, String value, int start, int end, List<Token> matches) {
@@ -42,6 +49,7 @@ final class Fragmenter {
     int previousEnd = 0;
     int matchIndex = 0;
     while (matchIndex < matches.size()) {
+      CurrentTask.pollPreemption();
       Token first = matches.get(matchIndex);
       int start = keepsValuesWhole ? 0 : findStart(value, first, previousEnd);
       int end = keepsValuesWhole ? value.length() : findEnd(value, first, start);
@@ -72,6 +80,11 @@ final class Fragmenter {
     return (options.orderByScore() ? best : best.sorted(Comparator.comparingInt(Fragment::ordinal)))
         .map(this::format)
         .toList();
+  }
+
+  /** Returns the memory that {@link #selectFragments} has reserved. */
+  long getReservedBytes() {
+    return reservedBytes;
   }
 
   private int findStart(String value, Token match, int previousEnd) {
@@ -107,6 +120,8 @@ final class Fragmenter {
   }
 
   private String format(Fragment fragment) {
+    long tagLength = (long) options.preTag().length() + options.postTag().length();
+    reserveChars(fragment.matches().size() * tagLength);
     StringBuilder text = new StringBuilder();
     int position = fragment.start();
     for (Token match : fragment.matches()) {
@@ -124,7 +139,13 @@ final class Fragmenter {
         .strip();
   }
 
+  private void reserveChars(long charCount) {
+    CurrentTask.reserveMemory(charCount * BYTES_PER_FORMATTED_CHAR);
+    reservedBytes += charCount * BYTES_PER_FORMATTED_CHAR;
+  }
+
   private String escape(String text) {
+    reserveChars((options.escapeHtml() ? MAX_ESCAPE_LENGTH : 1L) * text.length());
     return options.escapeHtml()
         ? HtmlEscapers.htmlEscaper().escape(text).replace("&#39;", "&#x27;").replace("/", "&#x2F;")
         : text;

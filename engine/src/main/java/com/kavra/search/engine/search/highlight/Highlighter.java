@@ -13,6 +13,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.Highlight;
+import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,6 +32,9 @@ import tools.jackson.databind.JsonNode;
 public final class Highlighter {
   /** Text past this many chars of a field is not highlighted, which bounds the work for a hit. */
   private static final int MAX_ANALYZED_LENGTH = 100_000;
+
+  private static final long PARSED_BYTES_PER_SOURCE_BYTE = 3;
+  private static final long TOKEN_BYTES_PER_CHAR = 40;
 
   private final List<Target> targets = new ArrayList<>();
 
@@ -55,25 +59,36 @@ public final class Highlighter {
     }
   }
 
-  /** Returns the fragments of each field of {@code source} that has any. */
+  /**
+   * Returns the fragments of each field of {@code source} that has any. The caller reserves their
+   * memory.
+   */
   public Map<String, List<String>> highlight(byte[] source) {
     if (targets.isEmpty()) {
       return Map.of();
     }
+    long reservedBytes =
+        PARSED_BYTES_PER_SOURCE_BYTE * source.length
+            + TOKEN_BYTES_PER_CHAR * Math.min(source.length, MAX_ANALYZED_LENGTH);
+    CurrentTask.reserveMemory(reservedBytes);
     JsonNode document = Json.MAPPER.readTree(source);
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
     for (Target target : targets) {
+      CurrentTask.pollPreemption();
       List<String> values = new ArrayList<>();
       collectValues(document, target.field().getSourcePath(), values);
-      List<String> fragments = highlightValues(target, values);
+      Fragmenter fragmenter = findFragments(target, values);
+      List<String> fragments = fragmenter.selectFragments();
+      reservedBytes += fragmenter.getReservedBytes();
       if (!fragments.isEmpty()) {
         fragmentsByField.put(target.field().name(), fragments);
       }
     }
+    CurrentTask.releaseMemory(reservedBytes);
     return fragmentsByField;
   }
 
-  private static List<String> highlightValues(Target target, List<String> values) {
+  private static Fragmenter findFragments(Target target, List<String> values) {
     Fragmenter fragmenter =
         new Fragmenter(target.options(), target.field().type() == FieldType.KEYWORD);
     int remainingLength = MAX_ANALYZED_LENGTH;
@@ -83,7 +98,7 @@ public final class Highlighter {
       fragmenter.addValue(
           value, findMatches(target.analyzer().listTokens(List.of(analyzedPart)), target.keys()));
     }
-    return fragmenter.selectFragments();
+    return fragmenter;
   }
 
   /** Returns the tokens that {@code keys} match, by ascending start offset. */
@@ -127,6 +142,7 @@ public final class Highlighter {
   }
 
   private static BitSet findTokens(List<Token> tokens, Predicate<String> isMatch) {
+    CurrentTask.pollPreemption();
     BitSet indexes = new BitSet();
     for (int i = 0; i < tokens.size(); i++) {
       if (isMatch.test(tokens.get(i).term())) {

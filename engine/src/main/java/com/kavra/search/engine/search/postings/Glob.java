@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.postings;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
@@ -95,6 +96,7 @@ public final class Glob {
         retrySymbolIndex = symbolIndex;
         retryPosition = position;
       } else if (retrySymbolIndex >= 0) {
+        CurrentTask.pollPreemption();
         symbolIndex = retrySymbolIndex;
         retryPosition = skipCharacter(term.bytes, retryPosition, end);
         position = retryPosition;

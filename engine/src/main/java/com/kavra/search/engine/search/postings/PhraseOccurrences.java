@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -35,6 +36,7 @@ public final class PhraseOccurrences {
     this.bestCursors = new int[slots.size()];
     this.nextRepeats = new int[slots.size()];
     for (int slot = 0; slot < offsets.length; slot++) {
+      CurrentTask.pollPreemption();
       offsets[slot] = slots.get(slot).position();
       positions[slot] = new IntArrayList();
       nextRepeats[slot] = -1;
@@ -81,6 +83,7 @@ public final class PhraseOccurrences {
       int nextLowestStart = getStart(findLowestSlot(lowestSlot));
       int bestSpread = Integer.MAX_VALUE;
       do {
+        CurrentTask.pollPreemption();
         int spread = getHighestStart() - getStart(lowestSlot);
         if (spread < bestSpread) {
           bestSpread = spread;

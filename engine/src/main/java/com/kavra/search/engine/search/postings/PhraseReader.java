@@ -7,6 +7,7 @@ import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +35,7 @@ final class PhraseReader implements FrequencyReader {
 
   private final IntArrayList rangeCandidates = new IntArrayList();
   private int nextDocument;
+  private long reservedPositionBytes;
 
   private PhraseReader(PostingsKey.Phrase phrase, List<List<TermPostings>> slots, int maxDocument) {
     this.phrase = phrase;
@@ -107,7 +109,11 @@ final class PhraseReader implements FrequencyReader {
       matchBatch(documents, count, consumer, scratch);
     }
     scratch.release(documents);
-    return nextDocument < maxDocument;
+    if (nextDocument < maxDocument) {
+      return true;
+    }
+    CurrentTask.releaseMemory(reservedPositionBytes);
+    return false;
   }
 
   private void matchBatch(int[] documents, int count, Consumer consumer, Scratch scratch) {
@@ -145,12 +151,23 @@ final class PhraseReader implements FrequencyReader {
     for (PhraseTerm term : terms) {
       IntArrayList positions = occurrences.getPositions(term.getSlot());
       boolean needsSorting = !positions.isEmpty();
+      int capacity = positions.elements().length;
       term.appendPositions(batchIndex, positions);
+      reservePositions(positions.elements().length - capacity);
       if (needsSorting) {
         positions.sort(null);
       }
     }
     return occurrences.computeFrequency(null);
+  }
+
+  /** A phrase that repeats a term holds the positions of that term once for each slot. */
+  private void reservePositions(int positionCount) {
+    CurrentTask.pollPreemption();
+    if (positionCount > 0) {
+      CurrentTask.reserveMemory((long) positionCount * Integer.BYTES);
+      reservedPositionBytes += (long) positionCount * Integer.BYTES;
+    }
   }
 
   private int getFirstStart(PhraseTerm term, int batchIndex) {

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
 
 /** Visits the terms of a {@link TermPattern} in order, in bounded steps. Not thread-safe. */
 public abstract class TermCursor {
@@ -45,6 +46,11 @@ public abstract class TermCursor {
         return iterator.seekExact(remainingTerms.next()) ? Step.MATCH : Step.NO_MATCH_YET;
       }
     };
+  }
+
+  /** Tests the terms that start with {@code prefix}. */
+  static TermCursor scanPrefix(FieldTerms terms, BytesRef prefix, Predicate<BytesRef> isMatch) {
+    return scanFrom(terms, prefix, term -> StringHelper.startsWith(term, prefix), isMatch);
   }
 
   /** Tests the terms from {@code first} on, for as long as {@code isInRange} holds. */

@@ -1,14 +1,13 @@
 package com.kavra.search.engine.search.postings;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.kavra.search.engine.postings.FieldTerms;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.jspecify.annotations.Nullable;
 
@@ -92,8 +91,7 @@ public sealed interface TermPattern {
     @Override
     public TermCursor openCursor(FieldTerms terms) {
       BytesRef prefix = globs.size() == 1 ? globs.getFirst().getLiteralPrefix() : new BytesRef();
-      return TermCursor.scanFrom(
-          terms, prefix, term -> StringHelper.startsWith(term, prefix), this::matchesTerm);
+      return TermCursor.scanPrefix(terms, prefix, this::matchesTerm);
     }
 
     @Override
@@ -105,26 +103,47 @@ public sealed interface TermPattern {
   /** The terms within {@code maxEdits}, which is 1 or 2, of {@code text}. */
   record Fuzzy(String text, int maxEdits, int prefixLength, boolean transpositions)
       implements TermPattern {
-    /** An automaton takes up to a millisecond to build, and each leaf needs the same one. */
-    private static final LoadingCache<Fuzzy, CompiledAutomaton> AUTOMATA =
+    /** The time and memory to build an automaton grow with the text, and the build cannot yield. */
+    private static final int MAX_AUTOMATON_TEXT_LENGTH = 24;
+
+    /** An automaton takes about a millisecond to build, and each leaf needs the same one. */
+    private static final Cache<Fuzzy, CompiledAutomaton> AUTOMATA =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(8 << 20)
             .weigher((Fuzzy _, CompiledAutomaton automaton) -> (int) automaton.ramBytesUsed())
-            .build(
-                fuzzy ->
-                    FuzzyQuery.getFuzzyAutomaton(
-                        fuzzy.text, fuzzy.maxEdits, fuzzy.prefixLength, fuzzy.transpositions));
+            .build();
 
     @Override
     public boolean matchesTerm(BytesRef term) {
-      CompiledAutomaton automaton = AUTOMATA.get(this);
-      return automaton.getByteRunnable().run(term.bytes, term.offset, term.length);
+      // A char has at least one byte, and an edit removes at most two chars.
+      if (term.length < text.length() - 2 * maxEdits) {
+        return false;
+      }
+      String candidate = term.utf8ToString();
+      String prefix = getPrefix();
+      return candidate.startsWith(prefix)
+          && new EditDistance(text, candidate, transpositions)
+              .isWithin(prefix.length(), prefix.length(), maxEdits);
     }
 
     @Override
     public TermCursor openCursor(FieldTerms terms) {
-      return new AutomatonCursor(terms, AUTOMATA.get(this).getByteRunnable());
+      if (text.length() > MAX_AUTOMATON_TEXT_LENGTH) {
+        return TermCursor.scanPrefix(terms, new BytesRef(getPrefix()), this::matchesTerm);
+      }
+      // Not built inside the cache, whose lock would block other workers.
+      CompiledAutomaton automaton = AUTOMATA.getIfPresent(this);
+      if (automaton == null) {
+        automaton = FuzzyQuery.getFuzzyAutomaton(text, maxEdits, prefixLength, transpositions);
+        AUTOMATA.put(this, automaton);
+      }
+      return new AutomatonCursor(terms, automaton.getByteRunnable());
+    }
+
+    private String getPrefix() {
+      int codePointCount = Math.min(prefixLength, text.codePointCount(0, text.length()));
+      return text.substring(0, text.offsetByCodePoints(0, codePointCount));
     }
 
     @Override

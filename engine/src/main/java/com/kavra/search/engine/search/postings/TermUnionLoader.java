@@ -5,6 +5,7 @@ import com.kavra.search.engine.postings.DocumentBitmap;
 import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.DocumentSetReader;
 import com.kavra.search.engine.search.cache.LeafKey;
+import com.kavra.search.scheduler.CurrentTask;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class TermUnionLoader implements LeafKey.Loader<Postings> {
 
   TermUnionLoader(TermCursor cursor, int maxDocument) {
     this.cursor = cursor;
+    CurrentTask.reserveMemory(maxDocument / Byte.SIZE);
     this.union = new FixedBitSet(maxDocument);
   }
 

@@ -12,6 +12,7 @@ import com.kavra.search.engine.search.result.PartialAggregation.Buckets;
 import com.kavra.search.engine.search.result.PartialAggregation.PartialBucket;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.BucketOrder;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -68,7 +69,7 @@ final class AggregationReducer {
         partial.buckets().stream()
             .filter(bucket -> bucket.docCount() >= terms.minDocCount())
             .collect(Comparators.least(terms.size(), createComparator(terms.order())));
-    addBucketCount(selected.size());
+    addBuckets(terms, selected.size());
     List<Bucket> buckets = new ArrayList<>(selected.size());
     for (PartialBucket bucket : selected) {
       otherDocCount -= bucket.docCount();
@@ -84,7 +85,7 @@ final class AggregationReducer {
     }
     selected.removeIf(bucket -> bucket.docCount() < histogram.minDocCount());
     selected.sort(createComparator(histogram.order()));
-    addBucketCount(selected.size());
+    addBuckets(histogram, selected.size());
     List<Bucket> buckets = new ArrayList<>(selected.size());
     for (PartialBucket bucket : selected) {
       double key = bucket.key().toDouble() * histogram.interval() + histogram.offset();
@@ -152,7 +153,7 @@ final class AggregationReducer {
   /** Returns the buckets with keys 0 to {@code count - 1}, the empty ones included. */
   private List<PartialBucket> listIndexedBuckets(
       Aggregation aggregation, Buckets partial, int count) {
-    addBucketCount(count);
+    addBuckets(aggregation, count);
     PartialBucket empty =
         new PartialBucket(new SortValue.Missing(), 0, createEmpty(aggregation.subAggregations()));
     List<PartialBucket> buckets = new ArrayList<>(Collections.nCopies(count, empty));
@@ -175,9 +176,10 @@ final class AggregationReducer {
     return reduceAll(parent.subAggregations(), bucket.subAggregations());
   }
 
-  private void addBucketCount(int count) {
+  private void addBuckets(Aggregation aggregation, int count) {
     bucketCount += count;
     BucketLimits.checkResponseCount((double) bucketCount);
+    BucketLimits.reserveResultBuckets(aggregation, count);
   }
 
   private static ValueSummary getSummary(PartialAggregation partial) {
@@ -186,6 +188,7 @@ final class AggregationReducer {
 
   private static Comparator<PartialBucket> createComparator(List<BucketOrder> criteria) {
     return (left, right) -> {
+      CurrentTask.pollPreemption();
       int order = 0;
       for (int i = 0; order == 0 && i < criteria.size(); i++) {
         order = compareBuckets(criteria.get(i), left, right);

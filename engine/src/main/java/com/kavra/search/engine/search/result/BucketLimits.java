@@ -1,6 +1,8 @@
 package com.kavra.search.engine.search.result;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.scheduler.CurrentTask;
 
 /** Bounds the memory of aggregations (I12). */
 public final class BucketLimits {
@@ -10,7 +12,17 @@ public final class BucketLimits {
   /** The most buckets of one search before they are cut to the requested sizes. */
   public static final int MAX_COLLECTED_BUCKETS = 1_000_000;
 
+  /** The memory of one bucket or metric of a result, without its key and its children. */
+  static final long RESULT_BYTES = 64;
+
   private BucketLimits() {}
+
+  /** Reserves the memory of {@code bucketCount} result buckets of {@code aggregation}. */
+  public static void reserveResultBuckets(Aggregation aggregation, long bucketCount) {
+    CurrentTask.pollPreemption();
+    CurrentTask.reserveMemory(
+        bucketCount * (1 + aggregation.subAggregations().size()) * RESULT_BYTES);
+  }
 
   /** Throws a 400 if {@code bucketCount} exceeds {@link #MAX_COLLECTED_BUCKETS}. */
   public static void checkCollectedCount(long bucketCount) {

@@ -21,8 +21,24 @@ public record FetchedDocument(
     long seqNo,
     byte @Nullable [] source,
     Map<String, List<String>> highlights) {
+  private static final long OBJECT_BYTES = 96;
+
   public static final Codec<FetchedDocument> CODEC =
       Codec.of(FetchedDocument::write, FetchedDocument::read);
+
+  /** Returns about how much memory the document holds, and adds to a response. */
+  public long estimateMemoryBytes() {
+    long byteCount = OBJECT_BYTES + id.length() + (source == null ? 0 : source.length);
+    if (!highlights.isEmpty()) {
+      for (Map.Entry<String, List<String>> field : highlights.entrySet()) {
+        byteCount += OBJECT_BYTES + field.getKey().length();
+        for (String fragment : field.getValue()) {
+          byteCount += OBJECT_BYTES + fragment.length();
+        }
+      }
+    }
+    return byteCount;
+  }
 
   private static void write(BinaryWriter writer, FetchedDocument document) {
     writer

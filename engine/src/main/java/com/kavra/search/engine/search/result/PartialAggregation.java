@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.result;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -52,6 +53,22 @@ public sealed interface PartialAggregation {
     };
   }
 
+  /** Returns about how much memory {@code aggregations} hold. */
+  static long estimateMemoryBytes(List<PartialAggregation> aggregations) {
+    long byteCount = aggregations.size() * BucketLimits.RESULT_BYTES;
+    for (PartialAggregation aggregation : aggregations) {
+      if (aggregation instanceof Buckets parent) {
+        for (PartialBucket bucket : parent.buckets()) {
+          byteCount +=
+              BucketLimits.RESULT_BYTES
+                  + bucket.key().estimateMemoryBytes()
+                  + estimateMemoryBytes(bucket.subAggregations());
+        }
+      }
+    }
+    return byteCount;
+  }
+
   /** Merges two lists that belong to the same requested aggregations, element by element. */
   static List<PartialAggregation> mergeAll(
       List<PartialAggregation> left, List<PartialAggregation> right) {
@@ -71,6 +88,7 @@ public sealed interface PartialAggregation {
     int leftIndex = 0;
     int rightIndex = 0;
     while (leftIndex < left.size() && rightIndex < right.size()) {
+      CurrentTask.pollPreemption();
       PartialBucket leftBucket = left.get(leftIndex);
       PartialBucket rightBucket = right.get(rightIndex);
       int order = leftBucket.key().compareTo(rightBucket.key());

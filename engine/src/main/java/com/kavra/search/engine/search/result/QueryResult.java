@@ -20,6 +20,8 @@ public record QueryResult(
     float maxScore,
     List<RankedHit> hits,
     List<PartialAggregation> aggregations) {
+  private static final long HIT_BYTES = 80;
+
   public static final Codec<QueryResult> CODEC =
       Codec.of(
           (writer, result) ->
@@ -36,6 +38,17 @@ public record QueryResult(
                   reader.readFloat(),
                   reader.readList(RankedHit.CODEC::read),
                   reader.readList(PartialAggregation.CODEC::read)));
+
+  /** Returns about how much memory the result holds. */
+  public long estimateMemoryBytes() {
+    long byteCount = hits.size() * HIT_BYTES + PartialAggregation.estimateMemoryBytes(aggregations);
+    for (RankedHit hit : hits) {
+      for (SortValue value : hit.sortValues()) {
+        byteCount += value.estimateMemoryBytes();
+      }
+    }
+    return byteCount;
+  }
 
   /** Returns this result with {@code mapping} applied to the source ordinal of every hit. */
   public QueryResult mapSourceOrdinals(IntUnaryOperator mapping) {

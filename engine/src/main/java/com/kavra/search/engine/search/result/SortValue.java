@@ -41,6 +41,11 @@ public sealed interface SortValue extends Comparable<SortValue> {
     return byType != 0 ? byType : Double.compare(toDouble(), other.toDouble());
   }
 
+  /** Returns about how much memory the value holds. */
+  default long estimateMemoryBytes() {
+    return this instanceof OfString(String value) ? 56L + value.length() : 16;
+  }
+
   /** Returns a number as a double, and NaN for any other value. */
   default double toDouble() {
     return switch (this) {

@@ -1,0 +1,54 @@
+package com.kavra.search.scheduler;
+
+import com.kavra.search.model.KavraException;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges memory and CPU time to the {@link SearchTask} whose slice the calling thread runs (I12).
+ * Outside a slice of a {@link CoreScheduler}, every method does nothing.
+ */
+public final class CurrentTask {
+  private CurrentTask() {}
+
+  /**
+   * Reserves memory until the task's request ends on this node. Call it before allocating anything
+   * whose size depends on the request or on documents.
+   *
+   * @throws KavraException as {@link MemoryAccount#reserve} does
+   */
+  public static void reserveMemory(long byteCount) {
+    MemoryAccount account = findMemoryAccount();
+    if (account != null) {
+      account.reserve(byteCount);
+    }
+  }
+
+  /** Returns reserved memory before the request ends. */
+  public static void releaseMemory(long byteCount) {
+    MemoryAccount account = findMemoryAccount();
+    if (account != null) {
+      account.release(byteCount);
+    }
+  }
+
+  /**
+   * Lets the scheduler pause or end a task that has overrun its {@link TimeSlice}. Call it, holding
+   * no lock, in each loop whose length depends on the request or on a document and that cannot
+   * return to the scheduler. Within the slice it costs about a nanosecond.
+   *
+   * @throws CancellationException if the task was cancelled or its deadline has passed
+   * @throws KavraException a 429 if the scheduler has evicted the task
+   */
+  public static void pollPreemption() {
+    if (Thread.currentThread() instanceof WorkerThread thread && thread.isDetached()) {
+      thread.yieldToScheduler();
+    }
+  }
+
+  private static @Nullable MemoryAccount findMemoryAccount() {
+    SearchTask task =
+        Thread.currentThread() instanceof WorkerThread thread ? thread.getRunningTask() : null;
+    return task == null ? null : task.getMemoryAccount();
+  }
+}

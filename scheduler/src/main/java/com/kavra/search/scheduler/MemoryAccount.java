@@ -1,0 +1,78 @@
+package com.kavra.search.scheduler;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.model.KavraException;
+
+/**
+ * The part of a {@link MemoryBudget} that one request holds. Closing the account returns all of it,
+ * so code that reserves need not release on any path. A closed account ignores every call, because
+ * the work of a cancelled request may outlast it. Thread-safe.
+ */
+public final class MemoryAccount implements AutoCloseable {
+  /** The budget is shared by all cores, so an account takes from it in multiples of this size. */
+  private static final long GRANULE_BYTES = 4096;
+
+  private final MemoryBudget budget;
+
+  @GuardedBy("this")
+  private long reservedBytes;
+
+  @GuardedBy("this")
+  private boolean isClosed;
+
+  MemoryAccount(MemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  /**
+   * Reserves {@code byteCount} more.
+   *
+   * @throws KavraException a 413 if no request may hold that much, or a 429 if other requests hold
+   *     too much now; the account is unchanged
+   */
+  public synchronized void reserve(long byteCount) {
+    long missingBytes = computeGrowthBytes(reservedBytes + byteCount);
+    if (missingBytes > 0) {
+      budget.acquire(missingBytes, reservedBytes + byteCount);
+    }
+    reservedBytes += byteCount;
+  }
+
+  /** Counts {@code byteCount} more whatever the limits, for work that may not be refused. */
+  public synchronized void reserveUnconditionally(long byteCount) {
+    setReservedBytes(reservedBytes + byteCount);
+  }
+
+  /** Returns {@code byteCount} to the budget, or everything if the account holds less. */
+  public synchronized void release(long byteCount) {
+    setReservedBytes(Math.max(0, reservedBytes - byteCount));
+  }
+
+  public synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  @Override
+  public synchronized void close() {
+    setReservedBytes(0);
+    isClosed = true;
+  }
+
+  @GuardedBy("this")
+  private void setReservedBytes(long newReservedBytes) {
+    long growthBytes = computeGrowthBytes(newReservedBytes);
+    if (growthBytes != 0) {
+      budget.addUsedBytes(growthBytes);
+    }
+    reservedBytes = newReservedBytes;
+  }
+
+  @GuardedBy("this")
+  private long computeGrowthBytes(long newReservedBytes) {
+    return isClosed ? 0 : roundUpToGranule(newReservedBytes) - roundUpToGranule(reservedBytes);
+  }
+
+  private static long roundUpToGranule(long byteCount) {
+    return (byteCount + GRANULE_BYTES - 1) & -GRANULE_BYTES;
+  }
+}

@@ -1,0 +1,96 @@
+package com.kavra.search.scheduler;
+
+import com.kavra.search.model.ErrorType;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The memory that all requests on a node may hold (I12). Each request reserves what it expands to
+ * through a {@link MemoryAccount}. The more a request holds, the less of the budget it may fill, so
+ * large requests are refused while small ones are still served. Thread-safe.
+ */
+public final class MemoryBudget {
+  private static final long MAX_SMALL_REQUEST_BYTES = 64 << 10;
+  private static final long MAX_MEDIUM_REQUEST_BYTES = 1 << 20;
+
+  private final long limitBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final LongAdder refusalCount = new LongAdder();
+
+  public MemoryBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Returns the budget of a node whose heap has at most {@code heapBytes}. */
+  public static MemoryBudget createForHeap(long heapBytes) {
+    return new MemoryBudget(heapBytes / 4);
+  }
+
+  /** Returns a budget that refuses nothing. */
+  public static MemoryBudget createUnlimited() {
+    return new MemoryBudget(Long.MAX_VALUE);
+  }
+
+  /** Returns an empty account, which the caller closes when its request has ended. */
+  public MemoryAccount openAccount() {
+    return new MemoryAccount(this);
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  /** Returns the most that one account may hold. */
+  public long getMaxRequestBytes() {
+    return limitBytes / 2;
+  }
+
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  /** Returns the number of reservations that have failed. */
+  public long getRefusalCount() {
+    return refusalCount.sum();
+  }
+
+  /** Returns whether a request of {@link #getMaxRequestBytes} would be refused now. */
+  public boolean isContended() {
+    return getUsedBytes() + getMaxRequestBytes() > getFillLimitBytes(Long.MAX_VALUE);
+  }
+
+  /** Takes {@code byteCount} for a request that then holds {@code requestBytes}, or throws. */
+  void acquire(long byteCount, long requestBytes) {
+    if (requestBytes > getMaxRequestBytes()) {
+      refusalCount.increment();
+      throw ErrorType.TOO_LARGE.createException(
+          "the request needs at least %d bytes of memory, and the limit for one request is %d"
+              + " bytes; send or ask for fewer documents, clauses or buckets",
+          requestBytes, getMaxRequestBytes());
+    }
+    long fillLimitBytes = getFillLimitBytes(requestBytes);
+    long previousBytes;
+    do {
+      previousBytes = usedBytes.get();
+      if (previousBytes + byteCount > fillLimitBytes) {
+        refusalCount.increment();
+        throw ErrorType.BUSY.createException(
+            "the requests in flight on the node have reached their memory limit of %d bytes;"
+                + " retry later",
+            fillLimitBytes);
+      }
+    } while (!usedBytes.compareAndSet(previousBytes, previousBytes + byteCount));
+  }
+
+  /** Adds {@code byteCount}, which may be negative, whatever the limit. */
+  void addUsedBytes(long byteCount) {
+    usedBytes.addAndGet(byteCount);
+  }
+
+  private long getFillLimitBytes(long requestBytes) {
+    if (requestBytes <= MAX_SMALL_REQUEST_BYTES) {
+      return limitBytes;
+    }
+    return limitBytes / 8 * (requestBytes <= MAX_MEDIUM_REQUEST_BYTES ? 7 : 6);
+  }
+}

@@ -1,0 +1,108 @@
+package com.kavra.search.scheduler;
+
+import com.kavra.search.model.KavraException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread of a {@link WorkerPool}. If one of its steps overruns, the {@link OverrunMonitor}
+ * <em>detaches</em> it: a new thread takes over the worker, and this one finishes the step at a low
+ * priority and exits.
+ */
+final class WorkerThread extends Thread {
+  private static final long DETACHED = -2;
+
+  private final KernelPriority priority;
+  private final Consumer<WorkerThread> body;
+
+  /** Odd during a step, even between steps, or {@link #DETACHED}. */
+  private final AtomicLong stepNumber = new AtomicLong();
+
+  private volatile int kernelThreadId;
+  private volatile Runnable pacer = () -> {};
+  private volatile @Nullable KavraException evictionError;
+
+  /** Confined to this thread. */
+  private @Nullable SearchTask runningTask;
+
+  WorkerThread(String name, KernelPriority priority, Consumer<WorkerThread> body) {
+    super(name);
+    this.priority = priority;
+    this.body = body;
+    setDaemon(true);
+  }
+
+  @Override
+  public void run() {
+    priority.applyToCurrentThread();
+    kernelThreadId = KernelPriority.getCurrentThreadId();
+    body.accept(this);
+  }
+
+  /** Returns the number of the step that starts. */
+  long beginStep() {
+    return stepNumber.incrementAndGet();
+  }
+
+  /** Returns false if the thread was detached during the step with {@code number}. */
+  boolean endStep(long number) {
+    return stepNumber.compareAndSet(number, number + 1);
+  }
+
+  /** Returns a number that is odd during a step, and grows with each. */
+  long getStepNumber() {
+    return stepNumber.get();
+  }
+
+  /** Detaches the thread unless the step with {@code number} has ended. */
+  boolean tryDetach(long number, Runnable newPacer) {
+    if (!stepNumber.compareAndSet(number, DETACHED)) {
+      return false;
+    }
+    pacer = newPacer;
+    if (priority.compareTo(KernelPriority.LOW) < 0) {
+      KernelPriority.LOW.applyToThread(kernelThreadId);
+    }
+    return true;
+  }
+
+  boolean isDetached() {
+    return stepNumber.getOpaque() == DETACHED;
+  }
+
+  /** Makes the next {@link CurrentTask#pollPreemption} of this detached thread throw. */
+  void evictTask(KavraException error) {
+    evictionError = error;
+  }
+
+  boolean isEvicted() {
+    return evictionError != null;
+  }
+
+  void yieldToScheduler() {
+    if (runningTask == null) {
+      return;
+    }
+    KavraException error = evictionError;
+    if (error != null) {
+      throw error;
+    }
+    if (runningTask.isCancelled()) {
+      throw new CancellationException("the search was cancelled");
+    }
+    pacer.run();
+  }
+
+  @Nullable SearchTask getRunningTask() {
+    return runningTask;
+  }
+
+  /** Makes {@code task} the {@link CurrentTask} of the calling thread, if that is a worker. */
+  static void setRunningTask(@Nullable SearchTask task) {
+    if (Thread.currentThread() instanceof WorkerThread thread) {
+      thread.runningTask = task;
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package com.kavra.search.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OverrunMonitorTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @ParameterizedTest
+  @CsvSource({"LOW_PRIORITY_POOL,SIMPLE", "LOW_PRIORITY_POOL,EXPENSIVE", "COOPERATIVE,EXPENSIVE"})
+  void stepThatNeverReturnsLosesItsWorkerAndCanBeCancelled(
+      ExpensiveWorkMode mode, SearchClass searchClass) {
+    try (CoreScheduler scheduler = CoreScheduler.start(new SchedulerConfig(1, mode))) {
+      FakeTask endless = createEndlessStep();
+      scheduler.submit(endless, searchClass, 0);
+      FakeTask next = FakeTask.createInstant();
+      scheduler.submit(next, searchClass, 0);
+
+      assertThat(next.outcome).succeedsWithin(TIMEOUT);
+      assertThat(endless.outcome).isNotDone();
+      endless.cancelled = true;
+      await().atMost(TIMEOUT).until(endless.outcome::isCancelled);
+    }
+  }
+
+  @Test
+  void evictsTheOldestOfTooManyOverrunningTasks() {
+    try (CoreScheduler scheduler =
+        CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {
+      List<FakeTask> tasks =
+          Stream.generate(OverrunMonitorTest::createEndlessStep)
+              .limit(OverrunMonitor.MAX_DETACHED_TASK_COUNT + 1)
+              .toList();
+      tasks.forEach(task -> scheduler.submit(task, SearchClass.SIMPLE, 0));
+
+      await().atMost(TIMEOUT).until(tasks.getFirst().outcome::isDone);
+      assertThat(KavraException.from(tasks.getFirst().outcome.exceptionNow()).getType())
+          .isEqualTo(ErrorType.BUSY);
+      assertThat(tasks.get(1).outcome).isNotDone();
+      tasks.forEach(task -> task.cancelled = true);
+    }
+  }
+
+  private static FakeTask createEndlessStep() {
+    return new FakeTask(
+        _ -> {
+          while (true) {
+            CurrentTask.pollPreemption();
+          }
+        });
+  }
+}
