@@ -31,7 +31,7 @@ public final class ListingGenerator {
   private static final int WRONG_CATEGORY_PERCENT = 10;
 
   /** With the words that repeat by chance, 4% of title postings have a frequency above 1. */
-  private static final double REPEATED_WORD_PROBABILITY = 0.042;
+  private static final double REPEATED_WORD_PROBABILITY = 0.051;
 
   private static final Zipf GENERAL_TERMS = new Zipf(Vocabulary.SIZE, 5);
   private static final Zipf TOPIC_TERMS = new Zipf(5_000, 2);
