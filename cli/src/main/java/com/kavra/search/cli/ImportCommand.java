@@ -7,6 +7,7 @@ import com.kavra.search.cli.importer.ImportOptions;
 import com.kavra.search.cli.importer.Importer;
 import java.io.Console;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,11 +25,13 @@ import me.tongfei.progressbar.ProgressBarStyle;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 
 /** {@code kavra import}. */
 @Command(name = "import", description = "Imports JSON, JSON Lines or CSV files, gzipped or zipped.")
@@ -57,6 +60,24 @@ final class ImportCommand implements Callable<Integer> {
       description = "For files without a byte order mark. Default: UTF-8.")
   private Charset encoding = StandardCharsets.UTF_8;
 
+  @Option(
+      names = "--delimiter",
+      converter = DelimiterConverter.class,
+      description = "One character, or tab. Default: by extension and CSV header.")
+  private @Nullable Character delimiter;
+
+  @Option(
+      names = "--quotes",
+      negatable = true,
+      description = "Whether double quotes enclose CSV cells.")
+  private @Nullable Boolean hasQuoting;
+
+  @Option(
+      names = "--header-line",
+      paramLabel = "N",
+      description = "The CSV header's line. Default: the first with two values.")
+  private @Nullable Integer headerLine;
+
   @Option(names = "--decimal-separator", description = "point or comma. Default: by CSV column.")
   private @Nullable DecimalSeparator decimalSeparator;
 
@@ -72,7 +93,8 @@ final class ImportCommand implements Callable<Integer> {
       }
       totalBytes += Files.size(file);
     }
-    var options = new ImportOptions(index, idField, format, encoding, decimalSeparator);
+    var csv = new ImportOptions.Csv(delimiter, hasQuoting, headerLine, decimalSeparator);
+    var options = new ImportOptions(index, idField, format, encoding, csv);
     var importer = new Importer(connection.createClient(), options, this::printNote);
     try (ProgressBar progressBar = createProgressBar(totalBytes)) {
       for (Path file : files) {
@@ -84,13 +106,35 @@ final class ImportCommand implements Callable<Integer> {
       }
       progressBar.stepTo(totalBytes);
     } finally {
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "Stored %d rows in %s, rejected %d%n",
-              importer.getStoredCount(), index, importer.getRejectedCount());
+      printSummary(importer);
     }
     return importer.getRejectedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private void printSummary(Importer importer) {
+    PrintWriter output = spec.commandLine().getOut();
+    output.printf(
+        "Stored %d rows in %s, rejected %d%n",
+        importer.getStoredCount(), index, importer.getRejectedCount());
+    if (importer.getReplacedCount() > 0) {
+      output.printf(
+          "%d of the stored rows replaced a document with the same id%n",
+          importer.getReplacedCount());
+    }
+  }
+
+  static final class DelimiterConverter implements ITypeConverter<Character> {
+    @Override
+    public Character convert(String text) {
+      if (text.equals("tab") || text.equals("\\t")) {
+        return '\t';
+      }
+      if (text.length() != 1 || "\"\r\n".contains(text)) {
+        throw new TypeConversionException(
+            "expected tab or one character other than a double quote, got '%s'".formatted(text));
+      }
+      return text.charAt(0);
+    }
   }
 
   private void printNote(String note) {

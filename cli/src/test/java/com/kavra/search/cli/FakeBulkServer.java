@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Serves {@code _mapping} and {@code _bulk} for the index "listings", with scripted failures. */
 final class FakeBulkServer implements AutoCloseable {
   private final HttpServer server;
+  private final List<String> mappingUpdates = new CopyOnWriteArrayList<>();
   private final Map<String, String> documents = new HashMap<>();
   private final Queue<Integer> requestStatuses = new ArrayDeque<>();
   private final Map<String, Queue<Integer>> itemStatuses = new HashMap<>();
@@ -42,7 +44,16 @@ final class FakeBulkServer implements AutoCloseable {
   void setMapping(String mapping) {
     server.createContext(
         "/listings/_mapping",
-        exchange -> respond(exchange, 200, "{\"listings\":{\"mappings\":" + mapping + "}}"));
+        exchange -> {
+          if (exchange.getRequestMethod().equals("PUT")) {
+            mappingUpdates.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          }
+          respond(exchange, 200, "{\"listings\":{\"mappings\":" + mapping + "}}");
+        });
+  }
+
+  List<String> getMappingUpdates() {
+    return List.copyOf(mappingUpdates);
   }
 
   synchronized void queueRequestStatuses(Integer... statuses) {
@@ -72,12 +83,12 @@ final class FakeBulkServer implements AutoCloseable {
     ObjectNode response = Json.MAPPER.createObjectNode();
     ArrayNode items = response.putArray("items");
     for (int i = 0; i < lines.size(); i += 2) {
-      String id = Json.MAPPER.readTree(lines.get(i)).at("/index/_id").asString();
+      String id = Json.MAPPER.readTree(lines.get(i)).at("/index/_id").asString(lines.get(i + 1));
       int status =
           Objects.requireNonNullElse(itemStatuses.getOrDefault(id, new ArrayDeque<>()).poll(), 201);
       ObjectNode item = items.addObject().putObject("index").put("status", status);
       if (status == 201) {
-        documents.put(id, lines.get(i + 1));
+        item.put("status", documents.put(id, lines.get(i + 1)) == null ? 201 : 200);
       } else {
         item.putObject("error").put("reason", "status " + status);
       }

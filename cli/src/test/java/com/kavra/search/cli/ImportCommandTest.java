@@ -102,11 +102,96 @@ final class ImportCommandTest {
   }
 
   @Test
-  void namesTotalsAndNumbersThatStayText() throws IOException {
-    assertThat(runImport(writeFile("sheet.csv", "id,price,stock\n1,$5.00,2\nTotal,5,2\n"))).isOne();
+  void namesFootnotesAndNumbersThatStayText() throws IOException {
+    assertThat(runImport(writeFile("sheet.csv", "id,price,stock\n1,$5.00,2\nSource: ERP\n")))
+        .isOne();
     assertThat(server.getDocuments()).containsOnlyKeys("1");
     assertThat(messages.toString())
-        .contains("line 2: [$5.00] in column [price]", "line 3: [Total, 5, 2]");
+        .contains("line 2: [$5.00] in column [price]", "line 3: [Source: ERP] has no delimiter");
+  }
+
+  static Stream<Arguments> listOrdinaryCells() {
+    return Stream.of(
+        Arguments.of("a.csv", "id,v\n1,red|wool|winter|sale|new\n", "\"red|wool|winter|sale|new\""),
+        Arguments.of("a.csv", "id,v\n1,a;b;c;d;e\n", "\"a;b;c;d;e\""),
+        Arguments.of("a.tsv", "id\tv\n1\t\"Luna\" desk lamp\n", "\"\\\"Luna\\\" desk lamp\""),
+        Arguments.of(
+            "a.tsv", "id\tv\n1\t\"\"\"Luna\"\" desk lamp\"\n", "\"\\\"Luna\\\" desk lamp\""),
+        Arguments.of("a.csv", "id,v\n1,12E3\n", "\"12E3\""),
+        Arguments.of("a.csv", "id,v\n1,+4930123456\n", "\"+4930123456\""),
+        Arguments.of("a.csv", "id,v\n1,1.5E-03\n", "0.0015"),
+        Arguments.of("a.csv", "id,v\n1,.5\n", "0.5"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOrdinaryCells")
+  void readsACellAsItWasWritten(String fileName, String content, String expected)
+      throws IOException {
+    assertThat(runImport(writeFile(fileName, content))).isZero();
+    assertThat(server.getDocuments())
+        .isEqualTo(Map.of("1", "{\"id\":\"1\",\"v\":" + expected + "}"));
+  }
+
+  @Test
+  void storesRowsThatResembleFooters() throws IOException {
+    assertThat(runImport(writeFile("a.csv", "id,title,price\n1,,\nTotal,engine oil,30\n")))
+        .isZero();
+    assertThat(server.getDocuments()).containsOnlyKeys("1", "Total");
+  }
+
+  static Stream<Arguments> listAmbiguousFiles() {
+    return Stream.of(
+        Arguments.of(
+            "a.tsv",
+            "n\tv\n1\t\"Luna lamp\n2\tDesk\n3\t27\"\n",
+            "--no-quotes",
+            "{\"n\":2,\"v\":\"Desk\"}"),
+        Arguments.of("a.tsv", "n\tv\n1\t\"a\tb\"\n", "--quotes", "{\"n\":1,\"v\":\"a\\tb\"}"),
+        Arguments.of(
+            "a.csv",
+            "n,sizes\n1,\"38,40\"\n",
+            "--decimal-separator=point",
+            "{\"n\":1,\"sizes\":\"38,40\"}"),
+        Arguments.of("a.csv", "n;weight, kg\n1;2\n", "--delimiter=;", "{\"n\":1,\"weight, kg\":2}"),
+        Arguments.of("a.csv", "tags\nred|wool\n", "--header-line=1", "{\"tags\":\"red|wool\"}"),
+        Arguments.of(
+            "a.csv",
+            "Exported,Monday\nn,v,w\n1,a,b\n",
+            "--header-line=2",
+            "{\"n\":1,\"v\":\"a\",\"w\":\"b\"}"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAmbiguousFiles")
+  void stopsAtAnAmbiguityUntilAnOptionResolvesIt(
+      String fileName, String content, String option, String expected) throws IOException {
+    String file = writeFile(fileName, content).toString();
+
+    assertThat(runCommand(List.of(file))).isOne();
+    assertThat(messages.toString()).contains(option.replaceFirst("=.*", ""));
+    assertThat(server.getDocuments()).isEmpty();
+
+    assertThat(runCommand(List.of(file, option))).isZero();
+    assertThat(server.getDocuments()).containsValue(expected);
+  }
+
+  @Test
+  void mapsAFieldAsTextIfOnlySomeValuesAreDates() throws IOException {
+    server.setMapping("{}");
+    Path csv = writeFile("a.csv", "id,note,day\n1,2026-01-05,2026-01-05\n2,call back,2026-01-06\n");
+    Path json = writeFile("a.jsonl", "{\"id\":3,\"a\":{\"b\":[\"2026-01-05\",\"soon\"]}}");
+
+    assertThat(runImport(csv, json.toString())).isZero();
+    assertThat(server.getMappingUpdates())
+        .satisfiesExactly(
+            update -> assertThat(update).contains("\"note\":{\"type\":\"text\""),
+            update -> assertThat(update).contains("\"a.b\":{\"type\":\"text\""));
+  }
+
+  @Test
+  void countsRowsThatReplaceADocument() throws IOException {
+    assertThat(runImport(writeFile("a.csv", "id,size\n1,S\n1,M\n1,L\n2,S\n"))).isZero();
+    assertThat(messages.toString()).contains("Stored 4 rows", "2 of the stored rows replaced");
   }
 
   @Test
@@ -193,9 +278,15 @@ final class ImportCommandTest {
   }
 
   private int runImport(Path file, String... extraArguments) {
-    List<String> arguments = new ArrayList<>(List.of("import", "--url", server.getUrl()));
-    arguments.addAll(List.of("--index", "listings", "--id-field", "id", file.toString()));
-    arguments.addAll(List.of(extraArguments));
+    return runCommand(
+        Stream.concat(Stream.of("--id-field", "id", file.toString()), Stream.of(extraArguments))
+            .toList());
+  }
+
+  private int runCommand(List<String> extraArguments) {
+    List<String> arguments =
+        new ArrayList<>(List.of("import", "--url", server.getUrl(), "--index", "listings"));
+    arguments.addAll(extraArguments);
     return KavraCommand.createCommandLine()
         .setOut(new PrintWriter(messages))
         .setErr(new PrintWriter(messages))

@@ -5,6 +5,7 @@ import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
 import com.kavra.search.model.codec.Json;
+import java.net.HttpURLConnection;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -14,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -36,17 +36,16 @@ final class BulkSender {
   private final RestClient client;
   private final String path;
   private final RowSink sink;
-  private final LongAdder storedCount;
+
   private final List<Item> batch = new ArrayList<>();
   private final Set<String> batchIds = new HashSet<>();
   private int batchBytes;
   private CompletableFuture<Void> requestInFlight = CompletableFuture.completedFuture(null);
 
-  BulkSender(RestClient client, String index, RowSink sink, LongAdder storedCount) {
+  BulkSender(RestClient client, String index, RowSink sink) {
     this.client = client;
     this.path = "/" + RestClient.escapePathSegment(index) + "/_bulk";
     this.sink = sink;
-    this.storedCount = storedCount;
   }
 
   /** Adds a row to the next request, and blocks if that is full while another is in flight. */
@@ -111,7 +110,7 @@ final class BulkSender {
     for (int i = 0; i < items.size(); i++) {
       JsonNode result = results.required(i).required("index");
       if (!result.has("error")) {
-        storedCount.increment();
+        sink.countStoredRow(result.path("status").asInt() == HttpURLConnection.HTTP_OK);
       } else if (RestResponse.isRetryable(result.path("status").asInt())) {
         retries.add(items.get(i));
       } else {

@@ -41,6 +41,7 @@ final class CsvColumn {
   private long numberLikeCount;
   private @Nullable String firstText;
   private @Nullable String firstAmbiguity;
+  private @Nullable String firstDecimalComma;
 
   CsvColumn(String name, Declaration declaration, @Nullable DecimalSeparator separator) {
     this.name = name;
@@ -76,14 +77,26 @@ final class CsvColumn {
       return;
     }
     numberLikeCount++;
-    possibleSeparators.retainAll(readings.keySet());
+    if (possibleSeparators.retainAll(readings.keySet())
+        && readings.containsKey(DecimalSeparator.COMMA)) {
+      firstDecimalComma = describeCell(cell, inputName, lineNumber);
+    }
     if (firstAmbiguity == null && Set.copyOf(readings.values()).size() > 1) {
       firstAmbiguity = describeCell(cell, inputName, lineNumber);
     }
   }
 
   /** Throws if the numbers have two readings. Tells the user if apparent numbers become text. */
-  void checkType(RowSink sink) {
+  void checkType(CsvDialect dialect, RowSink sink) {
+    // Programs that write decimal commas separate cells with semicolons.
+    if (declaration == Declaration.NONE
+        && isNumeric()
+        && firstDecimalComma != null
+        && dialect.delimiter() != ';') {
+      throw new CommandException(
+          firstDecimalComma
+              + " is a number or a list; pass --decimal-separator comma for a number, or point for text");
+    }
     if (isNumeric() && possibleSeparators.size() > 1 && firstAmbiguity != null) {
       throw new CommandException(
           firstAmbiguity + " has two readings; pass --decimal-separator point or comma");

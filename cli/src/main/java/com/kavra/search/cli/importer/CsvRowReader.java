@@ -2,35 +2,34 @@ package com.kavra.search.cli.importer;
 
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvColumn.Declaration;
-import com.kavra.search.cli.importer.CsvTable.Line;
+import com.kavra.search.cli.importer.CsvDialect.Line;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.regex.Pattern;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads a CSV input twice: to find the type of each column, then to convert the rows. */
 final class CsvRowReader {
-  private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?totals?:?");
 
   private final CsvTable table;
   private final String inputName;
   private final IndexMapping mapping;
   private final RowSink sink;
   private final List<CsvColumn> columns = new ArrayList<>();
+  private final StringFields stringFields = new StringFields();
 
   CsvRowReader(Input input, ImportOptions options, IndexMapping mapping, RowSink sink)
       throws IOException {
-    this.table = CsvTable.locate(input);
+    this.table = new CsvTableLocator(input, options).locateTable();
     this.inputName = input.name();
     this.mapping = mapping;
     this.sink = sink;
     List<String> names = table.header().cells();
     if (options.idField() != null && !names.contains(options.idField())) {
       throw new CommandException(
-          "%s: --id-field [%s] is not one of the columns %s"
+          "%s: --id-field [%s] is not one of the columns %s; if that is not the header, pass --header-line"
               .formatted(getLocation(table.header()), options.idField(), names));
     }
     for (String name : names) {
@@ -40,7 +39,7 @@ final class CsvRowReader {
       }
       Declaration declaration =
           name.equals(options.idField()) ? Declaration.STRING : findDeclaration(mapping, name);
-      columns.add(new CsvColumn(name, declaration, options.decimalSeparator()));
+      columns.add(new CsvColumn(name, declaration, options.csv().decimalSeparator()));
     }
   }
 
@@ -50,28 +49,33 @@ final class CsvRowReader {
     }
     table.forEachLine(_ -> {}, this::observeLine);
     for (CsvColumn column : columns) {
-      column.checkType(sink);
+      column.checkType(table.dialect(), sink);
       if (column.hasFractions()) {
         mapping.checkAcceptsFractions(inputName, column.getName(), sink);
       }
     }
+    stringFields.mapMixedFields(mapping, inputName, sink);
     table.forEachLine(progress, this::convertLine);
   }
 
   private void observeLine(Line line) {
-    if (isFooter(line)) {
+    if (lacksDelimiter(line)) {
       return;
     }
     for (int i = 0; i < Math.min(columns.size(), line.cells().size()); i++) {
       if (!line.cells().get(i).isEmpty()) {
         columns.get(i).observeCell(line.cells().get(i), inputName, line.number());
+        stringFields.observeString(columns.get(i).getName(), line.cells().get(i));
       }
     }
   }
 
   private void convertLine(Line line) {
-    if (isFooter(line)) {
-      sink.rejectRow(getLocation(line), line.cells() + " looks like a total or a footnote");
+    if (lacksDelimiter(line)) {
+      sink.rejectRow(
+          getLocation(line),
+          "%s has no delimiter, but the header has %d columns"
+              .formatted(line.cells(), columns.size()));
       return;
     }
     ObjectNode document = Json.MAPPER.createObjectNode();
@@ -90,9 +94,8 @@ final class CsvRowReader {
     sink.acceptRow(new Row(inputName, line.number(), document));
   }
 
-  private boolean isFooter(Line line) {
-    return (line.cells().size() == 1 && columns.size() > 2)
-        || TOTAL_LABEL.matcher(line.cells().getFirst()).matches();
+  private boolean lacksDelimiter(Line line) {
+    return !line.hasDelimiter() && columns.size() > 1;
   }
 
   private String getLocation(Line line) {

@@ -20,11 +20,13 @@ public enum DecimalSeparator {
     this.symbol = symbol;
     String groupSeparators = otherSymbol + NEUTRAL_GROUP_SEPARATORS;
     this.groupSeparator = CharMatcher.anyOf(groupSeparators);
-    // A leading zero marks a code, such as a barcode or postcode, rather than a number.
+    // Codes are not numbers: a barcode has a leading zero, a telephone number a leading plus sign,
+    // and a SKU such as 12E3 lacks the sign that programs write in an exponent.
+    String integer = "(0|[1-9]\\d{0,17}|[1-9]\\d{0,2}([%s]\\d{3}){1,5})".formatted(groupSeparators);
+    String fraction = "([%s]\\d{1,30})".formatted(symbol);
     this.syntax =
         Pattern.compile(
-            "[-+]?(0|[1-9]\\d{0,17}|[1-9]\\d{0,2}([%s]\\d{3}){1,5})([%s]\\d{1,30})?([eE][-+]?\\d{1,2})?"
-                .formatted(groupSeparators, symbol));
+            "(?!\\+\\d+$)[-+]?(%1$s%2$s?|%2$s)([eE][-+]\\d{1,2})?".formatted(integer, fraction));
   }
 
   /** Returns the number that {@code text} is under this convention, or null. */

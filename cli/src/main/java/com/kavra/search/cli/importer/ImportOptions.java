@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param idField the field that holds each row's id, or null for generated ids
  * @param format the format of every input, or null to go by each one's extension
  * @param encoding the encoding of inputs that have no byte order mark
- * @param decimalSeparator the separator in CSV numbers, or null to infer it from each column
  */
 public record ImportOptions(
-    String index,
-    @Nullable String idField,
-    @Nullable Format format,
-    Charset encoding,
-    @Nullable DecimalSeparator decimalSeparator) {
+    String index, @Nullable String idField, @Nullable Format format, Charset encoding, Csv csv) {
+  /** What the user said about CSV inputs. Each component that is null comes from the input. */
+  public record Csv(
+      @Nullable Character delimiter,
+      @Nullable Boolean hasQuoting,
+      @Nullable Integer headerLine,
+      @Nullable DecimalSeparator decimalSeparator) {}
 
   /** An input format. JSON covers an array of objects and JSON Lines. */
   public enum Format {

@@ -28,6 +28,7 @@ public final class Importer {
   private final Consumer<String> messages;
   private final RowSink sink = new RoutingSink();
   private final LongAdder storedCount = new LongAdder();
+  private final LongAdder replacedCount = new LongAdder();
   private final AtomicLong rejectedCount = new AtomicLong();
   private final List<BulkSender> senders;
 
@@ -37,7 +38,7 @@ public final class Importer {
     this.options = options;
     this.messages = messages;
     this.senders =
-        Stream.generate(() -> new BulkSender(client, options.index(), sink, storedCount))
+        Stream.generate(() -> new BulkSender(client, options.index(), sink))
             .limit(SENDER_COUNT)
             .toList();
   }
@@ -64,6 +65,10 @@ public final class Importer {
 
   public long getStoredCount() {
     return storedCount.sum();
+  }
+
+  public long getReplacedCount() {
+    return replacedCount.sum();
   }
 
   public long getRejectedCount() {
@@ -114,6 +119,12 @@ public final class Importer {
         return;
       }
       senders.get(Math.floorMod(id.asString().hashCode(), SENDER_COUNT)).addRow(row, id.asString());
+    }
+
+    @Override
+    public void countStoredRow(boolean isReplacement) {
+      storedCount.increment();
+      replacedCount.add(isReplacement ? 1 : 0);
     }
 
     @Override

@@ -51,9 +51,14 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
     }
   }
 
+  /** Returns the name's extension, or the one before {@code .gz}. */
+  String getFormatExtension() {
+    return getExtension(name.replaceFirst("(?i)\\.gz$", ""));
+  }
+
   /** Returns the format that the name's extension stands for. */
   Format inferFormat() {
-    return switch (getExtension(name.replaceFirst("(?i)\\.gz$", ""))) {
+    return switch (getFormatExtension()) {
       case "json", "jsonl", "ndjson" -> Format.JSON;
       case "csv", "tsv" -> Format.CSV;
       default ->

@@ -39,6 +39,7 @@ final class JsonRowReader {
   private final IndexMapping mapping;
   private final RowSink sink;
   private final FractionFields fractionFields = new FractionFields();
+  private final StringFields stringFields = new StringFields();
   private long valueCount;
 
   JsonRowReader(Input input, IndexMapping mapping, RowSink sink) {
@@ -54,14 +55,24 @@ final class JsonRowReader {
       // The second pass stores the rows before this error, and then reports it.
     }
     fractionFields.applyMapping(mapping, input.name(), sink);
+    stringFields.mapMixedFields(mapping, input.name(), sink);
     forEachValue(progress, this::convertValue);
   }
 
   private void observeValue(JsonNode value, long lineNumber) {
     valueCount++;
     if (value instanceof ObjectNode document) {
-      fractionFields.observeDocument(document);
+      ScalarVisitor.visitDocument(document, this::observeScalar);
     }
+  }
+
+  private JsonNode observeScalar(String path, JsonNode scalar) {
+    if (scalar.isString()) {
+      stringFields.observeString(path, scalar.stringValue());
+    } else if (scalar.isFloatingPointNumber()) {
+      fractionFields.observeFraction(path);
+    }
+    return scalar;
   }
 
   private void convertValue(JsonNode value, long lineNumber) {

@@ -4,6 +4,9 @@ package com.kavra.search.cli.importer;
 interface RowSink {
   void acceptRow(Row row);
 
+  /** Reports a row that the cluster stored, in place of a document if {@code isReplacement}. */
+  void countStoredRow(boolean isReplacement);
+
   /** Reports a row that cannot be stored. The import continues, and fails at the end. */
   void rejectRow(String location, String reason);
 

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 import tools.jackson.core.JsonToken;
 
 /** Infers the mapping of an unmapped field from its first value. */
-final class DynamicMapper {
+public final class DynamicMapper {
   /** Excludes strings such as "2026" and "2026-01", which are more often not dates. */
   private static final Pattern DATE_PREFIX = Pattern.compile("\\d{4}[-/]\\d\\d[-/]\\d\\d");
 
@@ -31,7 +31,8 @@ final class DynamicMapper {
     };
   }
 
-  private static List<FieldMapping> inferStringFields(String path, String text) {
+  /** Returns the field for the string {@code text}, followed by its multi-fields. */
+  public static List<FieldMapping> inferStringFields(String path, String text) {
     if (DATE_PREFIX.matcher(text).lookingAt()) {
       if (DateFormat.forPattern(DateFormat.DEFAULT_PATTERN).matches(text)) {
         return List.of(createField(path, FieldType.DATE));

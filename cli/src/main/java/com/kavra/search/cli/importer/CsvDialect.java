@@ -1,0 +1,57 @@
+package com.kavra.search.cli.importer;
+
+import com.google.common.base.CharMatcher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * How a CSV input separates its cells.
+ *
+ * @param hasQuoting false if a double quote is an ordinary character
+ */
+record CsvDialect(char delimiter, boolean hasQuoting) {
+  /**
+   * A record that is not blank, with its cells trimmed and trailing empty cells removed.
+   *
+   * @param hasDelimiter whether the record has two cells or more, empty ones included
+   */
+  record Line(long number, List<String> cells, boolean hasDelimiter) {
+    long countValues() {
+      return cells.stream().filter(cell -> !cell.isEmpty()).count();
+    }
+  }
+
+  /** Reads lines until {@code visitor} returns false. */
+  void readLines(Input input, LongConsumer progress, Predicate<Line> visitor) throws IOException {
+    CSVFormat format =
+        CSVFormat.RFC4180
+            .builder()
+            .setDelimiter(delimiter)
+            .setQuote(hasQuoting ? Character.valueOf('"') : null)
+            .setIgnoreSurroundingSpaces(true)
+            .get();
+    try (CSVParser parser = format.parse(input.openReader(progress))) {
+      long lineNumber = 1;
+      for (CSVRecord csvRecord : parser) {
+        List<String> cells =
+            new ArrayList<>(csvRecord.stream().map(CharMatcher.whitespace()::trimFrom).toList());
+        while (!cells.isEmpty() && cells.getLast().isEmpty()) {
+          cells.removeLast();
+        }
+        if (!cells.isEmpty() && !visitor.test(new Line(lineNumber, cells, csvRecord.size() > 1))) {
+          return;
+        }
+        lineNumber = parser.getCurrentLineNumber() + 1;
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package com.kavra.search.cli.importer;
+
+import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.cli.importer.CsvDialect.Line;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.commons.csv.CSVException;
+
+/** Finds the dialect and the header of a CSV input, and throws where there are two readings. */
+final class CsvTableLocator {
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final int SAMPLE_LINE_COUNT = 50;
+
+  private final Input input;
+  private final ImportOptions options;
+  private final ImportOptions.Csv csv;
+
+  CsvTableLocator(Input input, ImportOptions options) {
+    this.input = input;
+    this.options = options;
+    this.csv = options.csv();
+  }
+
+  CsvTable locateTable() throws IOException {
+    CsvTable table = findHeader();
+    if (csv.headerLine() == null) {
+      checkHeader(table);
+    }
+    if (csv.hasQuoting() == null && table.dialect().delimiter() == '\t' && !isQuoted(table)) {
+      return new CsvTable(input, new CsvDialect('\t', false), table.header());
+    }
+    return table;
+  }
+
+  /** The header is the first line with two values or more, and only its delimiter divides it. */
+  private CsvTable findHeader() throws IOException {
+    List<CsvDialect> dialects = listDialects();
+    List<CsvTable> tables = new ArrayList<>();
+    for (CsvDialect dialect : dialects) {
+      readSample(dialect).stream()
+          .limit(csv.headerLine() == null ? SAMPLE_LINE_COUNT : 1)
+          .filter(line -> line.countValues() > 1)
+          .findFirst()
+          .ifPresent(header -> tables.add(new CsvTable(input, dialect, header)));
+    }
+    if (tables.isEmpty()) {
+      return findSingleColumn(dialects.getFirst());
+    }
+    tables.sort(Comparator.comparingLong(table -> table.header().number()));
+    CsvTable first = tables.getFirst();
+    if (tables.size() > 1 && tables.get(1).header().number() == first.header().number()) {
+      throw new CommandException(
+          "%s: the columns are either %s or %s; pass --delimiter"
+              .formatted(
+                  getLocation(first.header()),
+                  formatCells(first.header()),
+                  formatCells(tables.get(1).header())));
+    }
+    return first;
+  }
+
+  private CsvTable findSingleColumn(CsvDialect dialect) throws IOException {
+    List<Line> sample = readSample(dialect);
+    if (sample.isEmpty()) {
+      throw new CommandException(input.name() + ": found no header row that names the columns");
+    }
+    return new CsvTable(input, dialect, sample.getFirst());
+  }
+
+  private List<CsvDialect> listDialects() {
+    List<Character> byExtension =
+        input.getFormatExtension().equals("tsv") ? List.of('\t') : DELIMITERS;
+    boolean hasQuoting = Objects.requireNonNullElse(csv.hasQuoting(), true);
+    return (csv.delimiter() == null ? byExtension : List.of(csv.delimiter()))
+        .stream().map(delimiter -> new CsvDialect(delimiter, hasQuoting)).toList();
+  }
+
+  /** Throws if the line before or after the header could be the header too. */
+  private void checkHeader(CsvTable table) throws IOException {
+    Line header = table.header();
+    if (options.idField() != null && header.cells().contains(options.idField())) {
+      return;
+    }
+    List<Line> sample = readSample(table.dialect());
+    int index = sample.indexOf(header);
+    // A spreadsheet pads a title to the width of the table, and a report leaves a blank line.
+    if (index > 0
+        && !sample.get(index - 1).hasDelimiter()
+        && sample.get(index - 1).number() + 1 == header.number()) {
+      throw createHeaderException(sample.getFirst(), header);
+    }
+    Line next = sample.get(Math.min(index + 1, sample.size() - 1));
+    if (next.cells().size() > header.cells().size() || !next.hasDelimiter()) {
+      throw createHeaderException(header, next);
+    }
+  }
+
+  /**
+   * Spreadsheets quote tab-separated cells, and most other programs do not. Returns whether the
+   * input is valid with quoting, and throws if it is but quoting would join cells.
+   */
+  private boolean isQuoted(CsvTable table) throws IOException {
+    List<Line> joinedLines = new ArrayList<>();
+    try {
+      table
+          .dialect()
+          .readLines(
+              input,
+              _ -> {},
+              line -> {
+                if (joinedLines.isEmpty()
+                    && line.cells().stream().anyMatch(cell -> cell.contains("\t"))) {
+                  joinedLines.add(line);
+                }
+                return true;
+              });
+    } catch (CSVException _) {
+      return false;
+    }
+    if (!joinedLines.isEmpty()) {
+      throw new CommandException(
+          getLocation(joinedLines.getFirst())
+              + ": a pair of double quotes encloses a tab; pass --quotes if that is one cell, or --no-quotes if they are ordinary characters");
+    }
+    return true;
+  }
+
+  private List<Line> readSample(CsvDialect dialect) throws IOException {
+    long firstNumber = Objects.requireNonNullElse(csv.headerLine(), 1);
+    List<Line> sample = new ArrayList<>();
+    try {
+      dialect.readLines(
+          input,
+          _ -> {},
+          line ->
+              line.number() < firstNumber
+                  || (sample.add(line) && sample.size() < SAMPLE_LINE_COUNT));
+    } catch (CSVException _) {
+      // Quoted cells are malformed under the wrong delimiter. Reading the rows reports a real
+      // error.
+    }
+    return sample;
+  }
+
+  private CommandException createHeaderException(Line first, Line second) {
+    return new CommandException(
+        "%s: the header is either %s or, on line %d, %s; pass --header-line"
+            .formatted(
+                getLocation(first), formatCells(first), second.number(), formatCells(second)));
+  }
+
+  private String getLocation(Line line) {
+    return Row.formatLocation(input.name(), line.number());
+  }
+
+  private static String formatCells(Line line) {
+    return "[" + String.join("] [", line.cells()) + "]";
+  }
+}
