@@ -36,6 +36,11 @@ public interface LeafContent {
    */
   void guessDocuments(long[] idHashes, int[] documents);
 
+  /** Loads the id and partition of a document into the cache. See {@link Prefetch}. */
+  default long touchDocument(int document) {
+    return getPartitionOrdinal(document);
+  }
+
   /** Loads a source record into the cache. See {@link Prefetch}. */
   long touchSourceRecord(int document);
 

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * the fields, then the offset of those.
  */
 public final class SegmentPostings implements Closeable {
+  /** The extensions of the files. */
+  public static final List<String> EXTENSIONS =
+      List.of(SegmentPostings.TERMS_EXTENSION, SegmentPostings.POSTINGS_EXTENSION);
+
   static final String TERMS_EXTENSION = "terms";
   static final String POSTINGS_EXTENSION = "postings";
   static final FileFormat TERMS_FORMAT = new FileFormat("KavraTerms", 1);

@@ -1,90 +1,97 @@
 package com.kavra.search.engine.segment;
 
 import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import com.kavra.search.engine.source.SourceDecompressor;
 import com.kavra.search.engine.source.SourceDictionary;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 
 /**
- * Reads the id, partition and source record of a segment's documents. Thread-safe.
- *
- * <p>Each document has one row of fixed width at the start of the {@code documents} file:
- *
- * <ol>
- *   <li>a location: the number of a source file (16 bits), an offset in it (38), and the length of
- *       the id (10)
- *   <li>the partition, the length of the source record, and the bytes stored at the location
- *   <li>the id, unless it is longer than {@code idWidth} and precedes the compressed record instead
- * </ol>
+ * Reads the ids and source records of a segment's documents. Each row and each record is copied to
+ * the heap and verified there, so no result comes from damaged bytes. Thread-safe.
  *
  * <p>A segment has several source files because a merge links those of its inputs instead of
  * copying them. See journal/storage-speed.md.
  */
 final class DocumentRows {
-  static final int PARTITION_OFFSET = 8;
-  static final int RECORD_LENGTH_OFFSET = 12;
-  static final int STORED_LENGTH_OFFSET = 16;
-  static final int ID_OFFSET = 20;
-
-  private static final int ID_LENGTH_BITS = 10;
-  private static final int OFFSET_BITS = 38;
-
   private final MappedFile rows;
   private final MappedFile[] sourceFiles;
   private final SourceDictionary dictionary;
-  private final int idWidth;
-  private final long rowWidth;
+  private final RowLayout layout;
+  private final int rowWidth;
+
+  /** The mean length of a stored record, up to the length that is worth prefetching. */
+  private final int prefetchBytes;
 
   DocumentRows(SegmentMetadata metadata, MappedFile rows, List<MappedFile> sourceFiles) {
     this.rows = rows;
     this.sourceFiles = sourceFiles.toArray(MappedFile[]::new);
     this.dictionary = metadata.dictionary();
-    this.idWidth = metadata.idWidth();
-    this.rowWidth = metadata.getRowWidth();
+    this.layout = metadata.rowLayout();
+    this.rowWidth = layout.getRowWidth();
+    long sourceBytes = sourceFiles.stream().mapToLong(MappedFile::getBodyBytes).sum();
+    prefetchBytes =
+        Math.clamp(sourceBytes / Math.max(1, metadata.documentCount()), 0, Prefetch.RECORD_BYTES);
   }
 
-  static long createLocation(int fileNumber, long offset, int idLength) {
-    return ((long) fileNumber << OFFSET_BITS | offset) << ID_LENGTH_BITS | idLength;
+  DocumentRow readRow(int document) {
+    long offset = (long) document * rowWidth;
+    byte[] bytes = new byte[rowWidth];
+    rows.readBytes(offset, bytes, rowWidth);
+    if (!layout.isIntact(bytes, document)) {
+      throw rows.recordDamage(offset);
+    }
+    return layout.decode(bytes);
   }
 
   byte[] getId(int document) {
-    long location = getLocation(document);
-    int idLength = getIdLength(location);
-    return idLength <= idWidth
-        ? rows.readBytes(document * rowWidth + ID_OFFSET, idLength)
-        : getFile(location).readBytes(getOffset(location), idLength);
-  }
-
-  int getPartitionOrdinal(int document) {
-    return rows.readInt(document * rowWidth + PARTITION_OFFSET);
-  }
-
-  int getRecordLength(int document) {
-    return rows.readInt(document * rowWidth + RECORD_LENGTH_OFFSET);
+    DocumentRow row = readRow(document);
+    return row.getStoredIdLength() == 0
+        ? row.inlineId()
+        : Arrays.copyOf(readStoredBytes(row.stored()), row.idLength());
   }
 
   /** Returns the source record, which is valid until the calling thread reads another. */
   BytesRef readRecord(int document) {
-    long location = getLocation(document);
-    int idLength = getIdLength(location);
-    int skippedLength = idLength > idWidth ? idLength : 0;
-    return SourceDecompressor.decompress(
-        dictionary,
-        getFile(location).body(),
-        getOffset(location) + skippedLength,
-        getStoredLength(document) - skippedLength,
-        getRecordLength(document));
+    DocumentRow row = readRow(document);
+    SourceDecompressor decompressor =
+        SourceDecompressor.acquire(Math.max(row.stored().length(), row.recordLength()));
+    readStoredBytes(row.stored(), decompressor.getInput());
+    return decompressor.decompress(dictionary, row.getStoredIdLength(), row.recordLength());
+  }
+
+  /** Returns the compressed record, after the id if that is not in the row. */
+  byte[] readStoredBytes(StoredRecord stored) {
+    byte[] bytes = new byte[stored.length()];
+    readStoredBytes(stored, bytes);
+    return bytes;
+  }
+
+  private void readStoredBytes(StoredRecord stored, byte[] target) {
+    MappedFile file = sourceFiles[stored.fileNumber()];
+    file.readBytes(stored.offset(), target, stored.length());
+    if (RowLayout.computeChecksum(target, 0, stored.length()) != stored.checksum()) {
+      throw file.recordDamage(stored.offset());
+    }
+  }
+
+  /** Loads both ends of a row into the cache. See {@link Prefetch}. */
+  long touchRow(int document) {
+    long offset = (long) document * rowWidth;
+    return (long) rows.readUnsignedByte(offset) + rows.readUnsignedByte(offset + rowWidth - 1);
   }
 
   /** Loads a compressed record into the cache. See {@link Prefetch}. */
   long touchRecord(int document) {
-    long location = getLocation(document);
-    MappedFile file = getFile(location);
-    long start = getOffset(location);
-    long end = start + getStoredLength(document);
+    long location = layout.readUnverifiedLocation(rows, document);
+    MappedFile file =
+        sourceFiles[Math.min(RowLayout.getFileNumber(location), sourceFiles.length - 1)];
+    long start = RowLayout.getOffset(location);
+    long end = file.getBodyBytes();
     long sum = 0;
-    for (int offset = 0; offset < Prefetch.RECORD_BYTES; offset += Prefetch.LINE_BYTES) {
+    for (int offset = 0; offset <= prefetchBytes; offset += Prefetch.LINE_BYTES) {
       sum += file.readUnsignedByte(Math.min(start + offset, end));
     }
     return sum;
@@ -103,43 +110,5 @@ final class DocumentRows {
 
   long getSourceFileBytes(int fileNumber) {
     return sourceFiles[fileNumber].getBodyBytes();
-  }
-
-  int getSourceFileNumber(int document) {
-    return getFileNumber(getLocation(document));
-  }
-
-  long getStoredOffset(int document) {
-    return getOffset(getLocation(document));
-  }
-
-  int getStoredLength(int document) {
-    return rows.readInt(document * rowWidth + STORED_LENGTH_OFFSET);
-  }
-
-  /** Returns the compressed record, after the id if that is not in the row. */
-  byte[] readStoredBytes(int document) {
-    long location = getLocation(document);
-    return getFile(location).readBytes(getOffset(location), getStoredLength(document));
-  }
-
-  private long getLocation(int document) {
-    return rows.readLong(document * rowWidth);
-  }
-
-  private MappedFile getFile(long location) {
-    return sourceFiles[getFileNumber(location)];
-  }
-
-  private static int getFileNumber(long location) {
-    return (int) (location >>> (OFFSET_BITS + ID_LENGTH_BITS));
-  }
-
-  private static long getOffset(long location) {
-    return location >>> ID_LENGTH_BITS & ((1L << OFFSET_BITS) - 1);
-  }
-
-  private static int getIdLength(long location) {
-    return (int) location & ((1 << ID_LENGTH_BITS) - 1);
   }
 }

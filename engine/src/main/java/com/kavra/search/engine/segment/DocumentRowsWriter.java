@@ -3,11 +3,12 @@ package com.kavra.search.engine.segment;
 import static com.kavra.search.engine.segment.LinkedSourceFiles.WRITTEN_FILE_NUMBER;
 
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import com.kavra.search.engine.source.SourceCompressor;
 import java.io.IOException;
-import java.util.Arrays;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** Writes what {@link DocumentRows} reads, one document after another. Not thread-safe. */
 final class DocumentRowsWriter {
@@ -17,7 +18,8 @@ final class DocumentRowsWriter {
   private final IndexOutput source;
   private final long sourceStart;
   private final SourceCompressor compressor;
-  private final byte[] row;
+  private final BytesRefBuilder storedBytes = new BytesRefBuilder();
+  private int rowCount;
 
   DocumentRowsWriter(
       SegmentMetadata metadata,
@@ -30,53 +32,49 @@ final class DocumentRowsWriter {
     this.source = source;
     this.sourceStart = source.getFilePointer();
     this.compressor = metadata.dictionary().createCompressor();
-    this.row = new byte[metadata.getRowWidth()];
   }
 
   void addDocument(LeafContent content, int document) throws IOException {
+    DocumentRow row =
+        content instanceof Segment segment && segment.getDictionary() == metadata.dictionary()
+            ? linkOrCopyRecord(segment, document)
+            : compressRecord(content, document);
+    byte[] bytes = metadata.rowLayout().encode(row, rowCount++);
+    rows.writeBytes(bytes, bytes.length);
+  }
+
+  private DocumentRow linkOrCopyRecord(Segment segment, int document) throws IOException {
+    DocumentRow row = segment.getRows().readRow(document);
+    int fileNumber = linkedFiles.getNewFileNumber(segment, row.stored().fileNumber());
+    if (fileNumber != WRITTEN_FILE_NUMBER) {
+      return row.withLocation(fileNumber, row.stored().offset());
+    }
+    byte[] bytes = segment.getRows().readStoredBytes(row.stored());
+    return row.withLocation(WRITTEN_FILE_NUMBER, appendRecord(bytes, bytes.length));
+  }
+
+  private DocumentRow compressRecord(LeafContent content, int document) throws IOException {
     byte[] id = content.getId(document);
-    if (content instanceof Segment segment) {
-      int fileNumber = linkedFiles.getNewFileNumber(segment, document);
-      if (fileNumber != WRITTEN_FILE_NUMBER) {
-        DocumentRows input = segment.getRows();
-        long location =
-            DocumentRows.createLocation(fileNumber, input.getStoredOffset(document), id.length);
-        writeRow(content, document, id, location, input.getStoredLength(document));
-        return;
-      }
-    }
-    long start = source.getFilePointer();
-    writeRecord(content, document, id);
-    long location =
-        DocumentRows.createLocation(WRITTEN_FILE_NUMBER, start - sourceStart, id.length);
-    writeRow(content, document, id, location, (int) (source.getFilePointer() - start));
+    boolean isInline = id.length <= metadata.rowLayout().idWidth();
+    storedBytes.copyBytes(id, 0, isInline ? 0 : id.length);
+    BytesRef sourceRecord = content.readSourceRecord(document);
+    compressor.compress(sourceRecord, storedBytes);
+    int length = storedBytes.length();
+    return new DocumentRow(
+        isInline ? id : BytesRef.EMPTY_BYTES,
+        id.length,
+        sourceRecord.length,
+        new StoredRecord(
+            WRITTEN_FILE_NUMBER,
+            appendRecord(storedBytes.bytes(), length),
+            length,
+            RowLayout.computeChecksum(storedBytes.bytes(), 0, length)));
   }
 
-  /** Every segment keeps the same ids out of its rows, so stored bytes can be copied whole. */
-  private void writeRecord(LeafContent content, int document, byte[] id) throws IOException {
-    if (content instanceof Segment segment && segment.getDictionary() == metadata.dictionary()) {
-      byte[] stored = segment.getRows().readStoredBytes(document);
-      source.writeBytes(stored, stored.length);
-      return;
-    }
-    if (id.length > metadata.idWidth()) {
-      source.writeBytes(id, id.length);
-    }
-    compressor.compress(content.readSourceRecord(document), source);
-  }
-
-  private void writeRow(
-      LeafContent content, int document, byte[] id, long location, int storedLength)
-      throws IOException {
-    BitUtil.VH_LE_LONG.set(row, 0, location);
-    BitUtil.VH_LE_INT.set(
-        row, DocumentRows.PARTITION_OFFSET, content.getPartitionOrdinal(document));
-    BitUtil.VH_LE_INT.set(
-        row, DocumentRows.RECORD_LENGTH_OFFSET, content.getSourceRecordLength(document));
-    BitUtil.VH_LE_INT.set(row, DocumentRows.STORED_LENGTH_OFFSET, storedLength);
-    int inlineLength = id.length <= metadata.idWidth() ? id.length : 0;
-    System.arraycopy(id, 0, row, DocumentRows.ID_OFFSET, inlineLength);
-    Arrays.fill(row, DocumentRows.ID_OFFSET + inlineLength, row.length, (byte) 0);
-    rows.writeBytes(row, row.length);
+  /** Returns the offset of the record in the source file. */
+  private long appendRecord(byte[] bytes, int length) throws IOException {
+    long offset = source.getFilePointer() - sourceStart;
+    source.writeBytes(bytes, length);
+    return offset;
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /**
  * The source files of a merge's inputs that the new segment takes by hard link. Sources are most of
@@ -36,13 +37,14 @@ final class LinkedSourceFiles {
     }
 
     void addDocument(int document) {
-      int fileNumber = rows.getSourceFileNumber(document);
-      recordCounts[fileNumber]++;
-      recordBytes[fileNumber] += rows.getStoredLength(document);
+      DocumentRow.StoredRecord stored = rows.readRow(document).stored();
+      recordCounts[stored.fileNumber()]++;
+      recordBytes[stored.fileNumber()] += stored.length();
     }
   }
 
   private final List<String> fileNames = new ArrayList<>();
+  private final List<UUID> writerIds = new ArrayList<>();
   private final Map<LeafContent, int[]> newFileNumbersByInput = new HashMap<>();
   private long unreferencedBytes;
 
@@ -69,17 +71,20 @@ final class LinkedSourceFiles {
     return fileNames;
   }
 
+  /** Returns the id of the segment that wrote each file. */
+  List<UUID> getWriterIds() {
+    return writerIds;
+  }
+
   /** Returns the size of the records in the linked files that are not selected. */
   long getUnreferencedBytes() {
     return unreferencedBytes;
   }
 
-  /** Returns the new number of the file that holds the record of a selected document. */
-  int getNewFileNumber(Segment segment, int document) {
+  /** Returns the new number of the file that gets the records of an input's source file. */
+  int getNewFileNumber(Segment segment, int fileNumber) {
     int[] newFileNumbers = newFileNumbersByInput.get(segment);
-    return newFileNumbers == null
-        ? WRITTEN_FILE_NUMBER
-        : newFileNumbers[segment.getRows().getSourceFileNumber(document)];
+    return newFileNumbers == null ? WRITTEN_FILE_NUMBER : newFileNumbers[fileNumber];
   }
 
   private void addFiles(Segment segment, FileUsage usage, int minRecordCount) {
@@ -94,6 +99,7 @@ final class LinkedSourceFiles {
           && unselectedBytes <= fileBytes * MAX_UNREFERENCED_SHARE
           && fileNames.size() < MAX_FILE_COUNT) {
         fileNames.add(segment.getSourceFileName(fileNumber));
+        writerIds.add(segment.getMetadata().sourceWriterIds().get(fileNumber));
         newFileNumbers[fileNumber] = fileNames.size();
         unreferencedBytes += unselectedBytes;
       }

@@ -1,12 +1,14 @@
 package com.kavra.search.engine.segment;
 
+import com.kavra.search.engine.io.DamageRecorder;
+import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.leaf.WorkingDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.lucene.codecs.CodecUtil;
-import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
@@ -16,16 +18,22 @@ import org.apache.lucene.util.IOUtils;
  * Positional reads of a memory-mapped file, with offsets that count from the end of its header.
  * Thread-safe, because a mapped input's positional reads keep no state.
  */
-record MappedFile(IndexInput input, RandomAccessInput body) implements Closeable {
+record MappedFile(
+    String name, IndexInput input, RandomAccessInput body, DamageRecorder damageRecorder)
+    implements Closeable {
   private static final int PAGE_BYTES = 4 << 10;
 
-  static MappedFile open(Directory directory, String fileName, FileFormat format)
+  static MappedFile open(WorkingDirectory directory, String fileName, FileFormat format)
       throws IOException {
-    IndexInput input = directory.openInput(fileName, IOContext.DEFAULT);
+    IndexInput input = directory.getDirectory().openInput(fileName, IOContext.DEFAULT);
     try {
       format.checkHeader(input);
       long start = input.getFilePointer();
-      return new MappedFile(input, input.randomAccessSlice(start, input.length() - start));
+      return new MappedFile(
+          fileName,
+          input,
+          input.randomAccessSlice(start, input.length() - start),
+          directory.getDamageRecorder());
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(input);
       throw e;
@@ -72,14 +80,18 @@ record MappedFile(IndexInput input, RandomAccessInput body) implements Closeable
     }
   }
 
-  byte[] readBytes(long offset, int length) {
-    byte[] bytes = new byte[length];
+  /** Copies {@code length} bytes to the start of {@code target}. */
+  void readBytes(long offset, byte[] target, int length) {
     try {
-      body.readBytes(offset, bytes, 0, length);
+      body.readBytes(offset, target, 0, length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes;
+  }
+
+  /** Records that the data at {@code offset} failed its checksum. The caller throws the result. */
+  DamagedFileException recordDamage(long offset) {
+    return damageRecorder.recordDamage(name, "checksum mismatch at offset " + offset);
   }
 
   @Override

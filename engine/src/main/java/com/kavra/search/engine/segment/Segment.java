@@ -31,13 +31,10 @@ public final class Segment implements LeafContent {
   private final LeafFiles files;
   private final List<Closeable> resources;
   private final SegmentMetadata metadata;
-  private final MappedFile documents;
   private final DocumentRows rows;
+  private final CheckedLongs longs;
   private final IdSlots idSlots;
-
-  private final long hashesOffset;
-  private final long idTableOffset;
-  private final long deletionTimesOffset;
+  private final int documentCount;
   private final Map<Object, Long> fileSizes;
   private final long diskBytes;
   private final SegmentPostings postings;
@@ -53,18 +50,17 @@ public final class Segment implements LeafContent {
             directory,
             files.getFileName(SegmentMetadata.METADATA_EXTENSION),
             SegmentMetadata::readFrom);
-    documents = mapFile(SegmentMetadata.DOCUMENTS_FORMAT, SegmentMetadata.DOCUMENTS_EXTENSION);
+    MappedFile documents =
+        mapFile(SegmentMetadata.DOCUMENTS_FORMAT, SegmentMetadata.DOCUMENTS_EXTENSION);
     List<MappedFile> sourceFiles = new ArrayList<>();
-    for (int fileNumber = 0; fileNumber < metadata.sourceFileCount(); fileNumber++) {
+    for (int fileNumber = 0; fileNumber < metadata.sourceWriterIds().size(); fileNumber++) {
       sourceFiles.add(
           mapFile(SegmentMetadata.SOURCE_FORMAT, SegmentMetadata.getSourceExtension(fileNumber)));
     }
     rows = new DocumentRows(metadata, documents, sourceFiles);
-    idSlots = metadata.getIdSlots();
-
-    hashesOffset = metadata.getHashesOffset();
-    idTableOffset = metadata.getIdTableOffset();
-    deletionTimesOffset = metadata.getDeletionTimesOffset();
+    documentCount = metadata.documentCount();
+    longs = new CheckedLongs(documents, metadata.getCheckedLongsOffset());
+    idSlots = IdSlots.forCapacity(documentCount);
     fileSizes = workingDirectory.readFileSizes(files);
     diskBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
     postings = SegmentPostings.open(workingDirectory.getDirectory(), files.baseName());
@@ -74,6 +70,7 @@ public final class Segment implements LeafContent {
   /** Opens {@code files} in the working directory, which the segment then owns. */
   public static Segment open(WorkingDirectory workingDirectory, LeafFiles files)
       throws IOException {
+    SegmentUpgrader.upgradeFiles(workingDirectory, files);
     List<Closeable> resources = new ArrayList<>();
     try {
       return new Segment(workingDirectory, files, resources);
@@ -81,6 +78,21 @@ public final class Segment implements LeafContent {
       IOUtils.closeWhileHandlingException(resources);
       throw e;
     }
+  }
+
+  /**
+   * Returns an id for each file of a stored segment, by file name. Files with equal ids have equal
+   * bytes. The files of stored format version 1 have none.
+   */
+  public static Map<String, String> readFileIds(Directory directory, LeafFiles files)
+      throws IOException {
+    return SegmentMetadata.METADATA_FORMAT.readVersioned(
+        directory,
+        files.getFileName(SegmentMetadata.METADATA_EXTENSION),
+        (input, version) ->
+            version == SegmentUpgrader.OLD_VERSION
+                ? Map.of()
+                : SegmentMetadata.readFrom(input).getFileIds(files));
   }
 
   public SourceDictionary getDictionary() {
@@ -119,7 +131,7 @@ public final class Segment implements LeafContent {
 
   @Override
   public int getDocumentCount() {
-    return metadata.documentCount();
+    return documentCount;
   }
 
   @Override
@@ -149,6 +161,11 @@ public final class Segment implements LeafContent {
   }
 
   @Override
+  public long touchDocument(int document) {
+    return rows.touchRow(document) + getPartitionOrdinal(document);
+  }
+
+  @Override
   public long touchSourceRecord(int document) {
     return rows.touchRecord(document);
   }
@@ -160,12 +177,12 @@ public final class Segment implements LeafContent {
 
   @Override
   public long getIdHash(int document) {
-    return documents.readLong(hashesOffset + (long) document * Long.BYTES);
+    return longs.get(document);
   }
 
   @Override
   public int getPartitionOrdinal(int document) {
-    return rows.getPartitionOrdinal(document);
+    return metadata.partitions().getOrdinal(document);
   }
 
   @Override
@@ -175,13 +192,13 @@ public final class Segment implements LeafContent {
 
   @Override
   public int getSourceRecordLength(int document) {
-    return rows.getRecordLength(document);
+    return rows.readRow(document).recordLength();
   }
 
   @Override
   public long getDeletedAtMillis(int document) {
     long tombstoneIndex = (long) document - metadata.liveDocumentLimit();
-    return documents.readLong(deletionTimesOffset + tombstoneIndex * Long.BYTES);
+    return longs.get(tombstoneIndex + documentCount + idSlots.slotCount() / 2);
   }
 
   @Override
@@ -212,7 +229,7 @@ public final class Segment implements LeafContent {
 
   @Override
   public long getMemoryBytes() {
-    return 0;
+    return metadata.partitions().getMemoryBytes();
   }
 
   @Override
@@ -226,6 +243,15 @@ public final class Segment implements LeafContent {
     workingDirectory.delete(files);
   }
 
+  /** Verifies the files that hold the inverted index. */
+  void verifyPostings() throws IOException {
+    workingDirectory.verifyChecksums(new LeafFiles(files.baseName(), SegmentPostings.EXTENSIONS));
+  }
+
+  SegmentMetadata getMetadata() {
+    return metadata;
+  }
+
   DocumentRows getRows() {
     return rows;
   }
@@ -235,12 +261,11 @@ public final class Segment implements LeafContent {
   }
 
   private int readIdEntry(int slot) {
-    return documents.readInt(idTableOffset + (long) slot * Integer.BYTES);
+    return (int) (longs.get((long) documentCount + (slot >>> 1)) >>> (slot & 1) * Integer.SIZE);
   }
 
   private MappedFile mapFile(FileFormat format, String extension) throws IOException {
-    MappedFile file =
-        MappedFile.open(workingDirectory.getDirectory(), files.getFileName(extension), format);
+    MappedFile file = MappedFile.open(workingDirectory, files.getFileName(extension), format);
     resources.add(file);
     return file;
   }

@@ -1,80 +1,101 @@
 package com.kavra.search.engine.segment;
 
 import com.kavra.search.engine.io.FileFormat;
-import com.kavra.search.engine.leaf.IdSlots;
+import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 
 /**
- * Describes a segment, and locates the sections of its {@code documents} file, which are, in order:
+ * Describes a segment. Its {@code documents} file has a row for each document ({@link RowLayout}),
+ * then {@link CheckedLongs} that hold, in order:
  *
  * <ol>
- *   <li>the {@link DocumentRows}
  *   <li>the hash of each id
- *   <li>the id table ({@link IdSlots})
+ *   <li>the id table, two slots in a long
  *   <li>the deletion time of each tombstone
  * </ol>
  *
  * @param liveDocumentLimit the number of documents; tombstones are numbered from here
+ * @param sourceWriterIds for each source file, the random id of the segment that wrote it
  * @param unreferencedSourceBytes the size of the records in the source files that no row locates
  */
 record SegmentMetadata(
     int documentCount,
     int liveDocumentLimit,
-    int idWidth,
-    int sourceFileCount,
+    RowLayout rowLayout,
+    List<UUID> sourceWriterIds,
     long unreferencedSourceBytes,
-    SourceDictionary dictionary) {
+    SourceDictionary dictionary,
+    DocumentPartitions partitions) {
   static final String METADATA_EXTENSION = "metadata";
   static final String DOCUMENTS_EXTENSION = "documents";
 
-  static final FileFormat METADATA_FORMAT = new FileFormat("KavraSegment", 3);
-  static final FileFormat DOCUMENTS_FORMAT = new FileFormat("KavraSegmentDocuments", 3);
+  static final FileFormat METADATA_FORMAT =
+      new FileFormat("KavraSegment", SegmentUpgrader.OLD_VERSION, 4);
+  static final FileFormat DOCUMENTS_FORMAT = new FileFormat("KavraSegmentDocuments", 4);
   static final FileFormat SOURCE_FORMAT = new FileFormat("KavraSegmentSource", 1);
 
   static String getSourceExtension(int fileNumber) {
     return "source" + fileNumber;
   }
 
-  int getRowWidth() {
-    return DocumentRows.ID_OFFSET + idWidth;
+  /** Implements {@link Segment#readFileIds}. The first source file has the segment's own id. */
+  Map<String, String> getFileIds(LeafFiles files) {
+    Map<String, String> ids = new HashMap<>();
+    for (String extension : files.extensions()) {
+      ids.put(files.getFileName(extension), sourceWriterIds.getFirst() + "." + extension);
+    }
+    for (int fileNumber = 0; fileNumber < sourceWriterIds.size(); fileNumber++) {
+      ids.put(
+          files.getFileName(getSourceExtension(fileNumber)),
+          sourceWriterIds.get(fileNumber) + ".source");
+    }
+    return ids;
   }
 
-  IdSlots getIdSlots() {
-    return IdSlots.forCapacity(documentCount);
-  }
-
-  long getHashesOffset() {
-    return (long) documentCount * getRowWidth();
-  }
-
-  long getIdTableOffset() {
-    return getHashesOffset() + (long) documentCount * Long.BYTES;
-  }
-
-  long getDeletionTimesOffset() {
-    return getIdTableOffset() + (long) getIdSlots().slotCount() * Integer.BYTES;
+  long getCheckedLongsOffset() {
+    return (long) documentCount * rowLayout.getRowWidth();
   }
 
   void writeTo(DataOutput output) throws IOException {
-
     output.writeVInt(documentCount);
     output.writeVInt(liveDocumentLimit);
-    output.writeVInt(idWidth);
-    output.writeVInt(sourceFileCount);
+    output.writeVInt(rowLayout.idWidth());
+    output.writeVInt(rowLayout.lengthWidth());
+    output.writeVInt(sourceWriterIds.size());
+    for (UUID id : sourceWriterIds) {
+      output.writeLong(id.getMostSignificantBits());
+      output.writeLong(id.getLeastSignificantBits());
+    }
     output.writeVLong(unreferencedSourceBytes);
     dictionary.writeTo(output);
+    partitions.writeTo(output);
   }
 
   static SegmentMetadata readFrom(DataInput input) throws IOException {
+    int documentCount = input.readVInt();
     return new SegmentMetadata(
+        documentCount,
         input.readVInt(),
-        input.readVInt(),
-        input.readVInt(),
-        input.readVInt(),
+        new RowLayout(input.readVInt(), input.readVInt()),
+        readIds(input),
         input.readVLong(),
-        SourceDictionary.readFrom(input));
+        SourceDictionary.readFrom(input),
+        DocumentPartitions.readFrom(input, documentCount));
+  }
+
+  private static List<UUID> readIds(DataInput input) throws IOException {
+    List<UUID> ids = new ArrayList<>();
+    for (int remaining = input.readVInt(); remaining > 0; remaining--) {
+      ids.add(new UUID(input.readLong(), input.readLong()));
+    }
+    return ids;
   }
 }

@@ -13,15 +13,14 @@ import com.kavra.search.engine.postings.PostingsMerger.FieldInput;
 import com.kavra.search.engine.postings.PostingsWriter;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.source.SourceDictionary;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
-import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.TrackingDirectoryWrapper;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * selection. Runs on a background thread, and leaves durability to checkpoints.
  */
 public final class SegmentWriter {
-
-  private static final int MAX_ID_WIDTH = 48;
 
   private final WorkingDirectory workingDirectory;
   private final SelectedSegment selection;
@@ -64,10 +61,7 @@ public final class SegmentWriter {
       int minLinkedRecordCount,
       Runnable cancellationCheck)
       throws IOException {
-    // Otherwise a damaged input would get a valid checksum in the output.
-    for (Input input : selection.getInputs()) {
-      input.content().verifyChecksums();
-    }
+    verifyPostings(selection);
     List<SegmentWriter> writers =
         selection.getSegments().stream()
             .map(selected -> new SegmentWriter(workingDirectory, selected, cancellationCheck))
@@ -78,6 +72,8 @@ public final class SegmentWriter {
         writer.writeDocuments(sharedDictionary, minLinkedRecordCount);
       }
       writePostings(selection, writers, cancellationCheck);
+      // Otherwise damage during the merge would get a valid checksum in the output.
+      verifyPostings(selection);
       for (SegmentWriter writer : writers) {
         segments.add(Segment.open(workingDirectory, writer.listCreatedFiles()));
       }
@@ -93,13 +89,29 @@ public final class SegmentWriter {
     }
   }
 
+  private static void verifyPostings(DocumentSelection selection) throws IOException {
+    for (Input input : selection.getInputs()) {
+      if (input.content() instanceof Segment segment) {
+        segment.verifyPostings();
+      }
+    }
+  }
+
   private void writeDocuments(@Nullable SourceDictionary sharedDictionary, int minLinkedRecordCount)
       throws IOException {
-    SourceDictionary dictionary = chooseDictionary(sharedDictionary);
+    IntSummaryStatistics idLengths = new IntSummaryStatistics();
+    IntSummaryStatistics recordLengths = new IntSummaryStatistics();
+    selection.visitAll(
+        (content, document) -> {
+          idLengths.accept(content.getId(document).length);
+          recordLengths.accept(content.getSourceRecordLength(document));
+        });
+    RowLayout rowLayout = RowLayout.create(Math.max(0, idLengths.getMax()), recordLengths.getMax());
+    SourceDictionary dictionary = chooseDictionary(sharedDictionary, recordLengths.getSum());
     LinkedSourceFiles linkedFiles =
         new LinkedSourceFiles(selection, dictionary, minLinkedRecordCount);
     linkSourceFiles(linkedFiles);
-    writeFiles(createMetadata(dictionary, linkedFiles), linkedFiles);
+    writeFiles(createMetadata(rowLayout, dictionary, linkedFiles), linkedFiles);
   }
 
   private LeafFiles listCreatedFiles() {
@@ -111,28 +123,24 @@ public final class SegmentWriter {
             .toList());
   }
 
-  private SegmentMetadata createMetadata(SourceDictionary dictionary, LinkedSourceFiles linkedFiles)
-      throws IOException {
-    IntSummaryStatistics idLengths = new IntSummaryStatistics();
-    selection.visitAll((content, document) -> idLengths.accept(content.getId(document).length));
+  private SegmentMetadata createMetadata(
+      RowLayout rowLayout, SourceDictionary dictionary, LinkedSourceFiles linkedFiles) {
     return new SegmentMetadata(
         selection.getDocumentCount(),
         selection.getLiveDocumentLimit(),
-        Math.clamp(idLengths.getMax(), 0, MAX_ID_WIDTH),
-        linkedFiles.getFileNames().size() + 1,
+        rowLayout,
+        Stream.concat(Stream.of(UUID.randomUUID()), linkedFiles.getWriterIds().stream()).toList(),
         linkedFiles.getUnreferencedBytes(),
-        dictionary);
+        dictionary,
+        selection.copyPartitions());
   }
 
-  private SourceDictionary chooseDictionary(@Nullable SourceDictionary sharedDictionary)
-      throws IOException {
-    IntSummaryStatistics recordLengths = new IntSummaryStatistics();
-    selection.visitAll(
-        (content, document) -> recordLengths.accept(content.getSourceRecordLength(document)));
-    long sampleBytes = Math.min(recordLengths.getSum(), SourceDictionary.MAX_SAMPLE_BYTES);
+  private SourceDictionary chooseDictionary(
+      @Nullable SourceDictionary sharedDictionary, long totalRecordBytes) throws IOException {
+    long sampleBytes = Math.min(totalRecordBytes, SourceDictionary.MAX_SAMPLE_BYTES);
     return sharedDictionary != null && sharedDictionary.getSampleBytes() * 2L > sampleBytes
         ? sharedDictionary
-        : trainDictionary(recordLengths.getSum());
+        : trainDictionary(totalRecordBytes);
   }
 
   /** Trains on records spread evenly over the selection. */
@@ -171,9 +179,10 @@ public final class SegmentWriter {
                   + SegmentMetadata.getSourceExtension(LinkedSourceFiles.WRITTEN_FILE_NUMBER),
               source ->
                   writeRows(new DocumentRowsWriter(metadata, linkedFiles, documents, source)));
-          writeIdTable(metadata.getIdSlots(), documents);
+          CheckedLongs.Writer longs = new CheckedLongs.Writer(documents);
+          writeHashesAndIdTable(longs);
           selection.visitTombstones(
-              (content, document) -> documents.writeLong(content.getDeletedAtMillis(document)));
+              (content, document) -> longs.add(content.getDeletedAtMillis(document)));
         });
   }
 
@@ -185,21 +194,20 @@ public final class SegmentWriter {
         });
   }
 
-  private void writeIdTable(IdSlots layout, IndexOutput output) throws IOException {
-    LongArrayList hashes = new LongArrayList(selection.getDocumentCount());
-    selection.visitAll((content, document) -> hashes.add(content.getIdHash(document)));
+  private void writeHashesAndIdTable(CheckedLongs.Writer longs) throws IOException {
+    IdSlots layout = IdSlots.forCapacity(selection.getDocumentCount());
     int[] slots = new int[layout.slotCount()];
-    for (int document = 0; document < hashes.size(); document++) {
-      long hash = hashes.getLong(document);
-      output.writeLong(hash);
+    for (int document = 0; document < selection.getDocumentCount(); document++) {
+      long hash = selection.getContent(document).getIdHash(selection.getOldDocument(document));
+      longs.add(hash);
       int slot = layout.getFirstSlot(hash);
       while (slots[slot] != IdSlots.EMPTY) {
         slot = layout.getNextSlot(slot);
       }
       slots[slot] = layout.createEntry(hash, document);
     }
-    for (int entry : slots) {
-      output.writeInt(entry);
+    for (int slot = 0; slot < slots.length; slot += 2) {
+      longs.add((long) slots[slot + 1] << Integer.SIZE | Integer.toUnsignedLong(slots[slot]));
     }
   }
 

@@ -65,11 +65,30 @@ public final class SelectedSegment {
     visitRange(range.liveDocumentLimit(), range.documentCount(), visitor);
   }
 
+  DocumentPartitions copyPartitions() {
+    DocumentPartitions partitions =
+        new DocumentPartitions(
+            partitionOrdinals.intStream().sorted().toArray(), range.documentCount());
+    for (int document = 0; document < range.documentCount(); document++) {
+      partitions.initializeOrdinal(
+          document, getContent(document).getPartitionOrdinal(getOldDocument(document)));
+    }
+    return partitions;
+  }
+
+  /** Returns the input that has the segment's {@code document}. */
+  LeafContent getContent(int document) {
+    return inputs.get(permutation.getInputIndex(range.start() + document)).content();
+  }
+
+  /** Returns the number that the segment's {@code document} has in its input. */
+  int getOldDocument(int document) {
+    return permutation.getOldDocument(range.start() + document);
+  }
+
   private void visitRange(int from, int to, DocumentVisitor visitor) throws IOException {
-    for (int newNumber = range.start() + from; newNumber < range.start() + to; newNumber++) {
-      visitor.visit(
-          inputs.get(permutation.getInputIndex(newNumber)).content(),
-          permutation.getOldDocument(newNumber));
+    for (int document = from; document < to; document++) {
+      visitor.visit(getContent(document), getOldDocument(document));
     }
   }
 }

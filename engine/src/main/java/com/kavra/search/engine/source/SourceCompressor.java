@@ -2,13 +2,13 @@ package com.kavra.search.engine.source;
 
 import static com.kavra.search.engine.source.SourceDictionary.ENTRY_BYTES;
 import static com.kavra.search.engine.source.SourceDictionary.MAX_PIECE_LENGTH;
+import static org.apache.lucene.util.BitUtil.VH_LE_INT;
 import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
 import static org.apache.lucene.util.BitUtil.VH_LE_SHORT;
 
-import java.io.IOException;
-import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * Encodes records with one {@link SourceDictionary}. A piece is looked up in one slot, and whether
@@ -43,16 +43,19 @@ public final class SourceCompressor {
     }
   }
 
-  /** Writes the number of code bytes, the codes, then the literal bytes. */
-  public void compress(BytesRef sourceRecord, DataOutput output) throws IOException {
+  /** Appends the number of code bytes, the codes, then the literal bytes. */
+  public void compress(BytesRef sourceRecord, BytesRefBuilder output) {
     input = ArrayUtil.growNoCopy(input, sourceRecord.length + ENTRY_BYTES);
     codes = ArrayUtil.growNoCopy(codes, sourceRecord.length * Short.BYTES);
     literals = ArrayUtil.growNoCopy(literals, sourceRecord.length + ENTRY_BYTES);
     System.arraycopy(sourceRecord.bytes, sourceRecord.offset, input, 0, sourceRecord.length);
     encodeInput(sourceRecord.length);
-    output.writeInt(codesLength);
-    output.writeBytes(codes, codesLength);
-    output.writeBytes(literals, literalsLength);
+    int start = output.length();
+    output.grow(start + Integer.BYTES);
+    VH_LE_INT.set(output.bytes(), start, codesLength);
+    output.setLength(start + Integer.BYTES);
+    output.append(codes, 0, codesLength);
+    output.append(literals, 0, literalsLength);
   }
 
   /** Returns the slot of the piece whose dictionary entry is the two words. */

@@ -7,9 +7,6 @@ import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
 import static org.apache.lucene.util.BitUtil.VH_LE_SHORT;
 
 import com.kavra.search.engine.io.Prefetch;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -34,43 +31,41 @@ public final class SourceDecompressor {
   }
 
   /**
-   * Returns the record of {@code recordLength} bytes whose compressed form is in a range of {@code
-   * file}. The result is valid until the calling thread's next call.
+   * Returns a decompressor for up to {@code capacity} bytes of input and of output. It and its
+   * result are valid until the calling thread's next call.
    */
-  public static BytesRef decompress(
-      SourceDictionary dictionary,
-      RandomAccessInput file,
-      long offset,
-      int compressedLength,
-      int recordLength) {
-    int capacity = Math.max(compressedLength, recordLength);
-    SourceDecompressor decompressor =
-        capacity <= SHARED_BUFFER_BYTES ? SHARED.get() : new SourceDecompressor(capacity);
-    try {
-      file.readBytes(offset, decompressor.input, 0, compressedLength);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    int codesEnd = Integer.BYTES + (int) VH_LE_INT.get(decompressor.input, 0);
-    decompressor.prefetchEntries(dictionary.getEntries(), codesEnd);
-    decompressor.decodeCodes(dictionary.getEntries(), codesEnd);
-    return new BytesRef(decompressor.output, 0, recordLength);
+  public static SourceDecompressor acquire(int capacity) {
+    return capacity <= SHARED_BUFFER_BYTES ? SHARED.get() : new SourceDecompressor(capacity);
+  }
+
+  /** Returns the buffer to which the caller copies the compressed record. */
+  public byte[] getInput() {
+    return input;
+  }
+
+  /** Returns the record of {@code recordLength} bytes that starts at {@code inputOffset}. */
+  public BytesRef decompress(SourceDictionary dictionary, int inputOffset, int recordLength) {
+    int codesStart = inputOffset + Integer.BYTES;
+    int codesEnd = codesStart + (int) VH_LE_INT.get(input, inputOffset);
+    prefetchEntries(dictionary.getEntries(), codesStart, codesEnd);
+    decodeCodes(dictionary.getEntries(), codesStart, codesEnd);
+    return new BytesRef(output, 0, recordLength);
   }
 
   /** A search evicts the dictionary, and the decoding loop is too long to overlap its misses. */
-  private void prefetchEntries(long[] entries, int codesEnd) {
+  private void prefetchEntries(long[] entries, int codesStart, int codesEnd) {
     long sum = 0;
-    for (int offset = Integer.BYTES; offset < codesEnd; offset += Short.BYTES) {
+    for (int offset = codesStart; offset < codesEnd; offset += Short.BYTES) {
       sum += entries[2 * readCode(offset)];
     }
     Prefetch.consume(sum);
   }
 
   /** Copies 16 bytes for each code, with no branch. The next code overwrites the excess. */
-  private void decodeCodes(long[] entries, int codesEnd) {
+  private void decodeCodes(long[] entries, int codesStart, int codesEnd) {
     int literalOffset = codesEnd;
     int outputOffset = 0;
-    for (int offset = Integer.BYTES; offset < codesEnd; offset += Short.BYTES) {
+    for (int offset = codesStart; offset < codesEnd; offset += Short.BYTES) {
       int code = readCode(offset);
       int literalMask = (code - FIRST_PIECE_CODE) >> (Integer.SIZE - 1);
       long firstWord = entries[2 * code];

@@ -4,12 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,7 +20,7 @@ final class SourceDictionaryTest {
       SourceDictionary.train(List.of(SAMPLE, SAMPLE));
 
   @Test
-  void knownWordsShrink() throws IOException {
+  void knownWordsShrink() {
     byte[] compressed = compress(SAMPLE);
 
     assertThat(compressed.length).isLessThan(SAMPLE.length / 3);
@@ -29,7 +28,7 @@ final class SourceDictionaryTest {
   }
 
   @Test
-  void anyMixOfKnownAndUnknownBytesSurvives() throws IOException {
+  void anyMixOfKnownAndUnknownBytesSurvives() {
     SplittableRandom random = new SplittableRandom(1);
     for (int length = 0; length < 1_200; length++) {
       byte[] original = new byte[length];
@@ -43,7 +42,7 @@ final class SourceDictionaryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {32_767, 32_768, 32_769, 1_000_000})
-  void recordsAroundTheSizeOfTheSharedBuffersSurvive(int length) throws IOException {
+  void recordsAroundTheSizeOfTheSharedBuffersSurvive(int length) {
     byte[] compressible = new byte[length];
     for (int i = 0; i < length; i++) {
       compressible[i] = SAMPLE[i % SAMPLE.length];
@@ -63,16 +62,16 @@ final class SourceDictionaryTest {
     assertThat(SourceDictionary.readFrom(output.toDataInput())).isSameAs(DICTIONARY);
   }
 
-  private static byte[] compress(byte[] original) throws IOException {
-    ByteBuffersDataOutput output = new ByteBuffersDataOutput();
+  private static byte[] compress(byte[] original) {
+    BytesRefBuilder output = new BytesRefBuilder();
     DICTIONARY.createCompressor().compress(new BytesRef(original), output);
-    return output.toArrayCopy();
+    return output.toBytesRef().bytes;
   }
 
   private static byte[] decompress(byte[] compressed, int recordLength) {
-    ByteBuffersDataInput file = new ByteBuffersDataInput(List.of(ByteBuffer.wrap(compressed)));
-    return BytesRef.deepCopyOf(
-            SourceDecompressor.decompress(DICTIONARY, file, 0, compressed.length, recordLength))
-        .bytes;
+    SourceDecompressor decompressor =
+        SourceDecompressor.acquire(Math.max(compressed.length, recordLength));
+    System.arraycopy(compressed, 0, decompressor.getInput(), 0, compressed.length);
+    return BytesRef.deepCopyOf(decompressor.decompress(DICTIONARY, 0, recordLength)).bytes;
   }
 }

@@ -16,7 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.store.Directory;
 
 /** Verifies and loads what {@link CheckpointWriter} wrote, without modifying it. */
@@ -37,6 +39,19 @@ public final class CheckpointReader {
     try (Directory directory = openExisting(path)) {
       return Manifest.read(directory);
     }
+  }
+
+  /** Returns the ids of the segment files by file name. See {@link Segment#readFileIds}. */
+  public static Map<String, String> readFileIds(Path path) throws IOException {
+    Map<String, String> ids = new HashMap<>();
+    try (Directory directory = openExisting(path)) {
+      for (Manifest.LeafEntry entry : Manifest.read(directory).leaves()) {
+        if (!entry.files().extensions().contains(BufferChunk.EXTENSION)) {
+          ids.putAll(Segment.readFileIds(directory, entry.files()));
+        }
+      }
+    }
+    return ids;
   }
 
   /** Links the leaves into the working directory and opens them. */

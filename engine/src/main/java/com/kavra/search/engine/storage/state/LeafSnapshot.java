@@ -90,7 +90,7 @@ public final class LeafSnapshot implements EngineSnapshot {
   public void prefetchSources(List<DocumentAddress> hits) {
     long sum = 0;
     for (DocumentAddress hit : hits) {
-      sum += views.get(hit.leafIndex()).getPartitionOrdinal(hit.document());
+      sum += views.get(hit.leafIndex()).getOpenLeaf().getContent().touchDocument(hit.document());
     }
     for (DocumentAddress hit : hits) {
       OpenLeaf leaf = views.get(hit.leafIndex()).getOpenLeaf();

@@ -80,7 +80,7 @@ public record WritePreparer(
     int liveCount = leaf.getColumns().getLiveDocuments().selectLatest(candidates, liveCandidates);
     long sum = 0;
     for (int i = 0; i < liveCount; i++) {
-      sum += leaf.getContent().getPartitionOrdinal(liveCandidates[i]);
+      sum += leaf.getContent().touchDocument(liveCandidates[i]);
     }
     Prefetch.consume(sum);
   }
