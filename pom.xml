@@ -18,6 +18,7 @@
 
   <!-- A module depends only on modules listed before it. -->
   <modules>
+    <module>testing</module>
     <module>model</module>
     <module>scheduler</module>
     <module>engine</module>
@@ -73,6 +74,12 @@
         <version>6.1.3</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.kavra.search</groupId>
+        <artifactId>kavra-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>com.kavra.search</groupId>

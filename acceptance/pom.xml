@@ -45,5 +45,9 @@
       <version>1.5.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

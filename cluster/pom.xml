@@ -26,5 +26,9 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

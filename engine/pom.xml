@@ -35,6 +35,10 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

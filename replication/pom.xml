@@ -28,6 +28,10 @@
       <artifactId>jimfs</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

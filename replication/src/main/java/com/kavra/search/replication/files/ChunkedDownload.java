@@ -110,8 +110,7 @@ final class ChunkedDownload implements FileDownload {
       return;
     }
     CompletableFuture.completedFuture(range)
-        .thenCompose(this::requestChunk)
-        .thenApplyAsync(chunk -> storeChunk(range, chunk), fileExecutor)
+        .thenCompose(this::copyChunk)
         .whenComplete(
             (pause, cause) -> {
               recordFailure(cause);
@@ -137,28 +136,35 @@ final class ChunkedDownload implements FileDownload {
     return null;
   }
 
-  private CompletableFuture<Chunk> requestChunk(Range range) {
-    Integer localChecksum = directory.computeChecksum(range.fileName, range.offset, range.length);
+  /** Returns how long the worker must pause. */
+  private CompletableFuture<Duration> copyChunk(Range range) {
+    byte[] localContent = directory.readChunk(range.fileName, range.offset, range.length);
+    Integer localChecksum =
+        localContent == null ? null : FileMessages.computeChecksum(localContent);
     return sendWithRetries(
-        FileMessages.READ_CHUNK,
-        new ChunkRequest(source.setName, range.fileName, range.offset, range.length, localChecksum),
-        1);
+            FileMessages.READ_CHUNK,
+            new ChunkRequest(
+                source.setName, range.fileName, range.offset, range.length, localChecksum),
+            1)
+        .thenApplyAsync(chunk -> storeChunk(range, chunk, localContent), fileExecutor);
   }
 
-  /** Returns how long the worker must pause. */
-  private Duration storeChunk(Range range, Chunk chunk) {
-    byte[] content = chunk.content();
-    if (content != null) {
-      if (content.length != range.length
-          || FileMessages.computeChecksum(content) != chunk.checksum()) {
-        throw new IllegalStateException("checksum mismatch in " + range + " of " + source);
-      }
-      directory.writeChunk(range.fileName, range.offset, content);
+  /**
+   * Writes a chunk even if the file already holds it. After a failed fsync of an earlier attempt,
+   * the kernel keeps the pages but considers them clean, so an fsync alone would not write them.
+   */
+  private Duration storeChunk(Range range, Chunk chunk, byte @Nullable [] localContent) {
+    byte[] content = chunk.content() == null ? localContent : chunk.content();
+    if (content == null
+        || content.length != range.length
+        || FileMessages.computeChecksum(content) != chunk.checksum()) {
+      throw new IllegalStateException("checksum mismatch in " + range + " of " + source);
     }
+    directory.writeChunk(range.fileName, range.offset, content);
     synchronized (this) {
       copiedBytes += range.length;
     }
-    return content == null
+    return chunk.content() == null
         ? Duration.ZERO
         : rateLimiter.chargeBytes(content.length, timerExecutor.getMonotonicNanos());
   }

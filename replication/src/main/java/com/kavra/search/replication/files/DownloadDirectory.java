@@ -51,12 +51,12 @@ final class DownloadDirectory {
     }
   }
 
-  /** Returns the checksum of a range, or null if the file ends before the range does. */
-  @Nullable Integer computeChecksum(String fileName, long offset, int length) {
+  /** Returns the bytes of a range, or null if the file ends before the range does. */
+  byte @Nullable [] readChunk(String fileName, long offset, int length) {
     try (FileChannel channel = FileChannel.open(resolveFile(fileName))) {
       return channel.size() < offset + length
           ? null
-          : FileMessages.computeChecksum(DurableFiles.readFully(channel, offset, length));
+          : DurableFiles.readFully(channel, offset, length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -9,7 +9,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -25,7 +24,7 @@ public final class DurableFiles {
   /** Makes the creations, renames and deletions in {@code directory} durable. */
   public static void syncDirectory(Path directory) throws IOException {
     // In-memory file systems cannot open a directory, and have nothing to make durable.
-    if (directory.getFileSystem() == FileSystems.getDefault()) {
+    if (directory.getFileSystem().provider().getScheme().equals("file")) {
       try (FileChannel channel = FileChannel.open(directory, READ)) {
         channel.force(true);
       }
@@ -38,7 +37,12 @@ public final class DurableFiles {
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectories(parent);
       Files.createDirectories(directory);
-      syncDirectory(parent);
+      try {
+        syncDirectory(parent);
+      } catch (IOException e) {
+        Files.delete(directory); // Otherwise a retry would find it, and skip the fsync.
+        throw e;
+      }
     }
   }
 

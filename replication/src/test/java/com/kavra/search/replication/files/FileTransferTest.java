@@ -7,6 +7,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.simulated.SimulatedMachine;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.testing.FaultyDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class FileTransferTest {
   private static final NodeId SOURCE = new NodeId(1);
@@ -83,6 +85,24 @@ final class FileTransferTest {
     assertThat(measureDownload()).isLessThan(Duration.ofSeconds(2));
     assertDirectoriesEqual();
     assertThat(targetDirectory.resolve("extra")).doesNotExist();
+  }
+
+  @Test
+  void copyThatResumesAfterAFailedSyncSurvivesAPowerLoss(@TempDir Path directory)
+      throws IOException {
+    FaultyDisk disk = new FaultyDisk(directory);
+    disk.failNextSync(path -> path.endsWith("large"));
+    FileDownload first = target.download(SOURCE, "set", disk.getRoot());
+    assertThatThrownBy(() -> simulator.waitFor(first.getCompletion()))
+        .hasMessageContaining("injected");
+
+    simulator.waitFor(target.download(SOURCE, "set", disk.getRoot()).getCompletion());
+    disk.losePower();
+
+    assertThat(
+            Files.mismatch(
+                sourceDirectory.resolve("nested/large"), directory.resolve("nested/large")))
+        .isEqualTo(-1);
   }
 
   @Test

@@ -1,0 +1,100 @@
+package com.kavra.search.testing;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.CopyOption;
+import java.nio.file.FileSystem;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.tests.mockfile.FilterFileSystemProvider;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOSupplier;
+
+/** Passes the modifications of a file system through a {@link FaultyDisk}. */
+final class FaultyFileSystemProvider extends FilterFileSystemProvider {
+  private final FaultyDisk disk;
+
+  FaultyFileSystemProvider(FileSystem realFileSystem, FaultyDisk disk) {
+    super("file", realFileSystem);
+    this.disk = disk;
+  }
+
+  @Override
+  public FileChannel newFileChannel(
+      Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
+      throws IOException {
+    Path realPath = toDelegate(path);
+    if (!disk.containsPath(realPath)) {
+      return super.newFileChannel(path, options, attributes);
+    }
+    // A write first reads the pages that it replaces.
+    Set<OpenOption> readableOptions = new HashSet<>(options);
+    readableOptions.add(StandardOpenOption.READ);
+    IOSupplier<FileChannel> open =
+        () ->
+            new FaultyFileChannel(
+                super.newFileChannel(path, readableOptions, attributes), disk, realPath);
+    return options.contains(StandardOpenOption.WRITE)
+        ? disk.runModification(realPath, open)
+        : open.get();
+  }
+
+  @Override
+  public SeekableByteChannel newByteChannel(
+      Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
+      throws IOException {
+    return newFileChannel(path, options, attributes);
+  }
+
+  @Override
+  public OutputStream newOutputStream(Path path, OpenOption... options) throws IOException {
+    Set<OpenOption> writeOptions = new HashSet<>(List.of(options));
+    if (writeOptions.isEmpty()) {
+      writeOptions.addAll(List.of(StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING));
+    }
+    writeOptions.add(StandardOpenOption.WRITE);
+    return Channels.newOutputStream(newFileChannel(path, writeOptions));
+  }
+
+  @Override
+  public boolean deleteIfExists(Path path) throws IOException {
+    return disk.runModification(toDelegate(path), () -> super.deleteIfExists(path));
+  }
+
+  @Override
+  public void delete(Path path) throws IOException {
+    runModification(path, () -> super.delete(path));
+  }
+
+  @Override
+  public void createDirectory(Path directory, FileAttribute<?>... attributes) throws IOException {
+    runModification(directory, () -> super.createDirectory(directory, attributes));
+  }
+
+  @Override
+  public void createLink(Path link, Path existing) throws IOException {
+    runModification(link, () -> super.createLink(link, existing));
+  }
+
+  @Override
+  public void move(Path source, Path target, CopyOption... options) throws IOException {
+    runModification(target, () -> super.move(source, target, options));
+  }
+
+  private void runModification(Path path, IORunnable modification) throws IOException {
+    disk.runModification(
+        toDelegate(path),
+        () -> {
+          modification.run();
+          return path;
+        });
+  }
+}
