@@ -49,14 +49,45 @@ say whether the count is exactly that of the searched partitions, and other coun
 
 ## Size
 
-Terms are stored as 64-bit hashes in a sorted array, 16 bytes each. A missing term counts as 1, so dropping
-the terms that occur once is exact. Beyond 524,288 terms the rarest are dropped too, which bounds a table at
-8 MB and overstates the weight of those terms.
+A missing term counts as 1, so dropping the terms that occur once is exact. The first table held 524,288 hashes,
+and counted every further term as 1 too. That was wrong twice on a real vocabulary. At 2 billion documents a term
+with 500 occurrences weighed 21.0 in place of 15.2. And a term near the limit was summed over only the shards that
+had kept it, so its weight depended on placement.
+
+| Option | Verdict |
+|---|---|
+| A larger table | Moves the limit, at the cost of memory on every node. |
+| The mean frequency of the dropped terms | Halves the error, and still cannot order two rare terms. |
+| Fingerprints with rounded counts for the tail | About 3 bytes a term, but every shard must send its whole vocabulary, single occurrences included. |
+| **List only exact counts, and count the rest in the statistics round** | Chosen. A rare term has few postings, so the round costs only its messages. |
+
+Each field of a table records the highest frequency that an unlisted term can have. A sum drops a term that either
+side may have dropped. The memory is shared so that small fields stay complete; otherwise every `multi_match` over a
+brand field would need the round. Results of the round are not cached, because entries of different ages would make
+coordinators disagree.
 
 The first version bounded the builder's memory by letting all shards together report 2M terms. That was exact up
 to a few shards and wrong at scale: with 107 shards each reported only its 19,600 most frequent terms, and the
-benchmark's model found a median score error of 11.5%. The builder now reads four shards at a time, each in full,
+benchmark's model found a median score error of 11.5%. The builder now reads up to 16 shards at a time, each in full,
 and adds them to a running sum. Exact cover is by partition, so it holds across the batches.
+
+## Fuzzy terms
+
+A fuzzy word had the frequency of the text as typed, so `blak` in `blak rolex` was the rarest possible term and socks
+came first. Lucene gives all expansions the highest frequency among them. That maximum is not a sum over shards, so
+the table now holds terms in place of hashes, in a sorted array that an automaton walks as a trie. The statistics round
+returns a small table of the same kind, and one function computes the value from either. The frequency of the union of
+the expansions would have been additive, but no table can give it, so every fuzzy search would have needed the round.
+
+## Large indices
+
+The 10% rule made every search take the extra round during a fast load, and at 2 billion documents for the minutes of
+a build. Weights are ratios, which uniform growth leaves alone, so a version of a million documents now serves until
+its successor arrives.
+
+Cached rankings are keyed by their weights, so each new version emptied the cache on all replicas at once. The builder
+now keeps the previous value of each field total and frequency whose effect on a weight is under 0.5%. The comparison is
+with the new exact count, so errors do not accumulate.
 
 ## Left open
 

@@ -8,9 +8,11 @@ import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.model.DocumentIds;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,6 +69,29 @@ final class SearchCoordinationIT {
       assertThat(search(node, "stable", RED_QUERY).at("/hits/max_score").asDouble())
           .isCloseTo(computeScore(2500, 690), within(1e-6));
     }
+  }
+
+  @Test
+  void scoresTermsThatDoNotFitAVersionExactly() {
+    createIndex("vocabulary");
+    // 200,000 terms of 250 bytes, each in three documents, are twice the size of a version.
+    String padding = "x".repeat(244);
+    IntFunction<String> title =
+        id ->
+            IntStream.range(0, 1000)
+                .mapToObj(i -> (id / 3 * 1000 + i) + padding)
+                .collect(Collectors.joining(" ", id < 30 ? "red " : "blue ", ""));
+    for (int id = 0; id < 600; id += 10) {
+      indexDocuments("vocabulary", id, id + 10, title);
+    }
+    await().atMost(Duration.ofMinutes(1)).until(() -> usesVersion(0, "vocabulary"));
+
+    JsonNode response = search(0, "vocabulary", RED_QUERY.replace("red", 1234 + padding));
+
+    assertThat(
+            response.at("/hits/max_score").asDouble()
+                / search(0, "vocabulary", RED_QUERY).at("/hits/max_score").asDouble())
+        .isCloseTo(computeScore(600, 3) / computeScore(600, 30), within(1e-5));
   }
 
   @Test

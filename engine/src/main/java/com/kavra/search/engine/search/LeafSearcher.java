@@ -6,6 +6,7 @@ import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
@@ -23,7 +24,7 @@ public final class LeafSearcher implements SnapshotSearcher {
   }
 
   @Override
-  public ResumableTask<long[]> startStatistics(
+  public ResumableTask<CountTable> startStatistics(
       List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
     return new StatisticsTask(keys, cache, snapshot, partitions);
   }
@@ -41,7 +42,8 @@ public final class LeafSearcher implements SnapshotSearcher {
             List.of(
                 new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field.name(), ""),
                 new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field.name(), ""));
-        long[] values = startStatistics(keys, snapshot, partitions).runToCompletion();
+        long[] values =
+            startStatistics(keys, snapshot, partitions).runToCompletion().getValues(keys);
         visitor.accept(keys.get(0), values[0]);
         visitor.accept(keys.get(1), values[1]);
         scan.visitTerms(field.name(), visitor);

@@ -5,6 +5,7 @@ import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.util.List;
@@ -16,14 +17,14 @@ import java.util.function.Predicate;
  * a task, and from a search until the fetch of its hits (I5).
  */
 public interface SnapshotSearcher {
-  /** Counts the live documents of {@code partitions}; the result is parallel to {@code keys}. */
-  ResumableTask<long[]> startStatistics(
+  /** Counts the live documents of {@code partitions}; the result is valid only for {@code keys}. */
+  ResumableTask<CountTable> startStatistics(
       List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions);
 
   /**
    * Passes every statistic of every text field to {@code visitor} once, with the value that {@link
-   * #startStatistics} gives. Terms whose frequency is 0 are left out. Reads all postings, and does
-   * not yield.
+   * #startStatistics} gives. Terms come in the order of their bytes, except those with frequency 0.
+   * Reads all postings, and does not yield.
    */
   void visitStatistics(
       IndexSchema schema,

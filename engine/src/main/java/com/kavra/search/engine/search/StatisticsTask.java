@@ -1,10 +1,14 @@
 package com.kavra.search.engine.search;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.FieldLengths;
+import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.SearchCache;
@@ -14,16 +18,28 @@ import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermCursor;
+import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.postings.TermResolver;
+import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Counts statistics over the live documents of some partitions, one key and leaf at a time. */
-final class StatisticsTask implements ResumableTask<long[]> {
+final class StatisticsTask implements ResumableTask<CountTable> {
   private static final float STEP_NANOS = 50_000;
+  private static final long MAP_ENTRY_BYTES = 160;
 
   private final List<StatisticsKey> keys;
   private final CacheSession session;
@@ -31,13 +47,27 @@ final class StatisticsTask implements ResumableTask<long[]> {
 
   private final EngineSnapshot snapshot;
   private final Predicate<PartitionId> partitions;
+
+  /** The totals of fields, parallel to {@link #keys}. */
   private final long[] values;
+
+  private final Map<String, SortedMap<BytesRef, Long>> frequenciesByField = new HashMap<>();
+
+  /** Several keys can name one term, which is counted once in each leaf. */
+  private final Set<Term> termsOfLeaf = new HashSet<>();
 
   private int leafIndex;
   private int keyIndex;
   private int nextDocument;
   private @Nullable Matcher visibleDocuments;
   private @Nullable LeafContext context;
+  private @Nullable TermCursor cursor;
+  private @Nullable TermCount termCount;
+
+  private record Term(String field, BytesRef bytes) {}
+
+  /** A term that is being counted, and its visible documents in the current leaf. */
+  private record TermCount(Term term, Matcher documents) {}
 
   StatisticsTask(
       List<StatisticsKey> keys,
@@ -70,15 +100,20 @@ final class StatisticsTask implements ResumableTask<long[]> {
         visibleDocuments = LeafSearch.matchVisibleDocuments(leaf, partitions);
       }
       StatisticsKey key = keys.get(keyIndex);
-      if (visibleDocuments == Matcher.NONE || isKnownToSnapshot(key)) {
-        nextDocument = leaf.getMaxDocument();
+      TermPattern pattern = key.fuzzyPattern();
+      if (termCount != null) {
+        countDocuments(termCount, leaf, scratch);
+      } else if (visibleDocuments == Matcher.NONE || isKnownToSnapshot(key)) {
+        moveToNextKey();
+      } else if (pattern != null) {
+        startNextExpansion(key.field(), pattern, leaf);
       } else if (key.kind() == StatisticsKey.Kind.DOCUMENT_FREQUENCY) {
-        countDocuments(key, visibleDocuments, slice, scratch);
+        startSingleTerm(key, leaf, slice, scratch);
       } else {
         sumLengths(key, leaf, visibleDocuments, scratch);
-      }
-      if (nextDocument == leaf.getMaxDocument()) {
-        moveToNextKey();
+        if (nextDocument == leaf.getMaxDocument()) {
+          moveToNextKey();
+        }
       }
       if (slice.isExpired()) {
         break;
@@ -88,8 +123,17 @@ final class StatisticsTask implements ResumableTask<long[]> {
   }
 
   @Override
-  public long[] getResult() {
-    return values;
+  public CountTable getResult() {
+    CountTable.Builder table = new CountTable.Builder(Long.MAX_VALUE);
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] > 0) {
+        table.addCount(keys.get(i), values[i]);
+      }
+    }
+    frequenciesByField.forEach(
+        (field, frequencies) ->
+            frequencies.forEach((term, count) -> table.addTerm(field, term, count)));
+    return table.build();
   }
 
   private boolean isFinished() {
@@ -98,33 +142,78 @@ final class StatisticsTask implements ResumableTask<long[]> {
 
   private boolean isKnownToSnapshot(StatisticsKey key) {
     return partitions == SearchScope.ALL_PARTITIONS
-        && key.kind() != StatisticsKey.Kind.DOCUMENT_FREQUENCY;
+        && (key.kind() == StatisticsKey.Kind.DOCUMENT_COUNT
+            || key.kind() == StatisticsKey.Kind.TOKEN_COUNT);
   }
 
   private void moveToNextKey() {
     context = null;
+    cursor = null;
     nextDocument = 0;
     if (++keyIndex == keys.size()) {
       keyIndex = 0;
       visibleDocuments = null;
+      termsOfLeaf.clear();
       leafIndex++;
     }
   }
 
-  private void countDocuments(
-      StatisticsKey key, Matcher visible, TimeSlice slice, Scratch scratch) {
+  private void startSingleTerm(StatisticsKey key, Leaf leaf, TimeSlice slice, Scratch scratch) {
+    Term term = new Term(key.field(), new BytesRef(key.term()));
+    if (termsOfLeaf.contains(term)) {
+      moveToNextKey();
+      return;
+    }
     context = context != null ? context : session.openLeaf(leafIndex);
     context.beginRequests(slice, scratch);
     Postings postings =
         terms.getPostings(new PostingsKey.SingleTerm(key.field(), key.term()), context);
     if (!context.isSuspended()) {
-      int maxDocument = context.getLeaf().getMaxDocument();
-      Matcher documents =
-          Conjunction.intersect(SetMatcher.matchSet(postings.getDocuments(), maxDocument), visible);
-      int from = nextDocument;
-      nextDocument = Matcher.findRangeEnd(from, STEP_NANOS / documents.getScanNanos(), maxDocument);
-      values[keyIndex] += documents.count(from, nextDocument, scratch);
+      startTerm(term, postings.getDocuments(), leaf);
     }
+  }
+
+  private void startNextExpansion(String field, TermPattern pattern, Leaf leaf) {
+    FieldTerms fieldTerms = leaf.getTerms(field);
+    if (fieldTerms == null) {
+      moveToNextKey();
+      return;
+    }
+    cursor = cursor != null ? cursor : pattern.openCursor(fieldTerms);
+    switch (cursor.advance()) {
+      case MATCH ->
+          startTerm(
+              new Term(field, BytesRef.deepCopyOf(cursor.getTerm())),
+              cursor.openPostings().getDocuments(),
+              leaf);
+      case END -> moveToNextKey();
+      case NO_MATCH_YET -> {}
+    }
+  }
+
+  private void startTerm(Term term, DocumentSet documents, Leaf leaf) {
+    if (termsOfLeaf.add(term)) {
+      Matcher matches = SetMatcher.matchSet(documents, leaf.getMaxDocument());
+      termCount =
+          new TermCount(term, Conjunction.intersect(matches, requireNonNull(visibleDocuments)));
+      nextDocument = 0;
+    }
+  }
+
+  private void countDocuments(TermCount current, Leaf leaf, Scratch scratch) {
+    Matcher documents = current.documents();
+    Term term = current.term();
+    int from = nextDocument;
+    nextDocument =
+        Matcher.findRangeEnd(from, STEP_NANOS / documents.getScanNanos(), leaf.getMaxDocument());
+    SortedMap<BytesRef, Long> frequencies =
+        frequenciesByField.computeIfAbsent(term.field(), _ -> new TreeMap<>());
+
+    if (!frequencies.containsKey(term.bytes())) {
+      CurrentTask.reserveMemory(MAP_ENTRY_BYTES + term.bytes().length);
+    }
+    frequencies.merge(term.bytes(), (long) documents.count(from, nextDocument, scratch), Long::sum);
+    termCount = nextDocument == leaf.getMaxDocument() ? null : current;
   }
 
   private void sumLengths(StatisticsKey key, Leaf leaf, Matcher visible, Scratch scratch) {

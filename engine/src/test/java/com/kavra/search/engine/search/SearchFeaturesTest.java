@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.kavra.search.model.KavraException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -162,5 +163,20 @@ class SearchFeaturesTest {
         .documents()
         .getFirst()
         .highlights();
+  }
+
+  @Test
+  void misspelledWordWeighsAsItsMostFrequentExpansion() {
+    fixture.addDocuments(
+        Collections.nCopies(10, "{\"body\": \"rolex watch\"}").toArray(String[]::new));
+    fixture.addDocuments(
+        Collections.nCopies(90, "{\"body\": \"black socks\"}").toArray(String[]::new));
+
+    SearchFixture.Response response =
+        fixture.search(
+            """
+            {"query": {"match": {"body": {"query": "blak rolex", "fuzziness": "AUTO"}}}}""");
+
+    assertThat(response.listIds()).containsExactlyInAnyOrder("0 1 2 3 4 5 6 7 8 9".split(" ", -1));
   }
 }

@@ -77,7 +77,8 @@ final class SearchFixture implements AutoCloseable {
       long[] statistics =
           searcher
               .startStatistics(search.getStatisticsKeys(), snapshot, SearchScope.ALL_PARTITIONS)
-              .runToCompletion();
+              .runToCompletion()
+              .getValues(search.getStatisticsKeys());
       ResumableTask<QueryResult> task =
           searcher.startSearch(
               search,

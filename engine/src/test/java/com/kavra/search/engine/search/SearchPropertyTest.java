@@ -17,6 +17,7 @@ import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.engine.storage.EngineHarness;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.DocumentIds;
@@ -198,8 +199,9 @@ class SearchPropertyTest {
     CompiledSearch search = CompiledSearch.compile(request, INDEX_ID, RandomDocuments.SCHEMA, 0);
     long[] statistics =
         runTask(
-            searcher.startStatistics(
-                search.getStatisticsKeys(), snapshot, SearchScope.ALL_PARTITIONS));
+                searcher.startStatistics(
+                    search.getStatisticsKeys(), snapshot, SearchScope.ALL_PARTITIONS))
+            .getValues(search.getStatisticsKeys());
     assertThat(search.estimateCost(statistics, snapshot.getLiveDocumentCount())).isNotNegative();
     int shardCount = random.nextInt(3) == 0 ? 2 : 1;
     List<QueryResult> results = new ArrayList<>();
@@ -246,12 +248,13 @@ class SearchPropertyTest {
         SearchScope.ALL_PARTITIONS,
         (key, value) -> assertThat(scanned.put(key, value)).isNull());
     List<StatisticsKey> keys = List.copyOf(scanned.keySet());
-    long[] first =
+    CountTable first =
         runTask(searcher.startStatistics(keys, snapshot, partition -> partition.slot() == 0));
-    long[] others =
+    CountTable others =
         runTask(searcher.startStatistics(keys, snapshot, partition -> partition.slot() != 0));
+    long[] sums = first.add(others).getValues(keys);
     for (int i = 0; i < keys.size(); i++) {
-      assertThat(first[i] + others[i]).as("%s", keys.get(i)).isEqualTo(scanned.get(keys.get(i)));
+      assertThat(sums[i]).as("%s", keys.get(i)).isEqualTo(scanned.get(keys.get(i)));
     }
   }
 

@@ -12,6 +12,7 @@ import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -37,10 +38,16 @@ public final class MemorySearcher implements SnapshotSearcher {
           new StatisticsKey(StatisticsKey.Kind.DOCUMENT_FREQUENCY, "title", "red"));
 
   @Override
-  public ResumableTask<long[]> startStatistics(
+  public ResumableTask<CountTable> startStatistics(
       List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
     return createTask(
-        () -> keys.stream().mapToLong(key -> countDocuments(key, snapshot, partitions)).toArray());
+        () -> {
+          CountTable.Builder table = new CountTable.Builder(Long.MAX_VALUE);
+          ALL_KEYS.stream()
+              .filter(keys::contains)
+              .forEach(key -> table.addCount(key, countDocuments(key, snapshot, partitions)));
+          return table.build();
+        });
   }
 
   @Override

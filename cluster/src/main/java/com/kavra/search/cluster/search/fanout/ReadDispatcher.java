@@ -28,6 +28,7 @@ public final class ReadDispatcher {
 
   private final Transport transport;
   private final SerialExecutor executor;
+  private final Scheduler scheduler;
   private final ClusterMapSource mapSource;
   private final ReplicaSelector selector;
   private final Watchdog watchdog;
@@ -54,6 +55,7 @@ public final class ReadDispatcher {
       RandomGenerator random) {
     this.transport = transport;
     this.executor = executor;
+    this.scheduler = scheduler;
     this.mapSource = mapSource;
     selector = new ReplicaSelector(transport, executor, scheduler);
     watchdog = new Watchdog(transport, executor);
@@ -125,6 +127,10 @@ public final class ReadDispatcher {
 
   Transport getTransport() {
     return transport;
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
   }
 
   Watchdog getWatchdog() {

@@ -2,8 +2,10 @@ package com.kavra.search.cluster.search.fanout;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
 import com.kavra.search.transport.TransportException;
@@ -65,6 +67,13 @@ public final class ReadScope {
     return KavraException.unwrap(failure) instanceof TransportException error
         ? error.getReason() != TransportException.Reason.HANDLER_FAILED
         : KavraException.from(failure).getType() == ErrorType.UNAVAILABLE;
+  }
+
+  /** Runs {@code task} on a search worker, unless the scope closes first. */
+  public <T> CompletableFuture<T> submitTask(ResumableTask<T> task) {
+    CoordinatorTask<T> scheduled = new CoordinatorTask<>(this, task, new CompletableFuture<>());
+    dispatcher.getScheduler().submit(scheduled, SearchClass.SIMPLE, 0);
+    return scheduled.result();
   }
 
   /** Exempts the read from early hedging. */

@@ -9,10 +9,10 @@ import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.search.statistics.StatisticsVersion;
-import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
@@ -62,9 +62,6 @@ final class SearchRun {
 
   private record Options(int runNumber, boolean exactStatistics, boolean fullHitCount) {}
 
-  /** The values of an index's statistics keys, and their version if they come from one. */
-  private record IndexStatistics(long[] values, @Nullable StatisticsVersion version) {}
-
   private SearchRun(
       CoordinatedSearch search,
       ReadScope scope,
@@ -88,9 +85,14 @@ final class SearchRun {
   }
 
   private void start() {
-    List<CompletableFuture<IndexStatistics>> pending = new ArrayList<>(indices.size());
+    List<CompletableFuture<SearchStatistics>> pending = new ArrayList<>(indices.size());
     for (SearchedIndex index : indices) {
-      pending.add(getStatistics(index));
+      pending.add(
+          statistics.resolveKeys(
+              scope,
+              index.plan(),
+              index.compiled().getStatisticsKeys(),
+              !options.exactStatistics()));
     }
     Futures.collectUntilFailure(pending)
         .thenCompose(
@@ -101,23 +103,7 @@ final class SearchRun {
         .whenComplete((_, failure) -> failResponse(failure));
   }
 
-  private CompletableFuture<IndexStatistics> getStatistics(SearchedIndex index) {
-    List<StatisticsKey> keys = index.compiled().getStatisticsKeys();
-    StatisticsVersion version =
-        keys.isEmpty() || options.exactStatistics()
-            ? null
-            : statistics.findVersion(index.getIndexId());
-    if (version != null) {
-      return completedFuture(new IndexStatistics(version.getValues(keys), version));
-    } else if (keys.isEmpty()) {
-      return completedFuture(new IndexStatistics(new long[0], null));
-    }
-    return statistics
-        .countKeys(scope, index.plan(), keys)
-        .thenApply(values -> new IndexStatistics(values, null));
-  }
-
-  private boolean isExpensive(List<IndexStatistics> inputs) {
+  private boolean isExpensive(List<SearchStatistics> inputs) {
     for (int i = 0; i < indices.size(); i++) {
       SearchedIndex index = indices.get(i);
       long documentCount = statistics.estimateDocumentCount(index.getIndexId());
@@ -133,7 +119,7 @@ final class SearchRun {
     return false;
   }
 
-  private CompletableFuture<Void> runQueryPhase(List<IndexStatistics> inputs) {
+  private CompletableFuture<Void> runQueryPhase(List<SearchStatistics> inputs) {
     List<CompletableFuture<List<NodeReply<QueryReply>>>> pending = new ArrayList<>(indices.size());
     for (int i = 0; i < indices.size(); i++) {
       SearchedIndex index = indices.get(i);
@@ -163,7 +149,7 @@ final class SearchRun {
   }
 
   private CompletableFuture<Void> mergeReplies(
-      List<IndexStatistics> inputs, List<List<NodeReply<QueryReply>>> repliesByIndex) {
+      List<SearchStatistics> inputs, List<List<NodeReply<QueryReply>>> repliesByIndex) {
     List<NodeReply<QueryReply>> replies = new ArrayList<>();
     boolean scoresValid = true;
     for (int i = 0; i < indices.size(); i++) {
@@ -212,7 +198,7 @@ final class SearchRun {
 
   /** Returns false if the scores came from a version that no longer describes the index. */
   private boolean checkStatistics(
-      SearchedIndex index, IndexStatistics input, List<NodeReply<QueryReply>> replies) {
+      SearchedIndex index, SearchStatistics input, List<NodeReply<QueryReply>> replies) {
     List<ShardProgress> shards = new ArrayList<>(index.plan().routes().size());
     for (NodeReply<QueryReply> reply : replies) {
       shards.addAll(reply.body().shards());

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.statistics;
 
+import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -20,8 +21,16 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
   /** Below this size a summary is rebuilt in milliseconds, and exact statistics are as cheap. */
   static final long SMALL_INDEX_DOCUMENT_COUNT = 50_000;
 
-  /** A term that is rare so far may turn out frequent, so a partial sum keeps more terms. */
-  private static final int MAX_PARTIAL_TERM_COUNT = 2 * CountTable.MAX_TERM_COUNT;
+  /** About a million terms. Searches count the rarer ones themselves. */
+  static final long MAX_TABLE_BYTES = 24L << 20;
+
+  /**
+   * A summary of this many documents serves however much the index grows. Weights depend on ratios,
+   * which a sample of this size estimates well, and an extra round for each search would be costly.
+   */
+  private static final long LARGE_INDEX_DOCUMENT_COUNT = 1_000_000;
+
+  private static final double RETAINED_VALUE_TOLERANCE = 0.005;
 
   private static final double NOTICEABLE_FRACTION = 0.01;
   private static final double MISLEADING_GROWTH_FRACTION = 0.1;
@@ -48,13 +57,22 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
     return new CorpusSummary(
         documentCount + other.documentCount,
         sumChangeCounts,
-        counts.add(other.counts).dropRareTerms(1, MAX_PARTIAL_TERM_COUNT));
+        counts.add(other.counts).dropRareTerms(1, MAX_TABLE_BYTES));
   }
 
-  /** Drops the terms beyond the limit, and those that occur once, as a missing term is taken to. */
-  CorpusSummary dropRareTerms() {
+  /**
+   * Returns the summary to publish, without the terms that occur once, which is the default.
+   *
+   * @param previous the published summary, whose values stay wherever they are still accurate
+   */
+  CorpusSummary prepareVersion(CorpusSummary previous) {
+    CountTable table = counts.dropRareTerms(2, MAX_TABLE_BYTES);
     return new CorpusSummary(
-        documentCount, textChangeCounts, counts.dropRareTerms(2, CountTable.MAX_TERM_COUNT));
+        documentCount,
+        textChangeCounts,
+        documentCount < SMALL_INDEX_DOCUMENT_COUNT
+            ? table
+            : table.retainSimilarValues(previous.counts, RETAINED_VALUE_TOLERANCE));
   }
 
   /**
@@ -84,7 +102,8 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
         documentCountKnown
             ? Math.min(changeCount, Math.abs(currentDocumentCount - documentCount))
             : 0;
-    if (growth > MISLEADING_GROWTH_FRACTION * documentCount) {
+    if (growth > MISLEADING_GROWTH_FRACTION * documentCount
+        && Math.min(documentCount, currentDocumentCount) < LARGE_INDEX_DOCUMENT_COUNT) {
       return Freshness.MISLEADING;
     }
     return growth > NOTICEABLE_FRACTION * documentCount

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.statistics;
 
-import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
@@ -15,6 +14,7 @@ import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Codec;
@@ -33,7 +33,7 @@ import java.util.concurrent.Executor;
  * they agree with each other. Thread-safe.
  */
 final class StatisticsReads {
-  private static final MessageType<ReadRequest<List<StatisticsKey>>, ReadResponse<long[]>>
+  private static final MessageType<ReadRequest<List<StatisticsKey>>, ReadResponse<CountTable>>
       COUNT_KEYS =
           ReadMessages.createReadType(
               "statistics.count_keys",
@@ -41,17 +41,19 @@ final class StatisticsReads {
               Codec.of(
                   (writer, keys) -> writer.writeList(keys, StatisticsKey.CODEC::write),
                   reader -> reader.readList(StatisticsKey.CODEC::read)),
-              ReadMessages.COUNTS_CODEC);
+              CountTable.CODEC);
 
   private static final MessageType<ReadRequest<Summarize>, ReadResponse<CorpusSummary>> SUMMARIZE =
       ReadMessages.createReadType(
           "statistics.summarize", Lane.BULK, Codec.ofRecord(Summarize.class), CorpusSummary.CODEC);
 
   /** Bounds the memory of the node that receives the summaries of all shards. */
-  private static final int SHARDS_PER_READ = 4;
+  private static final long MAX_BYTES_PER_READ = Runtime.getRuntime().maxMemory() / 16;
 
-  /** Asks for at most {@code maxTermCount} terms of each shard. */
-  record Summarize(int maxTermCount) {}
+  private static final int MAX_SHARDS_PER_READ = 16;
+
+  /** Asks for a table of at most {@code maxBytes}. */
+  record Summarize(long maxBytes) {}
 
   private final ReadDispatcher dispatcher;
   private final SnapshotSearcher searcher;
@@ -76,26 +78,38 @@ final class StatisticsReads {
   CompletableFuture<long[]> countKeys(ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
     return scope
         .readPartitions(plan, new ReadOperation<>(COUNT_KEYS, _ -> keys))
-        .thenApply(replies -> sumValues(keys, replies.stream().map(NodeReply::body).toList()));
+        .thenCompose(
+            replies ->
+                scope.submitTask(new TableSum(replies.stream().map(NodeReply::body).toList())))
+        .thenCompose(table -> KeyLookup.lookUpValues(scope, keys, table::getValue));
   }
 
   /** Returns the summary of the partitions of {@code plan}, reading a few shards at a time. */
   CompletableFuture<CorpusSummary> summarize(ReadPlan plan) {
-    CompletableFuture<CorpusSummary> total = CompletableFuture.completedFuture(CorpusSummary.EMPTY);
-    for (List<ReadPlan.Route> routes : Lists.partition(plan.routes(), SHARDS_PER_READ)) {
-      total =
-          total.thenComposeAsync(
-              subtotal ->
-                  summarizeRoutes(plan, routes)
-                      .thenApplyAsync(
-                          replies ->
-                              replies.stream()
-                                  .map(NodeReply::body)
-                                  .reduce(subtotal, CorpusSummary::add),
-                          backgroundExecutor),
-              executor);
+    return addSummaries(plan, plan.routes(), CorpusSummary.EMPTY, CorpusSummary.MAX_TABLE_BYTES);
+  }
+
+  /** Adds {@code routes} to {@code subtotal}, expecting at most {@code shardBytes} from each. */
+  private CompletableFuture<CorpusSummary> addSummaries(
+      ReadPlan plan, List<ReadPlan.Route> routes, CorpusSummary subtotal, long shardBytes) {
+    if (routes.isEmpty()) {
+      return CompletableFuture.completedFuture(subtotal);
     }
-    return total.thenApplyAsync(CorpusSummary::dropRareTerms, backgroundExecutor);
+    int routeCount =
+        Math.clamp(
+            MAX_BYTES_PER_READ / shardBytes, 1, Math.min(routes.size(), MAX_SHARDS_PER_READ));
+    return summarizeRoutes(plan, routes.subList(0, routeCount))
+        .thenApplyAsync(
+            replies -> replies.stream().map(NodeReply::body).reduce(subtotal, CorpusSummary::add),
+            backgroundExecutor)
+        .thenComposeAsync(
+            sum ->
+                addSummaries(
+                    plan,
+                    routes.subList(routeCount, routes.size()),
+                    sum,
+                    Math.max(sum.counts().getMemoryBytes(), CorpusSummary.MAX_TABLE_BYTES / 4)),
+            executor);
   }
 
   private CompletableFuture<List<NodeReply<CorpusSummary>>> summarizeRoutes(
@@ -110,11 +124,11 @@ final class StatisticsReads {
           scope.markExpensive();
           return scope.readPartitions(
               new ReadPlan(index, plan.newestGeneration(), plan.partitionCount(), routes),
-              new ReadOperation<>(SUMMARIZE, _ -> new Summarize(CountTable.MAX_TERM_COUNT)));
+              new ReadOperation<>(SUMMARIZE, _ -> new Summarize(CorpusSummary.MAX_TABLE_BYTES)));
         });
   }
 
-  private CompletableFuture<long[]> serveCountKeys(ActiveRead read, List<StatisticsKey> keys) {
+  private CompletableFuture<CountTable> serveCountKeys(ActiveRead read, List<StatisticsKey> keys) {
     return read.submitTaskForEachView(
             SearchClass.SIMPLE,
             viewIndex -> {
@@ -122,17 +136,10 @@ final class StatisticsReads {
               return searcher.startStatistics(
                   keys, view.snapshot().engine(), view.getPartitionFilter());
             })
-        .thenApply(shardValues -> sumValues(keys, shardValues));
-  }
-
-  private static long[] sumValues(List<StatisticsKey> keys, List<long[]> addends) {
-    long[] sums = new long[keys.size()];
-    for (long[] values : addends) {
-      for (int i = 0; i < sums.length; i++) {
-        sums[i] += values[i];
-      }
-    }
-    return sums;
+        .thenCompose(
+            tables ->
+                read.submitTask(
+                    read.getViews().getFirst(), SearchClass.SIMPLE, () -> new TableSum(tables)));
   }
 
   private final class SummarizeHandler implements ReadHandler<Summarize, CorpusSummary> {
@@ -142,7 +149,7 @@ final class StatisticsReads {
       return CompletableFuture.supplyAsync(
               () ->
                   read.getViews().stream()
-                      .map(view -> summarizeView(view, request.maxTermCount()))
+                      .map(view -> summarizeView(view, request.maxBytes()))
                       .reduce(CorpusSummary.EMPTY, CorpusSummary::add),
               backgroundExecutor)
           .whenCompleteAsync((_, _) -> {}, executor);
@@ -154,8 +161,8 @@ final class StatisticsReads {
       return false;
     }
 
-    private CorpusSummary summarizeView(ShardView view, int maxTermCount) {
-      CountTable.Builder builder = new CountTable.Builder(maxTermCount);
+    private CorpusSummary summarizeView(ShardView view, long maxBytes) {
+      CountTable.Builder builder = new CountTable.Builder(maxBytes);
       long[] largestFieldDocumentCount = {0};
       searcher.visitStatistics(
           view.snapshot().schema(),

@@ -1,16 +1,21 @@
 package com.kavra.search.cluster.search.statistics;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.primitives.Longs;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.IndexId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Supplies searches with cluster-wide term statistics (I7).
@@ -40,17 +45,47 @@ public final class StatisticsService {
     environment.mapSource().addListener(store::retainIndices);
   }
 
-  /** Returns the version to search with. If there is none, requests one and returns null. */
-  public @Nullable StatisticsVersion findVersion(IndexId indexId) {
-    StatisticsVersion version = store.findUsableVersion(indexId);
-    if (version == null) {
-      exchange.requestBuild(indexId);
+  /**
+   * Returns the values of {@code keys} for the index of {@code plan}. Counts those that this node's
+   * version lacks, and requests a version if there is none.
+   *
+   * @param mayUseVersion false to count all keys
+   */
+  public CompletableFuture<SearchStatistics> resolveKeys(
+      ReadScope scope, ReadPlan plan, List<StatisticsKey> keys, boolean mayUseVersion) {
+    if (keys.isEmpty()) {
+      return completedFuture(new SearchStatistics(new long[0], null));
     }
-    return version;
+    StatisticsVersion version = store.findUsableVersion(plan.index().id());
+    if (version == null) {
+      exchange.requestBuild(plan.index().id());
+    }
+    if (version == null || !mayUseVersion) {
+      return countKeys(scope, plan, keys).thenApply(values -> new SearchStatistics(values, null));
+    }
+    return KeyLookup.lookUpValues(scope, keys, version::getValue)
+        .thenCompose(values -> countUnknownKeys(scope, plan, keys, values))
+        .thenApply(values -> new SearchStatistics(values, version));
   }
 
-  /** Counts {@code keys} exactly over the partitions of {@code plan}. */
-  public CompletableFuture<long[]> countKeys(
+  private CompletableFuture<long[]> countUnknownKeys(
+      ReadScope scope, ReadPlan plan, List<StatisticsKey> keys, long[] values) {
+    if (!Longs.contains(values, CountTable.UNKNOWN)) {
+      return completedFuture(values);
+    }
+    int[] keyIndexes =
+        IntStream.range(0, values.length).filter(i -> values[i] == CountTable.UNKNOWN).toArray();
+    return countKeys(scope, plan, Arrays.stream(keyIndexes).mapToObj(keys::get).toList())
+        .thenApply(
+            counts -> {
+              for (int i = 0; i < counts.length; i++) {
+                values[keyIndexes[i]] = counts[i];
+              }
+              return values;
+            });
+  }
+
+  private CompletableFuture<long[]> countKeys(
       ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
     exactRoundCount.increment();
     return reads.countKeys(scope, plan, keys);

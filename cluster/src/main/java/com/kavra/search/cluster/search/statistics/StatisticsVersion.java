@@ -1,9 +1,10 @@
 package com.kavra.search.cluster.search.statistics;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.codec.Codec;
-import java.util.List;
 
 /** The statistics of one index, as one node built them and every node holds them. Thread-safe. */
 public final class StatisticsVersion {
@@ -19,6 +20,10 @@ public final class StatisticsVersion {
                   reader.readLong(),
                   CorpusSummary.CODEC.read(reader)));
 
+  private static final int MAX_CACHED_FUZZY_KEY_COUNT = 8192;
+
+  private final Cache<StatisticsKey, Long> fuzzyValues =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_FUZZY_KEY_COUNT).build();
   private final IndexId indexId;
   private final long number;
   private final CorpusSummary summary;
@@ -29,13 +34,18 @@ public final class StatisticsVersion {
     this.summary = summary;
   }
 
-  /** Returns the value of each of {@code keys}. */
-  public long[] getValues(List<StatisticsKey> keys) {
-    long[] values = new long[keys.size()];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = summary.counts().getCount(keys.get(i));
+  /** Returns the value of {@code key}, or {@link CountTable#UNKNOWN}. */
+  long getValue(StatisticsKey key) {
+    if (key.kind() != StatisticsKey.Kind.FUZZY_FREQUENCY) {
+      return summary.counts().getValue(key);
     }
-    return values;
+    // Not computed under the cache's lock, because this thread may have a low priority.
+    Long value = fuzzyValues.getIfPresent(key);
+    if (value == null) {
+      value = summary.counts().getValue(key);
+      fuzzyValues.put(key, value);
+    }
+    return value;
   }
 
   IndexId getIndexId() {

@@ -47,7 +47,7 @@ final class VersionExchange {
 
   private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(3);
   private static final Duration BUILD_REQUEST_INTERVAL = Duration.ofMillis(250);
-  private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_CONCURRENT_INSTALL_COUNT = 4;
 
   /** A build is followed by a pause this many times as long, which bounds its share of the CPU. */
@@ -176,8 +176,13 @@ final class VersionExchange {
     // The clock only helps a cluster that has lost all versions; the lower bound gives the order.
     long number = Math.max(supersededNumber + 1, executor.getEpochMillis() << 16);
     long tieBreaker = random.nextInt(1 << 16);
+    StatisticsVersion previous = store.findVersion(indexId);
+    CorpusSummary previousSummary = previous == null ? CorpusSummary.EMPTY : previous.getSummary();
     reads
         .summarize(dispatcher.getPlan(map, index))
+        .thenApplyAsync(
+            summary -> summary.prepareVersion(previousSummary),
+            environment.scheduler().getBackgroundExecutor())
         .whenCompleteAsync(
             (summary, failure) -> {
               if (failure == null) {

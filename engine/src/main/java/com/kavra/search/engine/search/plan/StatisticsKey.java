@@ -1,19 +1,34 @@
 package com.kavra.search.engine.search.plan;
 
+import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.codec.Codec;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One number that scoring needs about the live documents of an index. Each is a sum over shards.
+ * One number that scoring needs about the live documents of an index.
  *
  * @param term empty unless {@code kind} is {@link Kind#DOCUMENT_FREQUENCY}
+ * @param fuzzyPattern null unless {@code kind} is {@link Kind#FUZZY_FREQUENCY}
  */
-public record StatisticsKey(Kind kind, String field, String term) {
+public record StatisticsKey(
+    Kind kind, String field, String term, TermPattern.@Nullable Fuzzy fuzzyPattern) {
+  private static final Codec<TermPattern.Fuzzy> PATTERN_CODEC =
+      Codec.ofRecord(TermPattern.Fuzzy.class);
+
   public static final Codec<StatisticsKey> CODEC =
       Codec.of(
-          (writer, key) -> writer.writeEnum(key.kind).writeString(key.field).writeString(key.term),
+          (writer, key) ->
+              writer
+                  .writeEnum(key.kind)
+                  .writeString(key.field)
+                  .writeString(key.term)
+                  .writeNullable(key.fuzzyPattern, PATTERN_CODEC::write),
           reader ->
               new StatisticsKey(
-                  reader.readEnum(Kind.values()), reader.readString(), reader.readString()));
+                  reader.readEnum(Kind.values()),
+                  reader.readString(),
+                  reader.readString(),
+                  reader.readNullable(PATTERN_CODEC::read)));
 
   /** What is counted, always in a text field. */
   public enum Kind {
@@ -22,6 +37,12 @@ public record StatisticsKey(Kind kind, String field, String term) {
     /** The tokens of the field. */
     TOKEN_COUNT,
     /** The documents that have the term in the field. */
-    DOCUMENT_FREQUENCY
+    DOCUMENT_FREQUENCY,
+    /** The highest document frequency among the terms of the fuzzy pattern. */
+    FUZZY_FREQUENCY
+  }
+
+  public StatisticsKey(Kind kind, String field, String term) {
+    this(kind, field, term, null);
   }
 }

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the queries whose text is analyzed. Not thread-safe. */
@@ -201,58 +202,86 @@ final class TextQueryCompiler {
     FieldMapping field = target.field();
     if (matching.isPrefix()) {
       List<Glob> globs = terms.stream().map(term -> Glob.fromLiteral(term, true, false)).toList();
-      return compilePattern(new TermPattern.AnyGlob(globs), terms, target, matching, 1);
+      return compilePattern(new TermPattern.AnyGlob(globs), terms, target, matching);
     }
     if (terms.size() > 1) {
-      return compilePattern(TermPattern.Listed.fromTerms(terms), terms, target, matching, 1);
+      return compilePattern(TermPattern.Listed.fromTerms(terms), terms, target, matching);
     }
     String term = terms.getFirst();
-    QueryPlan exact =
-        weighTerm(ValueQueryCompiler.createTermKey(field, term), terms, target, matching, 1);
+
     Fuzziness fuzziness = matching.isPhrase() ? null : matching.options().fuzziness();
     if (fuzziness == null || fuzziness.getMaxEdits(term) == 0) {
-      return exact;
+      return weighTerm(ValueQueryCompiler.createTermKey(field, term), terms, target, matching);
     }
+    return compileFuzzyWord(term, fuzziness, target, matching);
+  }
+
+  /**
+   * Weighs every expansion by the frequency of the most frequent one, so that neither a misspelled
+   * query nor a misspelled document counts as rare.
+   */
+  private QueryPlan compileFuzzyWord(
+      String term, Fuzziness fuzziness, Target target, Matching matching) {
     if (term.length() > MAX_FUZZY_TERM_LENGTH) {
       throw ErrorType.INVALID_QUERY.createException(
           "a term with [fuzziness] may have at most %d characters, got %d",
           MAX_FUZZY_TERM_LENGTH, term.length());
     }
-    List<QueryPlan> plans = new ArrayList<>(List.of(exact));
-    for (int edits = 1; edits <= fuzziness.getMaxEdits(term); edits++) {
-      TermPattern pattern =
-          new TermPattern.Fuzzy(term, edits, fuzziness.prefixLength(), fuzziness.transpositions());
+    IntFunction<TermPattern.Fuzzy> createPattern =
+        edits ->
+            new TermPattern.Fuzzy(
+                term, edits, fuzziness.prefixLength(), fuzziness.transpositions());
+    TermPattern.Fuzzy expansions = createPattern.apply(fuzziness.getMaxEdits(term));
+    List<QueryPlan> plans = new ArrayList<>();
+    for (int edits = 0; edits <= expansions.maxEdits(); edits++) {
+      PostingsKey key =
+          edits == 0
+              ? ValueQueryCompiler.createTermKey(target.field(), term)
+              : createPatternKey(createPattern.apply(edits), target);
       float similarity = Math.max(0, 1 - (float) edits / term.codePointCount(0, term.length()));
-      plans.add(compilePattern(pattern, terms, target, matching, similarity));
+      Boost boost = target.boost().multiply(similarity);
+      plans.add(
+          isWeighted(target)
+              ? new QueryPlan.Weighted(
+                  key,
+                  weights.addFuzzyWeight(
+                      key.field(), listBlendedFields(matching), expansions, boost.factor()))
+              : boost.scoreConstantly(new QueryPlan.InPostings(key)));
     }
     return new QueryPlan.Max(plans, 0);
   }
 
   private QueryPlan compilePattern(
-      TermPattern pattern, List<String> terms, Target target, Matching matching, float factor) {
-    String fieldName = target.field().name();
-    PostingsKey key =
-        isWeighted(target)
-            ? new PostingsKey.TermSum(fieldName, pattern)
-            : new PostingsKey.TermUnion(fieldName, pattern);
-    return weighTerm(key, terms, target, matching, factor);
+      TermPattern pattern, List<String> terms, Target target, Matching matching) {
+    return weighTerm(createPatternKey(pattern, target), terms, target, matching);
   }
 
-  /** Scores {@code key} with the weight of {@code terms}, times {@code factor}. */
+  private static PostingsKey createPatternKey(TermPattern pattern, Target target) {
+    String fieldName = target.field().name();
+    return isWeighted(target)
+        ? new PostingsKey.TermSum(fieldName, pattern)
+        : new PostingsKey.TermUnion(fieldName, pattern);
+  }
+
+  /** Scores {@code key} with the weight of {@code terms}. */
   private QueryPlan weighTerm(
-      PostingsKey key, List<String> terms, Target target, Matching matching, float factor) {
-    Boost boost = target.boost().multiply(factor);
-    if (!isWeighted(target)) {
-      return boost.scoreConstantly(new QueryPlan.InPostings(key));
-    }
+      PostingsKey key, List<String> terms, Target target, Matching matching) {
+    Boost boost = target.boost();
+    return isWeighted(target)
+        ? new QueryPlan.Weighted(
+            key,
+            weights.addTermWeight(key.field(), listBlendedFields(matching), terms, boost.factor()))
+        : boost.scoreConstantly(new QueryPlan.InPostings(key));
+  }
+
+  private static List<String> listBlendedFields(Matching matching) {
     List<String> blendedFields = new ArrayList<>(matching.targets().size());
     for (Target blended : matching.targets()) {
       if (isWeighted(blended)) {
         blendedFields.add(blended.field().name());
       }
     }
-    return new QueryPlan.Weighted(
-        key, weights.addTermWeight(key.field(), blendedFields, terms, boost.factor()));
+    return blendedFields;
   }
 
   private QueryPlan compilePhraseSlots(List<PhraseSlot> slots, Target target, Matching matching) {

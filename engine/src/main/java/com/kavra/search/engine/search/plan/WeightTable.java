@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.plan;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.engine.postings.Bm25;
+import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.score.TermWeight;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,6 +85,19 @@ public final class WeightTable {
     int[] group = new int[blendedFields.size() * terms.size()];
     for (int i = 0; i < group.length; i++) {
       group[i] = addFrequencyKey(blendedFields.get(i / terms.size()), terms.get(i % terms.size()));
+    }
+    return addEntry(field, new int[][] {group}, boost);
+  }
+
+  /** Like {@link #addTermWeight}, for all terms of {@code pattern} that the index has. */
+  int addFuzzyWeight(
+      String field, List<String> blendedFields, TermPattern.Fuzzy pattern, float boost) {
+    int[] group = new int[blendedFields.size()];
+    for (int i = 0; i < group.length; i++) {
+      group[i] =
+          addKey(
+              new StatisticsKey(
+                  StatisticsKey.Kind.FUZZY_FREQUENCY, blendedFields.get(i), "", pattern));
     }
     return addEntry(field, new int[][] {group}, boost);
   }

@@ -34,7 +34,7 @@ final class AutomatonCursor extends TermCursor {
   }
 
   @Override
-  Step advance() {
+  public Step advance() {
     for (int i = 0; i < MAX_TERMS_PER_STEP / 2; i++) {
       BytesRef term = isExhausted ? null : moveToTarget();
       if (term == null) {
@@ -44,7 +44,7 @@ final class AutomatonCursor extends TermCursor {
       if (length < term.length) {
         isExhausted = !findNextPrefix(term, length);
       } else if (automaton.isAccept(states[length])) {
-        return Step.MATCH;
+        return recordMatch(term);
       }
     }
     return Step.NO_MATCH_YET;

@@ -15,7 +15,7 @@ public abstract class TermCursor {
   static final int MAX_TERMS_PER_STEP = 128;
 
   /** The outcome of a step. */
-  enum Step {
+  public enum Step {
     /** The cursor is positioned on a term of the pattern. */
     MATCH,
     NO_MATCH_YET,
@@ -23,15 +23,27 @@ public abstract class TermCursor {
   }
 
   final TermIterator iterator;
+  private BytesRef matchedTerm = new BytesRef();
 
   TermCursor(FieldTerms terms) {
     this.iterator = terms.openIterator();
   }
 
-  abstract Step advance();
+  /** Moves towards the next term of the pattern. */
+  public abstract Step advance();
+
+  /** Returns the term that the last step matched. It is valid until the next step. */
+  public final BytesRef getTerm() {
+    return matchedTerm;
+  }
+
+  final Step recordMatch(BytesRef term) {
+    matchedTerm = term;
+    return Step.MATCH;
+  }
 
   /** Returns the postings of the term that the last step matched. */
-  final TermPostings openPostings() {
+  public final TermPostings openPostings() {
     return iterator.openPostings();
   }
 
@@ -39,11 +51,12 @@ public abstract class TermCursor {
     Iterator<BytesRef> remainingTerms = sortedTerms.iterator();
     return new TermCursor(terms) {
       @Override
-      Step advance() {
+      public Step advance() {
         if (!remainingTerms.hasNext()) {
           return Step.END;
         }
-        return iterator.seekExact(remainingTerms.next()) ? Step.MATCH : Step.NO_MATCH_YET;
+        BytesRef term = remainingTerms.next();
+        return iterator.seekExact(term) ? recordMatch(term) : Step.NO_MATCH_YET;
       }
     };
   }
@@ -63,7 +76,7 @@ public abstract class TermCursor {
       private boolean isPositioned;
 
       @Override
-      Step advance() {
+      public Step advance() {
         for (int i = 0; i < MAX_TERMS_PER_STEP; i++) {
           BytesRef term = isPositioned ? iterator.nextTerm() : iterator.seekCeiling(first);
           isPositioned = true;
@@ -71,7 +84,7 @@ public abstract class TermCursor {
             return Step.END;
           }
           if (isMatch.test(term)) {
-            return Step.MATCH;
+            return recordMatch(term);
           }
         }
         return Step.NO_MATCH_YET;

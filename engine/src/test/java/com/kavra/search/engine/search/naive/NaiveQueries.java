@@ -149,9 +149,12 @@ final class NaiveQueries {
     List<FieldMapping> fields = fieldNames.stream().map(mapping::findField).toList();
     List<Evaluator> words = new ArrayList<>();
     for (String word : NaiveDocument.tokenize(fields.getFirst(), text)) {
-      long frequency =
-          fields.stream().mapToLong(field -> countDocuments(field, word)).max().orElseThrow();
       int maxEdits = options.fuzziness() == null ? 0 : options.fuzziness().getMaxEdits(word);
+      long frequency =
+          fields.stream()
+              .mapToLong(field -> findHighestFrequency(field, word, maxEdits))
+              .max()
+              .orElseThrow();
       List<Evaluator> fieldClauses = new ArrayList<>();
       for (int i = 0; i < fields.size(); i++) {
         List<Evaluator> variants = new ArrayList<>();
@@ -379,6 +382,19 @@ final class NaiveQueries {
           ? null
           : scorer.score((float) count, SmallFloat.intToByte4(document.listTerms(field).size()));
     };
+  }
+
+  private long findHighestFrequency(FieldMapping field, String word, int maxEdits) {
+    if (maxEdits == 0) {
+      return countDocuments(field, word);
+    }
+    return corpus.stream()
+        .flatMap(document -> document.listTerms(field).stream())
+        .distinct()
+        .filter(term -> computeEditDistance(word, term) <= maxEdits)
+        .mapToLong(term -> countDocuments(field, term))
+        .max()
+        .orElse(0);
   }
 
   private long countDocuments(FieldMapping field, String term) {

@@ -1,0 +1,30 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.scheduler.SearchTask;
+import com.kavra.search.scheduler.TimeSlice;
+import java.util.concurrent.CompletableFuture;
+
+/** Work of a read's coordinator that is too long for an I/O thread. It ends with the read. */
+record CoordinatorTask<T>(ReadScope scope, ResumableTask<T> task, CompletableFuture<T> result)
+    implements SearchTask {
+  @Override
+  public boolean runSlice(TimeSlice slice) {
+    return task.run(slice);
+  }
+
+  @Override
+  public void complete() {
+    result.completeAsync(task::getResult, Runnable::run);
+  }
+
+  @Override
+  public void abort(Throwable cause) {
+    result.completeExceptionally(cause);
+  }
+
+  @Override
+  public boolean isCancelled() {
+    return scope.isClosed();
+  }
+}
