@@ -61,7 +61,7 @@ from: {query: *match, sort: [date_released, id], from: 40, size: 20}
 search_after: {query: *match, sort: [price, id], search_after: [$PRICE, "0"]}
 _source filter: {query: *match, sort: [id], _source: {includes: [title, attr_n_*], excludes: ["*weight"]}}
 post_filter: {query: *match, post_filter: {term: {supplier: HP}}, aggs: &brands {a: {terms: {field: supplier}}}}
-highlight: {query: *match, sort: [id], highlight: {fields: {title: {}}}}
+highlight: {query: *match, sort: [id], highlight: {encoder: html, fields: {title: {}}}}
 terms aggregation: {query: *match, size: 0, aggs: *brands}
 terms aggregation, all documents:
   size: 0

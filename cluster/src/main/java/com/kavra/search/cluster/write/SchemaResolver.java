@@ -9,6 +9,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -93,7 +94,10 @@ final class SchemaResolver {
     Map<PendingWrite, KavraException> errors = new LinkedHashMap<>();
     for (PendingWrite write : writes) {
       try {
-        WriteValidator.extendMapping(Mapping.EMPTY, write.request, fieldLimit);
+        WriteValidator.extendMapping(
+            Mapping.EMPTY,
+            write.request,
+            WriteValidator.scanWrites(Mapping.EMPTY, List.of(write), fieldLimit));
         if (!(write.request.action() instanceof WriteAction.Delete)) {
           return failOnRejection(admin.autoCreateIndex(name), writes);
         }
@@ -113,14 +117,15 @@ final class SchemaResolver {
             executor);
   }
 
-  /** Adds the new fields of all {@code writes} in one change. The first value decides each type. */
+  /** Adds the new fields of all {@code writes} in one change. */
   private CompletableFuture<Void> addFields(IndexMetadata index, List<PendingWrite> writes) {
     int fieldLimit = index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT);
     Mapping mapping = index.schema().mapping();
+    InferenceContext inference = WriteValidator.scanWrites(mapping, writes, fieldLimit);
     List<PendingWrite> extendingWrites = new ArrayList<>();
     for (PendingWrite write : writes) {
       try {
-        Mapping extended = WriteValidator.extendMapping(mapping, write.request, fieldLimit);
+        Mapping extended = WriteValidator.extendMapping(mapping, write.request, inference);
         if (!extended.equals(mapping)) {
           extendingWrites.add(write);
           mapping = extended;

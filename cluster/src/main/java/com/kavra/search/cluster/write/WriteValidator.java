@@ -8,6 +8,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteRequest;
@@ -51,30 +52,37 @@ final class WriteValidator {
     return true;
   }
 
+  /** Returns the context in which the new fields of {@code writes} get their types. */
+  static InferenceContext scanWrites(Mapping mapping, List<PendingWrite> writes, int fieldLimit) {
+    InferenceContext inference = new InferenceContext(fieldLimit);
+    for (PendingWrite write : writes) {
+      listDocuments(write.request).forEach(json -> inference.scanDocument(mapping, json));
+    }
+    return inference;
+  }
+
   /** Returns {@code mapping} with the fields that {@code request} adds, or throws a 400. */
-  static Mapping extendMapping(Mapping mapping, WriteRequest request, int fieldLimit) {
+  static Mapping extendMapping(Mapping mapping, WriteRequest request, InferenceContext inference) {
     if (request.id() != null) {
       DocumentIds.validate(request.id());
     }
-    return switch (request.action()) {
-      case WriteAction.Index index -> extendMapping(mapping, index.source(), fieldLimit);
-      case WriteAction.Create create -> extendMapping(mapping, create.source(), fieldLimit);
-      case WriteAction.Update update ->
-          extendMapping(
-              extendMapping(mapping, update.upsert(), fieldLimit), update.patch(), fieldLimit);
-      case WriteAction.Delete _ -> mapping;
-    };
+    Mapping extended = mapping;
+    for (byte[] json : listDocuments(request)) {
+      extended = inference.extendMapping(extended, json);
+    }
+    return extended;
   }
 
-  private static Mapping extendMapping(Mapping mapping, byte @Nullable [] json, int fieldLimit) {
-    Mapping update = json == null ? null : DocumentParser.parse(mapping, json).dynamicUpdate();
-    if (json == null || update == null) {
-      return mapping;
-    }
-    Mapping extended = mapping.mergeDynamic(update, fieldLimit);
-    // A value can contradict the type that an earlier value of the same document chose.
-    DocumentParser.parse(extended, json);
-    return extended;
+  private static List<byte[]> listDocuments(WriteRequest request) {
+    return switch (request.action()) {
+      case WriteAction.Index index -> List.of(index.source());
+      case WriteAction.Create create -> List.of(create.source());
+      case WriteAction.Update update ->
+          update.upsert() == null
+              ? List.of(update.patch())
+              : List.of(update.upsert(), update.patch());
+      case WriteAction.Delete _ -> List.of();
+    };
   }
 
   private boolean validateWrite(PendingWrite write, ClusterMap map, BinaryWriter buffer) {

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.engine.search.naive.NaiveAggregations;
 import com.kavra.search.model.KavraException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +33,8 @@ class SearchFeaturesTest {
             """
             {"title": {"type": "text", "analyzer": "standard", "search_analyzer": "shop"},
              "body": {"type": "text"}, "brand": {"type": "keyword"}, "price": {"type": "double"},
+             "cost": {"type": "float"}, "stock": {"type": "integer"},
+             "fee": {"type": "scaled_float", "scaling_factor": 100},
              "hidden": {"type": "text", "index": false}, "box": {"properties": {"label": {"type": "text"}}}}""",
             """
             {"analyzer": {"shop": {"tokenizer": "standard", "filter": ["lowercase", "alias"]}},
@@ -51,6 +54,9 @@ class SearchFeaturesTest {
           {"match": {"title": {"query": "red sofa", "operator": "and"}}} | 0 1
           {"match_phrase": {"title": "red sofa"}}                        | 0
           {"match": {"title": "tv"}}                                     | 2 4
+          {"match": {"title": {"query": "tv", "minimum_should_match": "100%"}}}     | 2 4
+          {"match": {"title": {"query": "big tv", "minimum_should_match": "100%"}}} | 2
+          {"multi_match": {"fields": "title", "query": "flat screen", "minimum_should_match": "100%"}} | 2 4
           {"match_phrase": {"title": "big tv"}}                          | 2
           {"match_phrase_prefix": {"title": "sofa bl"}}                  | 5
           """)
@@ -69,9 +75,9 @@ class SearchFeaturesTest {
       delimiter = '|',
       textBlock =
           """
-          {"match": {"body": "red"}}             | "body": {}                     | A <em>Red</em> <b> chair. Nothing here. The <em>red</em> lamp is bright.
+          {"match": {"body": "red"}}             | "body": {}                     | A <em>Red</em> &lt;b&gt; chair. Nothing here. The <em>red</em> lamp is bright.
           {"match_phrase": {"body": "red lamp"}} | "body": {"fragment_size": 25}  | The <em>red</em> <em>lamp</em> is bright.
-          {"prefix": {"body": "cha"}}            | "body": {"fragment_size": 20}  | A Red <b> <em>chair</em>.
+          {"prefix": {"body": "cha"}}            | "body": {"fragment_size": 20}  | A Red &lt;b&gt; <em>chair</em>.
           {"match": {"box.label": "oak"}}        | "box.*": {}                    | Solid <em>oak</em>
           {"term": {"brand": "Acme Inc"}}        | "brand": {}                    | <em>Acme Inc</em>
           {"term": {"brand": "Acme Inc"}}        | "body": {"no_match_size": 3}   | A Red
@@ -85,14 +91,65 @@ class SearchFeaturesTest {
         .containsExactly(List.of(expectedFragment));
   }
 
-  @Test
-  void htmlEncoderEscapesTextButNotTags() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "order": "none"                                       | &lt;script&gt;<em>red</em>&lt;&#x2F;script&gt;
+          "pre_tags": "<b>", "post_tags": "</b>"                | &lt;script&gt;<b>red</b>&lt;&#x2F;script&gt;
+          "encoder": "default"                                  | <script><em>red</em></script>
+          "pre_tags": "*", "post_tags": "*"                     | <script>*red*</script>
+          "pre_tags": "*", "post_tags": "*", "encoder": "html"  | &lt;script&gt;*red*&lt;&#x2F;script&gt;
+          """)
+  void highlightEscapesTextBetweenHtmlTags(String options, String expectedFragment) {
     fixture.addDocuments("{\"body\": \"<script>red</script>\"}");
+
     assertThat(
-            highlight(
-                "{\"match\": {\"body\": \"red\"}}",
-                "\"encoder\": \"html\", \"fields\": {\"body\": {}}"))
-        .containsEntry("body", List.of("&lt;script&gt;<em>red</em>&lt;&#x2F;script&gt;"));
+            highlight("{\"match\": {\"body\": \"red\"}}", options + ", \"fields\": {\"body\": {}}"))
+        .containsEntry("body", List.of(expectedFragment));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"match_phrase_prefix": {"body": {"query": "sofa s", "slop": 1}}} | 1
+          {"match_phrase_prefix": {"body": {"query": "sofa s", "slop": 2}}} | 1 2
+          {"bool": {"must_not": {"match": {"body": "red soft"}}, "should": [], "minimum_should_match": 1}} | 1
+          {"function_score": {"query": {"match": {"body": "sofa red"}}, "functions": [], "boost_mode": "replace"}} | 0 1 2
+          {"function_score": {"query": {"match": {"body": "sofa soft"}}, "max_boost": 0, "min_score": 0.2}} | 2
+          """)
+  void boundaryQueryHasExpectedHitsInOrder(String query, String expectedIds) {
+    for (String body : List.of("red sofa", "sofa sofa", "soft sofa")) {
+      fixture.addDocuments("{\"body\": \"" + body + "\"}");
+    }
+
+    assertThat(fixture.search("{\"query\":" + query + "}").listIds())
+        .containsExactly(expectedIds.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"range": {"field": "cost", "ranges": [{"to": 19.99}, {"from": 19.99}]}}  | [[0[], 1[]]]
+          {"range": {"field": "fee", "ranges": [{"to": 1.004}, {"from": 1.004}]}}   | [[0[], 1[]]]
+          {"avg": {"field": "stock", "missing": 2.5}}                               | [AVG 3.25]
+          {"max": {"field": "stock", "missing": 1e10}}                              | [MAX 1.0E10]
+          {"min": {"field": "fee", "missing": 0.125}}                               | [MIN 0.125]
+          {"range": {"field": "stock", "missing": 2.5, "ranges": [{"from": 2.25}]}} | [[2[]]]
+          {"terms": {"field": "stock", "missing": 2.5}}                             | [[2.5=1[], 4.0=1[]] other 0]
+          """)
+  void aggregationUsesRequestValuesAsWritten(String aggregation, String expected) {
+    fixture.addDocuments("{\"cost\": 19.99, \"fee\": 1.004, \"stock\": 4}", "{}");
+
+    assertThat(
+            NaiveAggregations.describeResults(
+                fixture.search("{\"aggs\": {\"a\":" + aggregation + "}}").aggregations()))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package com.kavra.search.model.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
@@ -17,6 +18,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -33,21 +36,49 @@ public final class DocumentParser {
   private final Mapping mapping;
   private final JsonParser parser;
   private final boolean isLenient;
+
+  /** Null if the caller needs to know only whether the mapping lacks a field. */
+  private final @Nullable InferenceContext inference;
+
   private final List<FieldValue> values = new ArrayList<>();
-  private final Map<String, List<FieldMapping>> inferredFields = new HashMap<>();
+
+  /** The paths of the inferred fields, and whether each has a value with a fraction. */
+  private final Map<String, Boolean> inferredPaths = new HashMap<>();
+
   private @Nullable MappingBuilder dynamicUpdate;
   private boolean hasOnlyMappedScalars = true;
   private int startOffset;
 
-  private DocumentParser(Mapping mapping, JsonParser parser, boolean isLenient) {
+  private DocumentParser(
+      Mapping mapping, JsonParser parser, boolean isLenient, @Nullable InferenceContext inference) {
+    this.inference = inference;
     this.isLenient = isLenient;
     this.mapping = mapping;
     this.parser = parser;
   }
 
-  /** Parses a document or a patch, or throws a 400 that names the field and value at fault. */
+  /**
+   * Parses a document or a patch, or throws a 400 that names the field and value at fault. The
+   * dynamic update has only the first unmapped field; {@link InferenceContext} infers them all.
+   */
   public static ParsedDocument parse(Mapping mapping, byte[] json) {
-    return parse(mapping, json, /* isLenient= */ false);
+    return parse(mapping, json, null);
+  }
+
+  static ParsedDocument parse(Mapping mapping, byte[] json, @Nullable InferenceContext inference) {
+    return readJson(
+        json, parser -> new DocumentParser(mapping, parser, false, inference).parseRoot(json));
+  }
+
+  /** Returns the unmapped fields in which {@code json} has a number with a fraction. */
+  static Set<String> listFractionalPaths(Mapping mapping, byte[] json, InferenceContext inference) {
+    return readJson(
+        json,
+        parser -> {
+          DocumentParser documentParser = new DocumentParser(mapping, parser, false, inference);
+          documentParser.parseRoot(json);
+          return Maps.filterValues(documentParser.inferredPaths, Boolean::booleanValue).keySet();
+        });
   }
 
   /**
@@ -55,12 +86,13 @@ public final class DocumentParser {
    * not fit a field that was added since, stays in the source only.
    */
   public static ParsedDocument parseStored(Mapping mapping, byte[] json) {
-    return parse(mapping, json, /* isLenient= */ true);
+    return readJson(
+        json, parser -> new DocumentParser(mapping, parser, true, null).parseRoot(json));
   }
 
-  private static ParsedDocument parse(Mapping mapping, byte[] json, boolean isLenient) {
+  private static <T> T readJson(byte[] json, Function<JsonParser, T> reader) {
     try (JsonParser parser = Json.REQUEST_FACTORY.createParser(ObjectReadContext.empty(), json)) {
-      return new DocumentParser(mapping, parser, isLenient).parseRoot(json);
+      return reader.apply(parser);
     } catch (JacksonException e) {
       throw new KavraException(
           ErrorType.MAPPER_PARSING, "failed to parse: " + e.getOriginalMessage(), e);
@@ -89,7 +121,7 @@ public final class DocumentParser {
     String name = parser.nextName();
     hasOnlyMappedScalars &= name != null;
     for (; name != null; name = parser.nextName()) {
-      String path = ObjectMapping.joinPath(objectPath, name);
+      String path = ObjectMapping.joinPath(objectPath, ObjectMapping.trimName(name));
       parseOrSkipValue(path, parser.nextToken(), hasPlainPath && name.indexOf('.') < 0);
     }
   }
@@ -123,6 +155,7 @@ public final class DocumentParser {
       }
       if (mapping.findObject(path) == null) {
         getDynamicUpdate().addObject(ObjectMapping.create(path));
+        checkFieldLimit();
       }
       parseMembers(path, hasPlainPath);
     } else if (fields.isEmpty()) {
@@ -147,16 +180,17 @@ public final class DocumentParser {
       throw ErrorType.STRICT_DYNAMIC_MAPPING.createException(
           "mapping set to strict, dynamic introduction of [%s] is not allowed", path);
     }
-    return mode == DynamicMode.TRUE;
+    return mode == DynamicMode.TRUE && (inference != null || dynamicUpdate == null);
   }
 
-  /** Adds a field to the dynamic update, and checks that the value fits the inferred type. */
+  /** Adds a field to the dynamic update, unless an earlier value has added it. */
   private void inferScalar(String path, JsonToken token) {
     if (mapping.findObject(path) != null) {
       throw ErrorType.MAPPER_PARSING.createException(
           "object mapping for [%s] tried to parse it as an object, but found a concrete value",
           path);
     }
+    MappingBuilder.validatePath(path);
     for (String prefix = path; !prefix.isEmpty(); prefix = ObjectMapping.getParentPath(prefix)) {
       if (mapping.findField(prefix) != null) {
         throw ErrorType.MAPPER_PARSING.createException(
@@ -164,12 +198,18 @@ public final class DocumentParser {
       }
     }
     String text = parser.getString();
-    for (FieldMapping field :
-        inferredFields.computeIfAbsent(path, _ -> DynamicMapper.inferFields(path, token, text))) {
-      getDynamicUpdate().addField(field);
-      if (field.type().isNumeric() && !text.isEmpty()) {
-        encodeNumber(field, text);
-      }
+    if (!inferredPaths.containsKey(path)) {
+      boolean hasFractions = inference != null && inference.hasFractions(path);
+      DynamicMapper.inferFields(path, token, text, hasFractions)
+          .forEach(getDynamicUpdate()::addField);
+      checkFieldLimit();
+    }
+    inferredPaths.merge(path, token == JsonToken.VALUE_NUMBER_FLOAT, Boolean::logicalOr);
+  }
+
+  private void checkFieldLimit() {
+    if (inference != null) {
+      getDynamicUpdate().checkFieldLimit(inference.getFieldLimit());
     }
   }
 

@@ -15,20 +15,39 @@ public final class DynamicMapper {
 
   private static final String SLASH_DATE_PATTERN = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis";
   private static final FieldOptions SLASH_DATE_OPTIONS =
-      new FieldOptions(null, null, null, null, SLASH_DATE_PATTERN, null, null);
-  private static final FieldOptions KEYWORD_OPTIONS =
-      new FieldOptions(null, null, 256, null, null, null, null);
+      FieldOptions.DEFAULTS.withFormat(SLASH_DATE_PATTERN);
+  private static final FieldOptions KEYWORD_OPTIONS = FieldOptions.DEFAULTS.withIgnoreAbove(256);
+  private static final FieldOptions NUMBER_OPTIONS = FieldOptions.DEFAULTS.asInferred();
 
   private DynamicMapper() {}
 
-  /** Returns the field for a scalar at {@code path}, followed by its multi-fields. */
-  static List<FieldMapping> inferFields(String path, JsonToken token, String text) {
+  /**
+   * Returns the field for a scalar at {@code path}, followed by its multi-fields.
+   *
+   * @param hasFractions whether the writes that add the field have a fraction among its values
+   */
+  static List<FieldMapping> inferFields(
+      String path, JsonToken token, String text, boolean hasFractions) {
     return switch (token) {
-      case VALUE_NUMBER_INT -> List.of(createField(path, FieldType.LONG));
-      case VALUE_NUMBER_FLOAT -> List.of(createField(path, FieldType.FLOAT));
+      case VALUE_NUMBER_INT ->
+          List.of(createNumberField(path, hasFractions ? FieldType.DOUBLE : FieldType.LONG));
+      case VALUE_NUMBER_FLOAT ->
+          List.of(createNumberField(path, fitsFloat(text) ? FieldType.FLOAT : FieldType.DOUBLE));
       case VALUE_TRUE, VALUE_FALSE -> List.of(createField(path, FieldType.BOOLEAN));
       default -> inferStringFields(path, text);
     };
+  }
+
+  private static boolean fitsFloat(String text) {
+    try {
+      return !FieldType.FLOAT.dropsFraction(text);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  private static FieldMapping createNumberField(String path, FieldType type) {
+    return new FieldMapping(0, path, type, NUMBER_OPTIONS, null);
   }
 
   /** Returns the field for the string {@code text}, followed by its multi-fields. */

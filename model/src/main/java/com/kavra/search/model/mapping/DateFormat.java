@@ -13,41 +13,30 @@ import static java.time.temporal.ChronoField.YEAR_OF_ERA;
 import com.google.common.base.Splitter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Longs;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A date field's {@code format}: alternatives separated by {@code ||}, tried in order. */
 public final class DateFormat {
   public static final String DEFAULT_PATTERN = "strict_date_optional_time||epoch_millis";
 
-  private static final DateTimeFormatter ISO_PARSER =
-      new DateTimeFormatterBuilder()
-          .appendValue(YEAR, 4)
-          .appendPattern("[-MM[-dd]]")
-          .optionalStart()
-          .appendPattern("'T'HH[:mm[:ss]]")
-          .optionalStart()
-          .appendFraction(NANO_OF_SECOND, 1, 9, /* decimalPoint= */ true)
-          .optionalEnd()
-          .appendPattern("[XXX][X]")
-          .toFormatter(Locale.ROOT)
-          .withResolverStyle(ResolverStyle.STRICT);
-  private static final DateTimeFormatter ISO_PRINTER = compilePattern("uuuu-MM-dd'T'HH:mm:ss.SSSX");
   private static final Map<String, DateFormat> CACHE =
       CacheBuilder.newBuilder().maximumSize(256).<String, DateFormat>build().asMap();
 
@@ -71,6 +60,22 @@ public final class DateFormat {
   public static DateFormat forPattern(String pattern) {
     DateFormat format = CACHE.get(pattern);
     return format != null ? format : CACHE.computeIfAbsent(pattern, DateFormat::new);
+  }
+
+  /**
+   * Returns {@code pattern} if a request may use it. {@link #forPattern} accepts more, because
+   * stored mappings may have patterns that are now refused.
+   *
+   * @throws IllegalArgumentException if the pattern is invalid, or would ignore a part of a value
+   */
+  public static String checkPattern(String pattern) {
+    forPattern(pattern);
+    for (String name : Splitter.on("||").split(pattern)) {
+      if (findNamedAlternative(name) == null) {
+        DatePatternChecker.checkPattern(name);
+      }
+    }
+    return pattern;
   }
 
   /**
@@ -108,22 +113,23 @@ public final class DateFormat {
   }
 
   private static Alternative compileAlternative(String name) {
+    Alternative named = findNamedAlternative(name);
+    if (named != null) {
+      return named;
+    }
+    DateTimeFormatter formatter = NamedDateFormats.compilePattern(name);
+    return new CalendarText(formatter, formatter);
+  }
+
+  private static @Nullable Alternative findNamedAlternative(String name) {
     return switch (name) {
       case "epoch_millis" -> new EpochCount(1);
       case "epoch_second" -> new EpochCount(1000);
-      case "strict_date_optional_time", "date_optional_time", "strict_date_time", "date_time" ->
-          new CalendarText(ISO_PARSER, ISO_PRINTER);
-      case "strict_date_time_no_millis", "date_time_no_millis" ->
-          compileAlternative("uuuu-MM-dd'T'HH:mm:ssXXX");
-      case "strict_date", "date" -> compileAlternative("uuuu-MM-dd");
-      case "basic_date" -> compileAlternative("uuuuMMdd");
-      default -> new CalendarText(compilePattern(name), compilePattern(name));
+      default -> {
+        NamedDateFormats.Formatters named = NamedDateFormats.findFormatters(name);
+        yield named == null ? null : new CalendarText(named.parser(), named.printer());
+      }
     };
-  }
-
-  private static DateTimeFormatter compilePattern(String pattern) {
-    return DateTimeFormatter.ofPattern(pattern, Locale.ROOT)
-        .withResolverStyle(ResolverStyle.STRICT);
   }
 
   private interface Alternative {
@@ -133,13 +139,24 @@ public final class DateFormat {
   }
 
   private record EpochCount(long millisPerUnit) implements Alternative {
+    private static final Pattern DECIMAL =
+        Pattern.compile("-?\\d{1,15}\\.\\d{1,20}([eE]\\+?\\d{1,2})?");
+
     @Override
     public @Nullable Long tryParseMillis(String text, boolean roundUp) {
       Long count = Longs.tryParse(text);
-      if (count == null || count > Long.MAX_VALUE / 1000 || count < Long.MIN_VALUE / 1000) {
+      if (count == null) {
+        return DECIMAL.matcher(text).matches() ? tryParseDecimal(text) : null;
+      }
+      if (count > Long.MAX_VALUE / 1000 || count < Long.MIN_VALUE / 1000) {
         return null;
       }
       return count * millisPerUnit + (roundUp ? millisPerUnit - 1 : 0);
+    }
+
+    private @Nullable Long tryParseDecimal(String text) {
+      BigDecimal millis = new BigDecimal(text).multiply(BigDecimal.valueOf(millisPerUnit));
+      return Longs.tryParse(millis.setScale(0, RoundingMode.FLOOR).toPlainString());
     }
 
     @Override
@@ -152,7 +169,10 @@ public final class DateFormat {
       implements Alternative {
     @Override
     public @Nullable Long tryParseMillis(String text, boolean roundUp) {
-      Long instant = parser == ISO_PARSER && !roundUp ? UtcInstants.tryParseMillis(text) : null;
+      Long instant =
+          parser == NamedDateFormats.STRICT_ISO_PARSER && !roundUp
+              ? UtcInstants.tryParseMillis(text)
+              : null;
       if (instant != null) {
         return instant;
       }
@@ -164,13 +184,12 @@ public final class DateFormat {
       ZoneId zone = fields.query(TemporalQueries.zone());
       try {
         return ZonedDateTime.of(
-                getField(fields, YEAR, getField(fields, YEAR_OF_ERA, 1970)),
-                getField(fields, MONTH_OF_YEAR, 1),
-                getField(fields, DAY_OF_MONTH, 1),
-                getField(fields, HOUR_OF_DAY, roundUp ? 23 : 0),
-                getTimeField(fields, text, MINUTE_OF_HOUR, roundUp),
-                getTimeField(fields, text, SECOND_OF_MINUTE, roundUp),
-                getTimeField(fields, text, MILLI_OF_SECOND, roundUp) * 1_000_000,
+                getDate(fields),
+                LocalTime.of(
+                    getField(fields, HOUR_OF_DAY, roundUp ? 23 : 0),
+                    getTimeField(fields, text, MINUTE_OF_HOUR, roundUp),
+                    getTimeField(fields, text, SECOND_OF_MINUTE, roundUp),
+                    getTimeField(fields, text, MILLI_OF_SECOND, roundUp) * 1_000_000),
                 Objects.requireNonNullElse(zone, ZoneOffset.UTC))
             .toInstant()
             .toEpochMilli();
@@ -182,6 +201,15 @@ public final class DateFormat {
     @Override
     public String formatMillis(long epochMillis) {
       return printer.format(Instant.ofEpochMilli(epochMillis).atZone(ZoneOffset.UTC));
+    }
+
+    /** Strict resolution gives no date for the usual {@code yyyy}, which lacks an era. */
+    private static LocalDate getDate(TemporalAccessor fields) {
+      int year = getField(fields, YEAR, getField(fields, YEAR_OF_ERA, 1970));
+      return fields.isSupported(MONTH_OF_YEAR) || fields.isSupported(DAY_OF_MONTH)
+          ? LocalDate.of(
+              year, getField(fields, MONTH_OF_YEAR, 1), getField(fields, DAY_OF_MONTH, 1))
+          : LocalDate.ofYearDay(year, getField(fields, ChronoField.DAY_OF_YEAR, 1));
     }
 
     /** Resolution fills missing time fields with 0, so rounding up consults the unresolved text. */

@@ -31,11 +31,11 @@ public record FieldMapping(
   }
 
   public boolean isIndexed() {
-    return requireNonNullElse(options.index(), true);
+    return options.getBoolean("index", true);
   }
 
   public boolean hasDocValues() {
-    return type != FieldType.TEXT && requireNonNullElse(options.docValues(), true);
+    return type != FieldType.TEXT && options.getBoolean("doc_values", true);
   }
 
   public double getScalingFactor() {
@@ -58,6 +58,16 @@ public record FieldMapping(
   /** Returns the number that {@code encoded} stands for: 0 or 1 for a boolean, ms for a date. */
   public double decodeValue(long encoded) {
     return NumericEncoding.decodeValue(this, encoded);
+  }
+
+  /** Returns {@code value} at the precision with which a float or scaled_float field stores it. */
+  public double roundToPrecision(double value) {
+    return NumericEncoding.roundToPrecision(this, value);
+  }
+
+  /** Returns the encoding of {@code value} in a double field. */
+  public static long encodeDouble(double value) {
+    return NumericEncoding.encodeDouble(value);
   }
 
   /**

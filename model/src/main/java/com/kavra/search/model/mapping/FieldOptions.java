@@ -1,26 +1,121 @@
 package com.kavra.search.model.mapping;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.base.CaseFormat;
+import com.kavra.search.model.codec.Json;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
-/**
- * The parameters of a field in a mapping. A null component was not given.
- *
- * @param analyzer for text, the analyzer at index time
- * @param searchAnalyzer for text, the analyzer at search time
- * @param ignoreAbove for keyword, the length in chars past which a value is not indexed
- * @param scalingFactor for scaled_float, the factor applied before rounding
- * @param format for date, the formats separated by {@code ||}
- * @param index whether the field is searchable
- * @param docValues whether the field can be sorted and aggregated
- */
-public record FieldOptions(
-    @Nullable String analyzer,
-    @Nullable String searchAnalyzer,
-    @Nullable Integer ignoreAbove,
-    @Nullable Double scalingFactor,
-    @Nullable String format,
-    @Nullable Boolean index,
-    @Nullable Boolean docValues) {
-  public static final FieldOptions DEFAULTS =
-      new FieldOptions(null, null, null, null, null, null, null);
+/** The parameters that a mapping gives for a field. Immutable. An accessor is null if not given. */
+public final class FieldOptions {
+  public static final FieldOptions DEFAULTS = new FieldOptions(Json.MAPPER.createObjectNode());
+
+  /** Stored with the parameters, but neither accepted from clients nor shown to them. */
+  private static final String INFERRED = "inferred";
+
+  private final ObjectNode parameters;
+
+  // The parameters that are read for each value of each document.
+  private final @Nullable Integer ignoreAbove;
+  private final @Nullable Double scalingFactor;
+  private final @Nullable String format;
+  private final boolean isInferred;
+
+  /** Takes ownership of {@code parameters}, whose values are valid and of their canonical type. */
+  FieldOptions(ObjectNode parameters) {
+    this.parameters = parameters;
+    ignoreAbove = findParameter("ignore_above", JsonNode::asInt);
+    scalingFactor = findParameter("scaling_factor", JsonNode::asDouble);
+    format = findParameter("format", JsonNode::asString);
+    isInferred = parameters.has(INFERRED);
+  }
+
+  /** Stored format version 1 has the names in camel case, and null for those not given. */
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static FieldOptions fromStoredForm(ObjectNode stored) {
+    ObjectNode parameters = Json.MAPPER.createObjectNode();
+    stored.forEachEntry(
+        (name, value) ->
+            parameters.set(CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, name), value));
+    return new FieldOptions(parameters.removeIf(JsonNode::isNull));
+  }
+
+  @JsonValue
+  ObjectNode toStoredForm() {
+    return parameters;
+  }
+
+  /** Returns a copy of the parameters as a mapping shows them. */
+  ObjectNode toJson() {
+    return parameters.deepCopy().without(INFERRED);
+  }
+
+  /** For text, the analyzer at index time. */
+  public @Nullable String analyzer() {
+    return findParameter("analyzer", JsonNode::asString);
+  }
+
+  /** For text, the analyzer at search time. */
+  public @Nullable String searchAnalyzer() {
+    return findParameter("search_analyzer", JsonNode::asString);
+  }
+
+  /** For keyword, the length in chars past which a value is not indexed. */
+  public @Nullable Integer ignoreAbove() {
+    return ignoreAbove;
+  }
+
+  /** For scaled_float, the factor applied before rounding. */
+  public @Nullable Double scalingFactor() {
+    return scalingFactor;
+  }
+
+  /** For date, the formats separated by {@code ||}. */
+  public @Nullable String format() {
+    return format;
+  }
+
+  /** Returns whether the type was inferred from a document, and not chosen by a user. */
+  public boolean isInferred() {
+    return isInferred;
+  }
+
+  public FieldOptions asInferred() {
+    return new FieldOptions(parameters.deepCopy().put(INFERRED, true));
+  }
+
+  public FieldOptions withFormat(String newFormat) {
+    return new FieldOptions(parameters.deepCopy().put("format", newFormat));
+  }
+
+  public FieldOptions withIgnoreAbove(int length) {
+    return new FieldOptions(parameters.deepCopy().put("ignore_above", length));
+  }
+
+  boolean getBoolean(String name, boolean defaultValue) {
+    return parameters.path(name).asBoolean(defaultValue);
+  }
+
+  private <T> @Nullable T findParameter(String name, Function<JsonNode, T> converter) {
+    JsonNode value = parameters.get(name);
+    return value == null ? null : converter.apply(value);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof FieldOptions that && parameters.equals(that.parameters);
+  }
+
+  @Override
+  public int hashCode() {
+    return parameters.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return parameters.toString();
+  }
 }

@@ -21,6 +21,13 @@ public enum FieldType {
     return this != TEXT && this != KEYWORD;
   }
 
+  /**
+   * Returns whether a long or float field would store the number {@code text} without its fraction.
+   */
+  public boolean dropsFraction(String text) {
+    return NumericEncoding.dropsFraction(this, text);
+  }
+
   /** Returns the name used in mappings. */
   @Override
   public String toString() {

@@ -2,7 +2,6 @@ package com.kavra.search.model.mapping;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.kavra.search.model.ErrorType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +43,8 @@ public final class Mapping {
   }
 
   public @Nullable FieldMapping findField(String name) {
-    return fieldsByName.get(name);
+    FieldMapping field = fieldsByName.get(name);
+    return field != null ? field : fieldsByName.get(ObjectMapping.trimName(name));
   }
 
   public @Nullable ObjectMapping findObject(String path) {
@@ -58,14 +58,21 @@ public final class Mapping {
 
   /** Returns the mode that applies to an unmapped member at {@code path}. */
   public DynamicMode getDynamicMode(String path) {
-    ObjectMapping object = objectsByPath.get(path);
-    if (object != null && !object.enabled()) {
-      return DynamicMode.FALSE;
+    DynamicMode mode = DynamicMode.TRUE;
+    // From the root down, so that the work is bounded by the mapped ancestors and not by the path.
+    ObjectMapping object = objects.getFirst();
+    while (object != null) {
+      if (!object.enabled()) {
+        return DynamicMode.FALSE;
+      }
+      mode = Objects.requireNonNullElse(object.dynamic(), mode);
+      if (object.path().length() == path.length()) {
+        break;
+      }
+      int end = path.indexOf('.', object.path().length() + 1);
+      object = objectsByPath.get(end < 0 ? path : path.substring(0, end));
     }
-    if (object != null && object.dynamic() != null) {
-      return object.dynamic();
-    }
-    return path.isEmpty() ? DynamicMode.TRUE : getDynamicMode(ObjectMapping.getParentPath(path));
+    return mode;
   }
 
   /**
@@ -76,7 +83,7 @@ public final class Mapping {
     MappingBuilder builder = new MappingBuilder(this);
     update.objects.forEach(builder::addObject);
     update.fields.forEach(builder::addField);
-    return builder.build().checkFieldLimit(fieldLimit);
+    return builder.checkFieldLimit(fieldLimit).build();
   }
 
   /**
@@ -87,21 +94,11 @@ public final class Mapping {
     MappingBuilder builder = new MappingBuilder(this);
     update.objects.stream().filter(o -> isUnmapped(o.path())).forEach(builder::addObject);
     update.fields.stream().filter(f -> isUnmapped(f.getSourcePath())).forEach(builder::addField);
-    return builder.build().checkFieldLimit(fieldLimit);
+    return builder.checkFieldLimit(fieldLimit).build();
   }
 
   private boolean isUnmapped(String path) {
     return !fieldsByName.containsKey(path) && !objectsByPath.containsKey(path);
-  }
-
-  private Mapping checkFieldLimit(int fieldLimit) {
-    if (fields.size() + objects.size() - 1 > fieldLimit) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "Limit of total fields [%d] has been exceeded; raise index.mapping.total_fields.limit,"
-              + " or set \"dynamic\": false to keep unmapped fields in _source only",
-          fieldLimit);
-    }
-    return this;
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Set;
 /** Adds fields and objects to a mapping, and refuses those that conflict with it. */
 public final class MappingBuilder {
   private static final int MAX_DEPTH = 20;
+  private static final int MAX_PATH_LENGTH = 1000;
   private static final Set<String> METADATA_FIELD_NAMES =
       Set.of("_id", "_index", "_source", "_routing", "_version", "_seq_no", "_field_names");
 
@@ -27,6 +28,11 @@ public final class MappingBuilder {
     if (METADATA_FIELD_NAMES.contains(path)) {
       throw ErrorType.MAPPER_PARSING.createException(
           "Field [%s] is a metadata field and cannot be added inside a document", path);
+    }
+    if (path.length() > MAX_PATH_LENGTH) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "the full name of a field may have at most %d characters, got %d in [%s...]",
+          MAX_PATH_LENGTH, path.length(), path.substring(0, 100));
     }
     List<String> names = Splitter.on('.').splitToList(path);
     if (names.stream().anyMatch(String::isBlank)) {
@@ -73,10 +79,21 @@ public final class MappingBuilder {
           new FieldMapping(fields.size(), name, field.type(), field.options(), field.parentName()));
     } else if (existing.type() != field.type()) {
       throw createConflict(name, existing.type(), field.type());
-    } else if (!existing.options().equals(field.options())) {
+    } else if (!existing.options().toJson().equals(field.options().toJson())) {
       throw createConflict(
           name, MappingRenderer.renderField(existing), MappingRenderer.renderField(field));
     }
+  }
+
+  /** Throws a 400 if there are more than {@code fieldLimit} fields and objects. */
+  public MappingBuilder checkFieldLimit(int fieldLimit) {
+    if (fields.size() + objects.size() - 1 > fieldLimit) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "Limit of total fields [%d] has been exceeded; raise index.mapping.total_fields.limit,"
+              + " or set \"dynamic\": false to keep unmapped fields in _source only",
+          fieldLimit);
+    }
+    return this;
   }
 
   public Mapping build() {

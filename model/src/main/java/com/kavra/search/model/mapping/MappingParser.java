@@ -2,6 +2,7 @@ package com.kavra.search.model.mapping;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
@@ -9,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Parses the JSON form of a mapping. Anything unsupported is a 400 that names it. */
 public final class MappingParser {
@@ -35,7 +37,7 @@ public final class MappingParser {
             parseParameter(path, definition, "dynamic", MappingParser::parseDynamicMode),
             enabled == null || enabled));
     for (Map.Entry<String, JsonNode> member : getMembers(path, definition, "properties")) {
-      String memberPath = ObjectMapping.joinPath(path, member.getKey());
+      String memberPath = ObjectMapping.joinPath(path, ObjectMapping.trimName(member.getKey()));
       MappingBuilder.validatePath(memberPath);
       if (member.getValue().path("type").asString("object").equals("object")
           || !member.getValue().has("type")) {
@@ -48,16 +50,22 @@ public final class MappingParser {
 
   private void parseField(String name, JsonNode definition, @Nullable String parentName) {
     FieldType type = parseType(name, definition.path("type").asString(""));
-    checkParameters(name, definition, key -> isFieldParameter(type, key, parentName != null));
-    FieldOptions options =
-        new FieldOptions(
-            parseParameter(name, definition, "analyzer", JsonNode::stringValue),
-            parseParameter(name, definition, "search_analyzer", JsonNode::stringValue),
-            parseParameter(name, definition, "ignore_above", JsonNode::asInt),
-            parseParameter(name, definition, "scaling_factor", JsonNode::asDouble),
-            parseParameter(name, definition, "format", MappingParser::parseDatePattern),
-            parseParameter(name, definition, "index", JsonNode::asBoolean),
-            parseParameter(name, definition, "doc_values", JsonNode::asBoolean));
+    checkParameters(
+        name,
+        definition,
+        key ->
+            key.equals("type")
+                || (key.equals("fields")
+                    ? parentName == null
+                    : FieldParameter.find(key, type) != null));
+    ObjectNode parameters = Json.MAPPER.createObjectNode();
+    for (String key : definition.propertyNames()) {
+      FieldParameter parameter = FieldParameter.find(key, type);
+      if (parameter != null) {
+        parameters.set(key, parseParameter(name, definition, key, parameter::parseValue));
+      }
+    }
+    FieldOptions options = new FieldOptions(parameters);
     Double scalingFactor = options.scalingFactor();
     if (type == FieldType.SCALED_FLOAT
         && (scalingFactor == null || !Double.isFinite(scalingFactor) || scalingFactor <= 0)) {
@@ -80,19 +88,6 @@ public final class MappingParser {
                     "No handler for type [%s] declared on field [%s]", typeName, name));
   }
 
-  private static boolean isFieldParameter(FieldType type, String key, boolean isMultiField) {
-    return switch (key) {
-      case "type", "index" -> true;
-      case "fields" -> !isMultiField;
-      case "doc_values" -> type != FieldType.TEXT;
-      case "analyzer", "search_analyzer" -> type == FieldType.TEXT;
-      case "ignore_above" -> type == FieldType.KEYWORD;
-      case "scaling_factor" -> type == FieldType.SCALED_FLOAT;
-      case "format" -> type == FieldType.DATE;
-      default -> false;
-    };
-  }
-
   private static DynamicMode parseDynamicMode(JsonNode value) {
     return switch (value.asString()) {
       case "true" -> DynamicMode.TRUE;
@@ -100,11 +95,6 @@ public final class MappingParser {
       case "strict" -> DynamicMode.STRICT;
       default -> throw new IllegalArgumentException("expected true, false or strict");
     };
-  }
-
-  private static String parseDatePattern(JsonNode value) {
-    DateFormat.forPattern(value.stringValue());
-    return value.stringValue();
   }
 
   private static <T> @Nullable T parseParameter(
@@ -115,7 +105,12 @@ public final class MappingParser {
     } catch (RuntimeException e) {
       throw new KavraException(
           ErrorType.MAPPER_PARSING,
-          "invalid value [%s] for parameter [%s] on mapper [%s]".formatted(value, key, path),
+          "invalid value [%s] for parameter [%s] on mapper [%s]%s"
+              .formatted(
+                  value,
+                  key,
+                  path,
+                  e instanceof IllegalArgumentException ? ": " + e.getMessage() : ""),
           e);
     }
   }

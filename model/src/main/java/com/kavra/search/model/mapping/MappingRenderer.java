@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Renders a mapping in the JSON form that {@link MappingParser} reads, with members sorted. */
@@ -42,18 +41,10 @@ public final class MappingRenderer {
   }
 
   static ObjectNode renderField(FieldMapping field) {
-    FieldOptions options = field.options();
     return Json.MAPPER
         .createObjectNode()
         .put("type", field.type().toString())
-        .put("analyzer", options.analyzer())
-        .put("search_analyzer", options.searchAnalyzer())
-        .put("ignore_above", options.ignoreAbove())
-        .put("scaling_factor", options.scalingFactor())
-        .put("format", options.format())
-        .put("index", options.index())
-        .put("doc_values", options.docValues())
-        .removeIf(JsonNode::isNull);
+        .setAll(field.options().toJson());
   }
 
   private static ObjectNode renderObject(ObjectMapping object) {

@@ -19,12 +19,44 @@ final class NumericEncoding {
   private NumericEncoding() {}
 
   static long encodeValue(FieldMapping field, String text) {
+    if (field.options().isInferred() && dropsFraction(field.type(), text)) {
+      throw new IllegalArgumentException(
+          "the type was inferred from an earlier value and cannot hold this fraction;"
+              + " map the field as [double] when the index is created");
+    }
+    return encodeRounded(field, text);
+  }
+
+  static boolean dropsFraction(FieldType type, String text) {
+    boolean isStoredAsInteger =
+        switch (type) {
+          case LONG -> Longs.tryParse(text) == null;
+          case FLOAT -> Math.ulp(parseFiniteFloat(text)) >= 1;
+          default -> false;
+        };
+    return isStoredAsInteger && parseDecimal(text).stripTrailingZeros().scale() > 0;
+  }
+
+  static double roundToPrecision(FieldMapping field, double value) {
+    return switch (field.type()) {
+      case FLOAT -> (float) value;
+      case SCALED_FLOAT ->
+          Math.floor(value * field.getScalingFactor() + 0.5) / field.getScalingFactor();
+      default -> value;
+    };
+  }
+
+  static long encodeDouble(double value) {
+    return flipNegativeBits(Double.doubleToLongBits(value));
+  }
+
+  private static long encodeRounded(FieldMapping field, String text) {
     return switch (field.type()) {
       case LONG -> parseIntegral(text, Long.MIN_VALUE, Long.MAX_VALUE);
       case INTEGER -> parseIntegral(text, Integer.MIN_VALUE, Integer.MAX_VALUE);
       case SHORT -> parseIntegral(text, Short.MIN_VALUE, Short.MAX_VALUE);
       case BYTE -> parseIntegral(text, Byte.MIN_VALUE, Byte.MAX_VALUE);
-      case DOUBLE -> flipNegativeBits(Double.doubleToLongBits(parseFiniteDouble(text)));
+      case DOUBLE -> encodeDouble(parseFiniteDouble(text));
       case FLOAT -> flipNegativeBits(Float.floatToIntBits(parseFiniteFloat(text)));
       case SCALED_FLOAT -> Math.round(parseFiniteDouble(text) * field.getScalingFactor());
       case BOOLEAN -> parseBoolean(text);
@@ -81,7 +113,7 @@ final class NumericEncoding {
       case DATE ->
           BigDecimal.valueOf(DateMath.evaluate(text, field.getDateFormat(), roundUp, nowMillis));
       // Rounded like a stored value, so that a query for a value as written finds its document.
-      default -> BigDecimal.valueOf(encodeValue(field, text));
+      default -> BigDecimal.valueOf(encodeRounded(field, text));
     };
   }
 
@@ -99,30 +131,30 @@ final class NumericEncoding {
   }
 
   private static BigDecimal parseDecimal(String text) {
-    checkIsNumber(text);
-    BigDecimal value = new BigDecimal(text);
+    BigDecimal value = new BigDecimal(trimNumber(text));
     checkArgument(Math.abs((long) value.scale()) <= MAX_DECIMAL_SCALE, "exponent is out of range");
     return value;
   }
 
   private static double parseFiniteDouble(String text) {
-    checkIsNumber(text);
-    double value = NumberInput.parseDouble(text, /* useFastParser= */ true);
+    double value = NumberInput.parseDouble(trimNumber(text), /* useFastParser= */ true);
     checkArgument(Double.isFinite(value), "expected a finite double");
     return value;
   }
 
   private static float parseFiniteFloat(String text) {
-    checkIsNumber(text);
-    float value = NumberInput.parseFloat(text, /* useFastParser= */ true);
+    float value = NumberInput.parseFloat(trimNumber(text), /* useFastParser= */ true);
     checkArgument(Float.isFinite(value), "expected a finite float");
     return value;
   }
 
-  private static void checkIsNumber(String text) {
+  /** Returns the number in {@code text}, which may have whitespace around it. */
+  private static String trimNumber(String text) {
+    String number = text.trim();
     checkArgument(
-        text.length() <= MAX_DECIMAL_SCALE && NumberInput.looksLikeValidNumber(text),
+        number.length() <= MAX_DECIMAL_SCALE && NumberInput.looksLikeValidNumber(number),
         "expected a number");
+    return number;
   }
 
   private static long parseBoolean(String text) {

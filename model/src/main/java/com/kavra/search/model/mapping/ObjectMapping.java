@@ -1,5 +1,6 @@
 package com.kavra.search.model.mapping;
 
+import com.google.common.base.CharMatcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,5 +24,11 @@ public record ObjectMapping(String path, @Nullable DynamicMode dynamic, boolean 
   /** Returns the path of the object that holds {@code path}. */
   public static String getParentPath(String path) {
     return path.substring(0, Math.max(0, path.lastIndexOf('.')));
+  }
+
+  /** Returns a member's name as the mapping has it: without trailing dots, as in OpenSearch. */
+  public static String trimName(String name) {
+    String trimmed = name.endsWith(".") ? CharMatcher.is('.').trimTrailingFrom(name) : name;
+    return trimmed.isEmpty() ? name : trimmed;
   }
 }

@@ -139,5 +139,19 @@ public sealed interface SearchQuery {
       float maxBoost,
       @Nullable Float minScore,
       float boost)
-      implements SearchQuery {}
+      implements SearchQuery {
+    /**
+     * Returns the matches of {@code query} that score at least {@code minScore}, with their scores.
+     */
+    public static FunctionScore requireScore(SearchQuery query, float minScore) {
+      return new FunctionScore(
+          query,
+          List.of(),
+          ScoreFunction.ScoreMode.MULTIPLY,
+          ScoreFunction.BoostMode.MULTIPLY,
+          Float.MAX_VALUE,
+          minScore,
+          1);
+    }
+  }
 }

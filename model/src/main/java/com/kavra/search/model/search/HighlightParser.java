@@ -7,6 +7,7 @@ import com.kavra.search.model.codec.JsonCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the {@code highlight} of a search. */
@@ -15,6 +16,7 @@ final class HighlightParser {
   private static final int MAX_TAG_LENGTH = 256;
   private static final int DEFAULT_FRAGMENT_SIZE = 100;
   private static final int DEFAULT_FRAGMENT_COUNT = 5;
+  private static final Pattern HTML_TAG = Pattern.compile("</?[a-zA-Z]");
 
   /** The options that the request or one of its fields sets; null where it sets none. */
   private static final class Options {
@@ -94,15 +96,19 @@ final class HighlightParser {
   }
 
   private Highlight.Field resolveField(Options field) {
+    String preTag = resolveOption(field, options -> options.preTag, "<em>");
+    String postTag = resolveOption(field, options -> options.postTag, "</em>");
+    // A fragment with HTML tags goes into a page, where the document's own text must stay text.
+    boolean hasHtmlTags = HTML_TAG.matcher(preTag + postTag).find();
     return new Highlight.Field(
         field.pattern,
-        resolveOption(field, options -> options.preTag, "<em>"),
-        resolveOption(field, options -> options.postTag, "</em>"),
+        preTag,
+        postTag,
         resolveOption(field, options -> options.fragmentSize, DEFAULT_FRAGMENT_SIZE),
         resolveOption(field, options -> options.fragmentCount, DEFAULT_FRAGMENT_COUNT),
         resolveOption(field, options -> options.noMatchSize, 0),
         resolveOption(field, options -> options.requireFieldMatch, true),
-        resolveOption(field, options -> options.escapeHtml, false),
+        resolveOption(field, options -> options.escapeHtml, hasHtmlTags),
         resolveOption(field, options -> options.orderByScore, false));
   }
 

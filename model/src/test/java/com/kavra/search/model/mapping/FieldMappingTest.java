@@ -68,6 +68,54 @@ final class FieldMappingTest {
         .isEqualTo(new EncodedRange(first.toEpochMilli(), last.toEpochMilli()));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          yyyy-DDD                  | 2026-074                  | 2026-03-15T00:00:00Z
+          yyyyDDD HH                | 2024366 10                | 2024-12-31T10:00:00Z
+          yyyy-MM-dd hh:mm a        | 2026-03-15 03:30 PM       | 2026-03-15T15:30:00Z
+          epoch_second              | 1773570600.5              | 2026-03-15T10:30:00.500Z
+          epoch_second              | 1.7735706005E9            | 2026-03-15T10:30:00.500Z
+          epoch_millis              | 1773570600500.75          | 2026-03-15T10:30:00.500Z
+          date                      | 2026-3-5                  | 2026-03-05T00:00:00Z
+          date_optional_time        | 2026-3-5T1:2:3            | 2026-03-05T01:02:03Z
+          date_time_no_millis       | 2026-03-05T01:02:03+0100  | 2026-03-05T00:02:03Z
+          strict_date_optional_time | 2026-03-05T01:02:03,5Z    | 2026-03-05T01:02:03.500Z
+          """)
+  void dateUsesEveryPartOfItsText(String pattern, String text, Instant expected) {
+    DateFormat format = DateFormat.forPattern(DateFormat.checkPattern(pattern));
+    assertThat(format.parseMillis(text, false)).isEqualTo(expected.toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "YYYY-MM-dd, week-based year",
+    "epoch_millis||yyyy-MM-DD, day of the year",
+    "yyyy-mm-dd, [m] is the minute",
+    "yyyy-MM-dd hh:mm, AM or PM",
+    "yyyy-MM-dd HH:MM:ss, needs the minute",
+    "yyyy-MM-dd HH:mm:SS, fraction of a second",
+    "yyyy-ww, needs the day",
+    "yyyy-Q, needs the month"
+  })
+  void refusesNewDatePatternThatIgnoresAPartButStillOpensAStoredOne(String pattern, String reason) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> DateFormat.checkPattern(pattern))
+        .withMessageContaining(reason);
+    DateFormat stored = DateFormat.forPattern(pattern);
+    assertThat(stored.matches(stored.formatMillis(NOW_MILLIS))).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LONG", "INTEGER", "DOUBLE", "FLOAT", "SCALED_FLOAT"})
+  void ignoresWhitespaceAroundANumber(FieldType type) {
+    FieldMapping field = createField(type);
+    assertThat(Stream.of("5 ", "\t5", "+5", "5.").map(field::encodeValue))
+        .containsOnly(field.encodeValue("5"));
+  }
+
   private static FieldMapping createField(FieldType type) {
     return new FieldMapping(0, "field", type, FieldOptions.DEFAULTS, null);
   }

@@ -87,7 +87,7 @@ class SearchRequestParserTest {
   void highlightFieldInheritsOptionsThatFollowIt() {
     assertThat(parse(STOREFRONT_SEARCH).highlight().fields())
         .containsExactly(
-            new Highlight.Field("title", "<b>", "</em>", 100, 5, 0, true, false, false));
+            new Highlight.Field("title", "<b>", "</em>", 100, 5, 0, true, true, false));
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.aggregation;
 
+import com.google.common.primitives.Doubles;
 import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
@@ -17,10 +18,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The field that an aggregation reads. Immutable.
  *
- * @param field for an unmapped field, one of the type of {@code missing} that no document has
+ * @param storedField for an unmapped field, one of the type of {@code missing} that no document has
+ * @param field the field in whose encoding values are read: {@code storedField}, or a double field
+ *     if that cannot hold {@code missing}
  * @param missing the value of documents without one; null if they are skipped
  */
-public record FieldValues(FieldMapping field, ValueFormat format, @Nullable Scalar missing) {
+public record FieldValues(
+    FieldMapping storedField, FieldMapping field, ValueFormat format, @Nullable Scalar missing) {
   /** Receives values, with the document and the parent bucket of each. */
   interface Consumer {
     /** The values of one document and parent bucket are adjacent, and in monotonic order. */
@@ -44,15 +48,39 @@ public record FieldValues(FieldMapping field, ValueFormat format, @Nullable Scal
       FieldMapping substitute = new FieldMapping(0, fieldName, type, FieldOptions.DEFAULTS, null);
       return new FieldValues(
           substitute,
+          substitute,
           missing == null ? ValueFormat.UNMAPPED : ValueFormat.forField(substitute),
           missing);
     }
     SortPlan.checkHasDocValues(field);
-    FieldValues values = new FieldValues(field, ValueFormat.forField(field), missing);
+    FieldMapping readField = missing == null ? field : widenToHold(field, missing);
+    FieldValues values =
+        new FieldValues(field, readField, ValueFormat.forField(readField), missing);
     if (missing != null && field.type().isNumeric()) {
       values.encodeValue(missing); // Reports an invalid value before the search starts.
     }
     return values;
+  }
+
+  /** Returns {@code field} if it holds {@code value} as written, else a long or double field. */
+  private static FieldMapping widenToHold(FieldMapping field, Scalar value) {
+    Double number = Doubles.tryParse(value.asText());
+    if (number == null) {
+      return field;
+    }
+    FieldType type =
+        switch (field.type()) {
+          case LONG, INTEGER, SHORT, BYTE ->
+              number == Math.rint(number) ? FieldType.LONG : FieldType.DOUBLE;
+          case SCALED_FLOAT ->
+              field.roundToPrecision(number) == number ? field.type() : FieldType.DOUBLE;
+          // A float rounds it as it rounds the equal value of a document, whose bucket it must
+          // share.
+          default -> field.type();
+        };
+    return type == field.type()
+        ? field
+        : new FieldMapping(0, field.name(), type, FieldOptions.DEFAULTS, null);
   }
 
   /** Returns the encoding of a request's value in a numeric field, or throws a 400. */
@@ -74,6 +102,9 @@ public record FieldValues(FieldMapping field, ValueFormat format, @Nullable Scal
     if (field.type().isNumeric()) {
       return new ValueReader.OfColumn(
           context.getLeaf().getColumn(field.name()),
+          field.type() == FieldType.DOUBLE && storedField.type() != FieldType.DOUBLE
+              ? storedField
+              : null,
           missing != null,
           missing == null ? 0 : encodeValue(missing));
     }

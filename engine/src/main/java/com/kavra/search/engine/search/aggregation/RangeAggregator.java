@@ -11,6 +11,7 @@ import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 
 /** Has one bucket for each range and parent bucket. */
 final class RangeAggregator extends BucketAggregator {
@@ -23,8 +24,15 @@ final class RangeAggregator extends BucketAggregator {
 
   RangeAggregator(AggregationPlan plan, Aggregation.Range definition, BucketBudget budget) {
     super(plan, budget);
-    lowerBounds = definition.ranges().stream().mapToDouble(Aggregation.Interval::from).toArray();
-    upperBounds = definition.ranges().stream().mapToDouble(Aggregation.Interval::to).toArray();
+    // Rounded like the bounds of a range query, so that a bucket counts what that query matches.
+    DoubleUnaryOperator rounding = plan.values().storedField()::roundToPrecision;
+    lowerBounds =
+        definition.ranges().stream()
+            .mapToDouble(Aggregation.Interval::from)
+            .map(rounding)
+            .toArray();
+    upperBounds =
+        definition.ranges().stream().mapToDouble(Aggregation.Interval::to).map(rounding).toArray();
     lastRows = new long[lowerBounds.length];
   }
 

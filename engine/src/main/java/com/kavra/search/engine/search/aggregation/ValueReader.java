@@ -6,6 +6,7 @@ import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
+import com.kavra.search.model.mapping.FieldMapping;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class ValueReader {
   /** A reader of no values, for use before the first leaf. */
   static ValueReader createEmpty() {
-    return new OfColumn(null, false, 0);
+    return new OfColumn(null, null, false, 0);
   }
 
   /** Passes every value of a batch to {@code consumer}, which must not change the arrays. */
@@ -38,10 +39,19 @@ abstract sealed class ValueReader {
   /** The encoded values of a numeric field, duplicates included. */
   static final class OfColumn extends ValueReader {
     private final @Nullable NumericColumn column;
+
+    /** The column's field if its values are converted to those of a double field, else null. */
+    private final @Nullable FieldMapping convertedField;
+
     private final boolean hasMissingValue;
     private final long missingValue;
 
-    OfColumn(@Nullable NumericColumn column, boolean hasMissingValue, long missingValue) {
+    OfColumn(
+        @Nullable NumericColumn column,
+        @Nullable FieldMapping convertedField,
+        boolean hasMissingValue,
+        long missingValue) {
+      this.convertedField = convertedField;
       this.column = column;
       this.hasMissingValue = hasMissingValue;
       this.missingValue = missingValue;
@@ -49,7 +59,7 @@ abstract sealed class ValueReader {
 
     @Override
     boolean gatherSingleValues(int[] documents, int count, long[] values, Scratch scratch) {
-      if (column == null || column.isMultiValued()) {
+      if (column == null || column.isMultiValued() || convertedField != null) {
         return false;
       }
       column.gather(documents, count, values);
@@ -71,7 +81,13 @@ abstract sealed class ValueReader {
     private void addDocumentRows(int document, int parent, RowBatch rows) {
       int valueCount = column == null ? 0 : column.getValueCount(document);
       for (int i = 0; column != null && i < valueCount; i++) {
-        rows.addRow(document, parent, column.getValue(document, i));
+        long value = column.getValue(document, i);
+        rows.addRow(
+            document,
+            parent,
+            convertedField == null
+                ? value
+                : FieldMapping.encodeDouble(convertedField.decodeValue(value)));
       }
       if (valueCount == 0 && hasMissingValue) {
         rows.addRow(document, parent, missingValue);

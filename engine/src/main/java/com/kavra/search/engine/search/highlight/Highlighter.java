@@ -12,6 +12,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.ObjectMapping;
 import com.kavra.search.model.search.Highlight;
 import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -120,6 +121,14 @@ public final class Highlighter {
   }
 
   private static BitSet findPhraseTokens(List<Token> tokens, PostingsKey.Phrase phrase) {
+    if (phrase.isPrefix()) {
+      BitSet matches = new BitSet();
+      findTokens(tokens, phrase.getSlotPattern(phrase.slots().size() - 1)).stream()
+          .mapToObj(index -> tokens.get(index).term())
+          .distinct()
+          .forEach(term -> matches.or(findPhraseTokens(tokens, phrase.expandPrefix(term))));
+      return matches;
+    }
     PhraseOccurrences occurrences = new PhraseOccurrences(phrase.slots(), phrase.slop());
     BitSet slotTokens = new BitSet();
     for (int slot = 0; slot < phrase.slots().size(); slot++) {
@@ -170,7 +179,7 @@ public final class Highlighter {
       values.add(node.asString());
     } else if (node.isObject()) {
       for (Map.Entry<String, JsonNode> member : node.properties()) {
-        String name = member.getKey();
+        String name = ObjectMapping.trimName(member.getKey());
         if (path.equals(name) || path.startsWith(name + ".")) {
           collectValues(
               member.getValue(),

@@ -32,7 +32,7 @@ sealed interface AnalyzedText {
   /** A phrase of at least two slots. */
   record Phrase(List<PhraseSlot> slots) implements AnalyzedText {}
 
-  /** At least two parts, all of which must match if {@code isConjunction}. */
+  /** At least one part, all of which must match if {@code isConjunction}. */
   record Group(List<AnalyzedText> parts, boolean isConjunction) implements AnalyzedText {}
 
   /** Returns the words of {@code text}, or null if it has no term. */
@@ -41,13 +41,17 @@ sealed interface AnalyzedText {
     boolean isConjunction = options.operator() == Operator.AND;
     List<PhraseSlot> slots = listSlots(analyzer, text);
     if (slots == null) {
-      return buildWithSynonyms(
-          analyzer,
-          builder -> {
-            builder.setAutoGenerateMultiTermSynonymsPhraseQuery(options.synonymPhrases());
-            return builder.createBooleanQuery(
-                "", text, isConjunction ? BooleanClause.Occur.MUST : BooleanClause.Occur.SHOULD);
-          });
+      Query query =
+          buildWithSynonyms(
+              analyzer,
+              builder -> {
+                builder.setAutoGenerateMultiTermSynonymsPhraseQuery(options.synonymPhrases());
+                return builder.createBooleanQuery(
+                    "",
+                    text,
+                    isConjunction ? BooleanClause.Occur.MUST : BooleanClause.Occur.SHOULD);
+              });
+      return convert(query);
     }
     List<AnalyzedText> words = new ArrayList<>(slots.size());
     for (PhraseSlot slot : slots) {
@@ -60,7 +64,7 @@ sealed interface AnalyzedText {
   static @Nullable AnalyzedText analyzePhrase(TextAnalyzer analyzer, String text) {
     List<PhraseSlot> slots = listSlots(analyzer, text);
     if (slots == null) {
-      return buildWithSynonyms(analyzer, builder -> builder.createPhraseQuery("", text));
+      return convert(buildWithSynonyms(analyzer, builder -> builder.createPhraseQuery("", text)));
     }
     return slots.isEmpty() ? null : fromSlots(slots);
   }
@@ -84,10 +88,10 @@ sealed interface AnalyzedText {
   }
 
   /** Lets Lucene enumerate the paths through the token graph. */
-  private static AnalyzedText buildWithSynonyms(
+  private static Query buildWithSynonyms(
       TextAnalyzer analyzer, Function<QueryBuilder, Query> queryFactory) {
     try {
-      return convert(queryFactory.apply(new QueryBuilder(analyzer.getLuceneAnalyzer())));
+      return queryFactory.apply(new QueryBuilder(analyzer.getLuceneAnalyzer()));
     } catch (IndexSearcher.TooManyClauses | IllegalArgumentException e) {
       throw ErrorType.INVALID_QUERY.createException(
           "the synonyms of the query text have too many combinations: %s", e.getMessage());
@@ -102,8 +106,9 @@ sealed interface AnalyzedText {
           fromSlots(phrase.getPositions(), index -> List.of(phrase.getTerms()[index]));
       case MultiPhraseQuery phrase ->
           fromSlots(phrase.getPositions(), index -> List.of(phrase.getTermArrays()[index]));
+      // A group of one part stays, so that minimum_should_match counts it and not its synonyms.
       case BooleanQuery bool ->
-          group(
+          new Group(
               bool.clauses().stream().map(clause -> convert(clause.query())).toList(),
               bool.clauses().getFirst().isRequired());
       default -> throw new IllegalStateException("unexpected query " + query);

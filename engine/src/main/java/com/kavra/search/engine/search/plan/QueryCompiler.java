@@ -85,8 +85,8 @@ public final class QueryCompiler {
         bool.minimumShouldMatch() == null
             ? 0
             : bool.minimumShouldMatch().getRequiredCount(bool.should().size());
-    if (!hasRequiredClause && !bool.should().isEmpty()) {
-      minimumCount = Math.max(minimumCount, 1);
+    if (!hasRequiredClause) {
+      minimumCount = bool.should().isEmpty() ? 0 : Math.max(minimumCount, 1);
     }
     List<QueryPlan> required = compileAll(bool.must(), boost);
     List<QueryPlan> optional = compileAll(bool.should(), boost);
@@ -113,7 +113,17 @@ public final class QueryCompiler {
     }
     // As in OpenSearch, the boost applies to the inner query, before the functions.
     Boost innerBoost = boost.isScoring() ? boost : Boost.ONE;
-    return new QueryPlan.Rescored(compile(query.query(), innerBoost), functions, query);
+    QueryPlan inner = compile(query.query(), innerBoost);
+    if (!functions.isEmpty()) {
+      return new QueryPlan.Rescored(inner, functions, query);
+    }
+    // Without a function, boost_mode and max_boost have nothing to apply to.
+    return query.minScore() == null
+        ? inner
+        : new QueryPlan.Rescored(
+            inner,
+            functions,
+            SearchQuery.FunctionScore.requireScore(query.query(), query.minScore()));
   }
 
   private @Nullable FieldMapping findFactorField(ScoreFunction function) {

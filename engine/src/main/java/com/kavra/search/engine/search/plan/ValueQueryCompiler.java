@@ -4,6 +4,7 @@ import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
@@ -210,10 +211,14 @@ final class ValueQueryCompiler {
   }
 
   private static FieldMapping withFormat(FieldMapping field, String format) {
-    FieldOptions options =
-        new FieldOptions(null, null, null, field.options().scalingFactor(), format, null, null);
-    return new FieldMapping(
-        field.ordinal(), field.name(), field.type(), options, field.parentName());
+    try {
+      FieldOptions options = field.options().withFormat(DateFormat.checkPattern(format));
+      return new FieldMapping(
+          field.ordinal(), field.name(), field.type(), options, field.parentName());
+    } catch (IllegalArgumentException e) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "invalid [format] [%s]: %s", format, e.getMessage());
+    }
   }
 
   private static QueryPlan matchRange(FieldMapping field, EncodedRange range) {

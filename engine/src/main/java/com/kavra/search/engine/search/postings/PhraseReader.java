@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -75,12 +76,14 @@ final class PhraseReader implements FrequencyReader {
     if (!phrase.isPrefix()) {
       return new PhraseReader(phrase, slots, maxDocument);
     }
+    TermCursor cursor = phrase.getSlotPattern(lastIndex).openCursor(terms);
     return new SummingReader(
-        phrase.getSlotPattern(lastIndex).openCursor(terms),
+        cursor,
         expansion -> {
           List<List<TermPostings>> expanded = new ArrayList<>(slots);
           expanded.add(List.of(expansion));
-          return new PhraseReader(phrase, expanded, maxDocument);
+          return new PhraseReader(
+              phrase.expandPrefix(cursor.getTerm().utf8ToString()), expanded, maxDocument);
         },
         maxDocument);
   }

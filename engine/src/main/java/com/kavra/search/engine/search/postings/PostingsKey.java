@@ -4,6 +4,8 @@ import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
+import com.kavra.search.engine.search.plan.StatisticsKey.Kind;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Defines the {@link Postings} of one field in any leaf. */
@@ -83,6 +85,13 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
    */
   record Phrase(String field, List<PhraseSlot> slots, int slop, boolean isPrefix)
       implements PostingsKey {
+    /** Returns this phrase with {@code term} in place of the prefix. */
+    public Phrase expandPrefix(String term) {
+      List<PhraseSlot> expanded = new ArrayList<>(slots);
+      expanded.set(slots.size() - 1, new PhraseSlot(slots.getLast().position(), List.of(term)));
+      return new Phrase(field, expanded, slop, /* isPrefix= */ false);
+    }
+
     /** Returns the terms that may occupy the slot with {@code slotIndex}. */
     public TermPattern getSlotPattern(int slotIndex) {
       List<String> terms = slots.get(slotIndex).terms();

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.naive;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
@@ -91,13 +92,22 @@ public final class NaiveAggregations {
                               listValues(document, range.field(), range.missing())
                                   .anyMatch(
                                       value ->
-                                          value.toDouble() >= interval.from()
-                                              && value.toDouble() < interval.to())))
+                                          value.toDouble() >= roundBound(range, interval.from())
+                                              && value.toDouble()
+                                                  < roundBound(range, interval.to()))))
               .toList()
               .toString();
       case Aggregation.Filter filter ->
           describeSubset.apply(queries.compile(filter.filter(), 1)::matches);
     };
+  }
+
+  private double roundBound(Aggregation.Range range, double bound) {
+    FieldMapping field = mapping.findField(range.field());
+    boolean isRounded = field.type() == FieldType.FLOAT || field.type() == FieldType.SCALED_FLOAT;
+    return isRounded && Double.isFinite(bound)
+        ? NaiveDocument.parseNumber(field, Double.toString(bound))
+        : bound;
   }
 
   private String describeTerms(Aggregation.Terms terms, List<NaiveDocument> documents) {

@@ -109,7 +109,7 @@ final class NaiveQueries {
         addScores(
             compileAll(bool.must(), boost),
             compileAll(bool.should(), boost),
-            hasRequired || bool.should().isEmpty() ? minimum : Math.max(1, minimum));
+            hasRequired ? minimum : bool.should().isEmpty() ? 0 : Math.max(1, minimum));
     return document ->
         filters.stream().allMatch(filter -> filter.matches(document))
                 && exclusions.stream().noneMatch(exclusion -> exclusion.matches(document))
@@ -321,15 +321,17 @@ final class NaiveQueries {
           };
       result = Math.min(result, query.maxBoost());
       float score =
-          (float)
-              switch (query.boostMode()) {
-                case MULTIPLY -> innerScore * result;
-                case REPLACE -> result;
-                case SUM -> innerScore + result;
-                case AVG -> (innerScore + result) / 2;
-                case MAX -> Math.max(innerScore, result);
-                case MIN -> Math.min(innerScore, result);
-              };
+          query.functions().isEmpty()
+              ? innerScore
+              : (float)
+                  switch (query.boostMode()) {
+                    case MULTIPLY -> innerScore * result;
+                    case REPLACE -> result;
+                    case SUM -> innerScore + result;
+                    case AVG -> (innerScore + result) / 2;
+                    case MAX -> Math.max(innerScore, result);
+                    case MIN -> Math.min(innerScore, result);
+                  };
       return query.minScore() != null && score < query.minScore() ? null : score;
     };
   }

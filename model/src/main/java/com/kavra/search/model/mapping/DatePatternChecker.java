@@ -1,0 +1,47 @@
+package com.kavra.search.model.mapping;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** Refuses a date pattern with a part that would be parsed and then have no effect on the value. */
+final class DatePatternChecker {
+  private static final Pattern QUOTED_TEXT = Pattern.compile("'[^']*'");
+
+  /** A pattern that has one of {@code letters} must have one of {@code requiredLetters}. */
+  private record Rule(String letters, String requiredLetters, String reason) {}
+
+  private static final List<Rule> RULES =
+      List.of(
+          new Rule("Y", "yu", "[Y] is the week-based year; use [y] for the year"),
+          new Rule("wWFEec", "dD", "a week or a day of the week needs the day [d]"),
+          new Rule("Qq", "MLD", "a quarter needs the month [M]"),
+          new Rule("m", "HkhK", "[m] is the minute and needs the hour [H]; use [M] for the month"),
+          new Rule("d", "ML", "the day [d] needs the month [M]"),
+          new Rule("hK", "aB", "[h] and [K] need AM or PM [a]; use [H] for the hour from 0 to 23"),
+          new Rule("aB", "HkhK", "AM or PM needs the hour [h]"),
+          new Rule("s", "m", "the second [s] needs the minute [m]; [M] is the month"),
+          new Rule("Sn", "s", "[S] is the fraction of a second; use [s] for the second"));
+
+  private DatePatternChecker() {}
+
+  /** Throws an {@link IllegalArgumentException} with the reason if {@code pattern} is refused. */
+  static void checkPattern(String pattern) {
+    String letters = QUOTED_TEXT.matcher(pattern).replaceAll("");
+    Predicate<String> hasAny = candidates -> CharMatcher.anyOf(candidates).matchesAnyOf(letters);
+    for (Rule rule : RULES) {
+      checkArgument(
+          !hasAny.test(rule.letters()) || hasAny.test(rule.requiredLetters()),
+          "in date format [%s], %s",
+          pattern,
+          rule.reason());
+    }
+    checkArgument(
+        !hasAny.test("D") || !hasAny.test("ML") || hasAny.test("d"),
+        "in date format [%s], [D] is the day of the year; use [d] for the day of the month",
+        pattern);
+  }
+}

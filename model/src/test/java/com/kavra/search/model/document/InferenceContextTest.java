@@ -1,0 +1,79 @@
+package com.kavra.search.model.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class InferenceContextTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"n": 9}            | {"n": 10}   | LONG   | 9 10
+          {"n": [9, 9.5]}     | {}          | DOUBLE | 9 9.5
+          {"n": 0}            | {"n": 1.5}  | DOUBLE | 0 1.5
+          {"n": 1.5}          | {"n": 2}    | FLOAT  | 1.5 2
+          {"n": 1773570600.5} | {}          | DOUBLE | 1773570600.5
+          {"n.": 4}           | {"n": 5}    | LONG   | 4 5
+          """)
+  void inferredTypeHoldsEveryValue(String first, String second, FieldType type, String expected) {
+    Mapping mapping = inferMapping(first, second);
+
+    assertThat(mapping.findField("n").type()).isEqualTo(type);
+    assertThat(
+            Stream.of(first, second)
+                .flatMap(
+                    json -> DocumentParser.parse(mapping, json.getBytes(UTF_8)).values().stream())
+                .map(value -> value.field().decodeValue(value.number())))
+        .isEqualTo(Stream.of(expected.split(" ")).map(Double::valueOf).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 5.99", "5, \"5.99\"", "5, 1e-1", "0.5, 16777216.5"})
+  void inferredFieldRefusesAFractionThatItWouldDrop(String first, String later) {
+    IndexSchema schema =
+        new IndexSchema(1, inferMapping("{\"n\": " + first + "}"), AnalysisSettings.EMPTY);
+    Mapping mapping = IndexSchema.CODEC.decode(IndexSchema.CODEC.encode(schema)).mapping();
+
+    assertThat(DocumentParser.parse(mapping, "{\"n\": 6.0}".getBytes(UTF_8)).values()).hasSize(1);
+    assertThatThrownBy(
+            () -> DocumentParser.parse(mapping, ("{\"n\": " + later + "}").getBytes(UTF_8)))
+        .hasMessageContaining("cannot hold this fraction");
+  }
+
+  @Test
+  void refusesNamesAndFieldCountsPastTheLimits() {
+    assertThatThrownBy(() -> inferMapping("{\"" + "a.".repeat(20_000) + "a\": 1}"))
+        .hasMessageContaining("at most 1000 characters");
+    assertThatThrownBy(() -> inferMapping("{\"" + "a.".repeat(20) + "a\": 1}"))
+        .hasMessageContaining("mapping depth [20]");
+    String members =
+        IntStream.range(0, 101).mapToObj("\"f%d\": 1"::formatted).collect(Collectors.joining(","));
+    assertThatThrownBy(() -> inferMapping("{" + members + ", malformed"))
+        .hasMessageContaining("total fields [100]");
+  }
+
+  private static Mapping inferMapping(String... documents) {
+    InferenceContext inference = new InferenceContext(100);
+    Mapping mapping = Mapping.EMPTY;
+    for (String json : documents) {
+      inference.scanDocument(mapping, json.getBytes(UTF_8));
+    }
+    for (String json : documents) {
+      mapping = inference.extendMapping(mapping, json.getBytes(UTF_8));
+    }
+    return mapping;
+  }
+}
