@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * rejections are ordinary outcomes that occur at the request rate.
  */
 public class KavraException extends RuntimeException {
+  private static final int MAX_COMPACT_REASON_LENGTH = 400;
+
   private final ErrorType type;
   private final String reason;
 
@@ -36,6 +38,22 @@ public class KavraException extends RuntimeException {
     return cause instanceof KavraException known
         ? known
         : new KavraException(ErrorType.INTERNAL, cause.toString(), cause);
+  }
+
+  /**
+   * Returns this error as one of the many that a bulk request may hold: without a cause, and with
+   * the middle of a long reason left out.
+   */
+  public KavraException toCompactForm() {
+    if (reason.length() <= MAX_COMPACT_REASON_LENGTH) {
+      return getCause() == null ? this : new KavraException(type, reason);
+    }
+    int partLength = MAX_COMPACT_REASON_LENGTH / 2;
+    return new KavraException(
+        type,
+        reason.substring(0, reason.offsetByCodePoints(partLength, -1))
+            + "..."
+            + reason.substring(reason.offsetByCodePoints(reason.length() - partLength, 2)));
   }
 
   public ErrorType getType() {

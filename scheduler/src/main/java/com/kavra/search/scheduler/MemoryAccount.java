@@ -48,6 +48,11 @@ public final class MemoryAccount implements AutoCloseable {
     setReservedBytes(Math.max(0, reservedBytes - byteCount));
   }
 
+  /** Returns to the budget what the account holds beyond {@code byteCount}. */
+  public synchronized void releaseAbove(long byteCount) {
+    setReservedBytes(Math.min(reservedBytes, byteCount));
+  }
+
   public synchronized long getReservedBytes() {
     return reservedBytes;
   }

@@ -47,7 +47,7 @@ final class PendingWrite {
   }
 
   void setFailure(KavraException error) {
-    outcome = new WriteOutcome.Failure(error);
+    outcome = new WriteOutcome.Failure(error.toCompactForm());
   }
 
   /** Forgets the validation and the route, because the name may now denote another index. */

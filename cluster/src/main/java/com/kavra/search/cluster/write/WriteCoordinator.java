@@ -88,7 +88,12 @@ public final class WriteCoordinator {
             router::submitChunk,
             () ->
                 admission.releaseRequest(admittedBytes, executor.getMonotonicNanos() - startNanos));
-    validator.validateUntilSchemaChange(bulk.getWrites(), mapSource.getMap());
+    try {
+      validator.validateUntilSchemaChange(bulk.getWrites(), mapSource.getMap());
+    } catch (RuntimeException | Error e) {
+      admission.releaseRequest(admittedBytes, 0);
+      throw e;
+    }
     inbox.addBulk(bulk);
     return bulk.getResult();
   }

@@ -43,5 +43,25 @@ public final class Json {
                   .build())
           .build();
 
+  /** The objects of one parsed and compiled value, without its text. */
+  private static final long PARSED_VALUE_BYTES = 128;
+
   private Json() {}
+
+  /**
+   * Returns about how much memory a request holds once {@code json}, which may have a value on each
+   * line, is parsed into objects.
+   */
+  public static long estimateParsedBytes(byte[] json) {
+    long valueCount = 0;
+    int lineValueCount = 0;
+    for (byte next : json) {
+      if (next == '\n') {
+        lineValueCount = 0;
+      } else if ((next == ',' || next == '{') && lineValueCount++ < MAX_REQUEST_TOKEN_COUNT) {
+        valueCount++;
+      }
+    }
+    return json.length + valueCount * PARSED_VALUE_BYTES;
+  }
 }

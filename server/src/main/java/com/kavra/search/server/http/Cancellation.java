@@ -10,8 +10,11 @@ final class Cancellation {
   @GuardedBy("this")
   private final List<Future<?>> futures = new ArrayList<>(1);
 
-  @GuardedBy("this")
-  private boolean isCancelled;
+  private volatile boolean isCancelled;
+
+  boolean isCancelled() {
+    return isCancelled;
+  }
 
   void add(Future<?> future) {
     synchronized (this) {

@@ -2,11 +2,15 @@ package com.kavra.search.server.http;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.scheduler.CurrentTask;
+import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.scheduler.SearchTask;
+import com.kavra.search.scheduler.TimeSlice;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
-import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -14,35 +18,59 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One accepted request, from its body to its rendered response.
+ * One accepted request, from its body to its rendered response. Its {@link MemoryAccount} holds the
+ * body, what the handler expands it to, and at last the response until that has been sent.
  *
- * <p>It starts and ends on the connection's event loop. In between, a large body is parsed, and a
- * slow response rendered, on the large-message executor.
+ * <p>It starts and ends on the connection's event loop. In between, work that could stall an I/O
+ * thread is offloaded: to the search workers for a read, and to the large-write executor otherwise.
  */
 final class Exchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
 
   /** Parsing and validating this much takes about 0.3 ms. */
-  private static final int MAX_INLINE_BODY_BYTES = 32 << 10;
+  private static final int MAX_INLINE_WRITE_BYTES = 32 << 10;
+
+  /** Each byte of a search can multiply with the fields of a mapping. */
+  private static final int MAX_INLINE_READ_BYTES = 1024;
 
   /** Gzip expands at most 1,000 times. */
-  private static final int MAX_INLINE_GZIP_BYTES = 512;
+  private static final int MAX_INLINE_GZIP_WRITE_BYTES = 512;
+
+  /** The patterns of a request are matched against each name of its response. */
+  private static final long MAX_INLINE_BYTE_PRODUCT = 1L << 26;
+
+  private static final int MAX_INLINE_RESPONSE_BYTES = 512 << 10;
 
   private final ServerContext server;
   private final Channel channel;
   private final RequestHead head;
+  private final MemoryAccount memoryAccount;
   private final RequestBody body;
+  private final Consumer<FullHttpResponse> callback;
   private final Cancellation cancellation = new Cancellation();
 
-  Exchange(ServerContext server, Channel channel, RequestHead head) {
+  /** The length of the parts of the request that may hold patterns. */
+  private long patternBytes;
+
+  /** Signals that a response is much longer than its handler expected. */
+  private static final class InlineLimitException extends RuntimeException {}
+
+  /** After {@link #start}, {@code callback} is called once, in a later task of the event loop. */
+  Exchange(
+      ServerContext server,
+      Channel channel,
+      RequestHead head,
+      MemoryAccount memoryAccount,
+      Consumer<FullHttpResponse> callback) {
     this.server = server;
     this.channel = channel;
     this.head = head;
-    this.body = new RequestBody(server.budget(), server.config().limits().maxBodyBytes());
-  }
-
-  static FullHttpResponse renderError(KavraException error, ByteBufAllocator allocator) {
-    return ResponseRenderer.render(RestResponse.ofError(error), Map.of(), allocator);
+    this.memoryAccount = memoryAccount;
+    this.callback = callback;
+    this.body =
+        new RequestBody(
+            isMonitoring() ? memoryAccount::reserveUnconditionally : memoryAccount::reserve,
+            server.config().limits().maxBodyBytes());
   }
 
   boolean isReadOnly() {
@@ -58,72 +86,122 @@ final class Exchange {
     body.append(chunk, head.bodyLength());
   }
 
-  /** Frees an exchange that will never start. */
-  void discard() {
-    body.release();
-  }
-
   /** Stops the work of a started exchange. Its callback still runs. */
   void cancel() {
     cancellation.cancelAll();
   }
 
-  /** Runs the handler. {@code callback} is called once, in a later task of the event loop. */
-  void start(Consumer<FullHttpResponse> callback) {
-    if (body.getLength() > (head.isGzip() ? MAX_INLINE_GZIP_BYTES : MAX_INLINE_BODY_BYTES)) {
-      server.largeMessageExecutor().execute(() -> invokeHandler(callback));
+  /** Runs the handler. */
+  void start() {
+    patternBytes = head.target().length() + (isReadOnly() ? (long) body.getLength() : 0);
+    boolean isLarge =
+        isReadOnly()
+            ? head.isGzip() || patternBytes > MAX_INLINE_READ_BYTES
+            : body.getLength()
+                > (head.isGzip() ? MAX_INLINE_GZIP_WRITE_BYTES : MAX_INLINE_WRITE_BYTES);
+    if (isLarge) {
+      offloadWork(this::invokeHandler);
     } else {
-      invokeHandler(callback);
+      invokeHandler();
     }
   }
 
-  private void invokeHandler(Consumer<FullHttpResponse> callback) {
+  private void invokeHandler() {
     CompletableFuture<RestResponse> future;
     try {
-      RestRequest request = new RestRequest(head, body.finish(head.isGzip()), cancellation);
-      future = head.endpoint().handler().handle(request);
+      byte[] bytes = body.finish(head.isGzip());
+      if (isReadOnly()) {
+        memoryAccount.reserve(Json.estimateParsedBytes(bytes));
+      }
+      future =
+          head.endpoint()
+              .handler()
+              .handle(new RestRequest(head, bytes, cancellation, memoryAccount));
     } catch (RuntimeException | StackOverflowError e) {
       future = CompletableFuture.failedFuture(e);
     }
     future.whenComplete(
-        (response, failure) -> finish(failure == null ? response : describe(failure), callback));
+        (response, failure) ->
+            finishRequest(failure == null ? response : describeFailure(failure)));
   }
 
   /**
    * Runs on whichever thread completed the handler. That thread renders a read, whose result is in
    * its core's cache, but not a write, because one thread completes all of those.
    */
-  private void finish(RestResponse response, Consumer<FullHttpResponse> callback) {
-    if (response.isSlow()) {
-      server.largeMessageExecutor().execute(() -> renderAndHandOver(response, callback));
+  private void finishRequest(RestResponse response) {
+    if (response.isSlow() || patternBytes * response.expectedBytes() > MAX_INLINE_BYTE_PRODUCT) {
+      offloadRendering(response);
     } else if (isReadOnly()) {
-      renderAndHandOver(response, callback);
+      renderInline(response, this::handOverResponse);
     } else {
-      channel.eventLoop().execute(() -> callback.accept(render(response)));
+      channel.eventLoop().execute(() -> renderInline(response, callback));
     }
   }
 
-  private void renderAndHandOver(RestResponse response, Consumer<FullHttpResponse> callback) {
-    FullHttpResponse rendered = render(response);
+  private void renderInline(RestResponse response, Consumer<FullHttpResponse> consumer) {
+    FullHttpResponse rendered;
+    try {
+      rendered = renderResponse(response, MAX_INLINE_RESPONSE_BYTES);
+    } catch (InlineLimitException e) {
+      offloadRendering(response);
+      return;
+    }
+    consumer.accept(rendered);
+  }
+
+  private void offloadRendering(RestResponse response) {
+    offloadWork(() -> handOverResponse(renderResponse(response, Long.MAX_VALUE)));
+  }
+
+  private void handOverResponse(FullHttpResponse rendered) {
     channel.eventLoop().execute(() -> callback.accept(rendered));
   }
 
-  private FullHttpResponse render(RestResponse response) {
+  private FullHttpResponse renderResponse(RestResponse response, long maxInlineBytes) {
     try {
-      long maxBytes = server.config().limits().maxInFlightBytes();
-      if (response.expectedBytes() > maxBytes) {
-        throw ErrorType.TOO_LARGE.createException(
-            "the response would have more than %d bytes; ask for fewer documents", maxBytes);
-      }
-      return ResponseRenderer.render(response, head.target().parameters(), channel.alloc());
+      return ResponseRenderer.render(
+          response,
+          head.target().parameters(),
+          channel.alloc(),
+          length -> reserveResponse(length, maxInlineBytes));
+    } catch (InlineLimitException e) {
+      throw e;
     } catch (RuntimeException | OutOfMemoryError e) {
-      return ResponseRenderer.render(describe(e), Map.of(), channel.alloc());
-    } finally {
-      body.release();
+      return ResponseRenderer.renderError(describeFailure(e), channel.alloc());
     }
   }
 
-  private RestResponse describe(Throwable failure) {
+  /**
+   * A response replaces the objects from which it is rendered, so it reuses their reservation. That
+   * of a write is never refused, because the write has been applied.
+   */
+  private void reserveResponse(long length, long maxInlineBytes) {
+    if (length > maxInlineBytes) {
+      throw new InlineLimitException();
+    }
+    CurrentTask.pollPreemption();
+    long missingBytes = Math.max(0, length - memoryAccount.getReservedBytes());
+    if (isReadOnly() && !isMonitoring()) {
+      memoryAccount.reserve(missingBytes);
+    } else {
+      memoryAccount.reserveUnconditionally(missingBytes);
+    }
+  }
+
+  private boolean isMonitoring() {
+    return head.endpoint().route().isMonitoring();
+  }
+
+  private void offloadWork(Runnable work) {
+    if (isReadOnly()) {
+      server.scheduler().submit(new OffloadedWork(work), SearchClass.SIMPLE, channel.hashCode());
+    } else {
+      server.largeWriteExecutor().execute(work);
+    }
+  }
+
+  private RestResponse describeFailure(Throwable failure) {
     KavraException error = KavraException.from(failure);
     if (error.getType() == ErrorType.INTERNAL
         && !(error.getCause() instanceof CancellationException)) {
@@ -131,5 +209,38 @@ final class Exchange {
       LOGGER.error("{} {} failed", head.method(), head.endpoint().template(), error);
     }
     return RestResponse.ofError(error);
+  }
+
+  /** Parsing or rendering as one step, which loses its worker if it overruns. */
+  private final class OffloadedWork implements SearchTask {
+    private final Runnable work;
+
+    OffloadedWork(Runnable work) {
+      this.work = work;
+    }
+
+    @Override
+    public boolean runSlice(TimeSlice slice) {
+      work.run();
+      return true;
+    }
+
+    @Override
+    public void complete() {}
+
+    @Override
+    public void abort(Throwable cause) {
+      handOverResponse(ResponseRenderer.renderError(describeFailure(cause), channel.alloc()));
+    }
+
+    @Override
+    public MemoryAccount getMemoryAccount() {
+      return memoryAccount;
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return cancellation.isCancelled();
+    }
   }
 }

@@ -2,11 +2,13 @@ package com.kavra.search.server.http;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.scheduler.MemoryAccount;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -23,8 +25,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,11 +45,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_PIPELINED_COUNT = 128;
 
-  /** Smaller responses are bounded by the channel's write buffer limit. */
-  private static final int MIN_COUNTED_RESPONSE_BYTES = 64 << 10;
+  /** A request that holds less may always take the whole transfer timeout to arrive. */
+  private static final int MIN_EVICTED_REQUEST_BYTES = 64 << 10;
 
   /** A position in the order of responses. It has an exchange until it has a response. */
-  private static final class PendingRequest {
+  private final class PendingRequest {
+    final MemoryAccount memoryAccount = server.budget().openAccount();
     boolean isHeadMethod;
     boolean keepAlive;
     boolean isHttp10;
@@ -64,7 +67,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The request whose body is arriving. If it was refused, the body is read and dropped. */
   private @Nullable PendingRequest receiving;
 
-  private @Nullable Future<?> receiveTimer;
+  private @Nullable TransferTimer receiveTimer;
+  private long receivedBytes;
+
+  /** The write of the latest response. */
+  private @Nullable ChannelFuture lastWrite;
+
+  private boolean isSendTimerRunning;
+  private long writtenBytes;
 
   /** Whether a request has passed the access checks. Until then, the receive timer runs. */
   private boolean isAdmitted;
@@ -129,10 +139,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     for (PendingRequest request; (request = unanswered.poll()) != null; ) {
       if (request.response != null) {
         request.response.release();
+        request.memoryAccount.close();
       } else if (request.exchange != null && request.isStarted) {
         request.exchange.cancel();
-      } else if (request.exchange != null) {
-        request.exchange.discard();
+      } else {
+        request.memoryAccount.close();
       }
     }
   }
@@ -160,7 +171,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     unanswered.add(request);
     try {
       request.exchange =
-          new Exchange(server, channel, RequestHead.check(head, server.router(), server.config()));
+          new Exchange(
+              server,
+              channel,
+              RequestHead.check(head, server.router(), server.config()),
+              request.memoryAccount,
+              response -> completeRequest(request, response));
       isAdmitted = true;
     } catch (KavraException e) {
       // A client that waits for 100 Continue may or may not send the body after an error.
@@ -177,6 +193,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (request == null) {
       return;
     }
+    receivedBytes += content.content().readableBytes();
     request.expectsContinue = false;
     if (request.exchange != null) {
       try {
@@ -194,12 +211,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuse(PendingRequest request, KavraException error) {
-    if (request.exchange != null) {
-      request.exchange.discard();
-      request.exchange = null;
-    }
+    request.exchange = null;
+    request.memoryAccount.close();
     if (request.response == null) {
-      request.response = Exchange.renderError(error, channel.alloc());
+      request.response = ResponseRenderer.renderError(RestResponse.ofError(error), channel.alloc());
     }
   }
 
@@ -248,7 +263,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
       if (!request.isStarted) {
         request.isStarted = true;
-        exchange.start(response -> completeRequest(request, response));
+        exchange.start();
       }
       if (!exchange.isReadOnly()) {
         return;
@@ -261,8 +276,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     request.exchange = null;
     if (!channel.isActive()) {
       response.release();
+      request.memoryAccount.close();
       return;
     }
+    request.memoryAccount.releaseAbove(response.content().readableBytes());
     request.response = response;
     advance();
   }
@@ -285,6 +302,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (needsFlush) {
       channel.flush();
+      updateSendTimer();
     }
   }
 
@@ -301,19 +319,40 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (request.isHeadMethod) {
       response.content().skipBytes(response.content().readableBytes());
     }
-    int byteCount = response.content().readableBytes();
-    ChannelFuture written = channel.write(response);
-    if (byteCount >= MIN_COUNTED_RESPONSE_BYTES) {
-      server.budget().record(byteCount);
-      Future<?> timer = scheduleTransferTimeout(channel::close);
-      written.addListener(
-          _ -> {
-            timer.cancel(false);
-            server.budget().release(byteCount);
-          });
+    writtenBytes += response.content().readableBytes();
+    lastWrite =
+        channel
+            .write(response)
+            .addListener(
+                write -> {
+                  request.memoryAccount.close();
+                  if (isLast || !write.isSuccess()) {
+                    channel.close();
+                  }
+                });
+  }
+
+  /** Responses that fit in the socket's buffer, as nearly all do, never start a timer. */
+  private void updateSendTimer() {
+    ChannelFuture write = lastWrite;
+    if (isSendTimerRunning || write == null || write.isDone()) {
+      return;
     }
-    written.addListener(
-        isLast ? ChannelFutureListener.CLOSE : ChannelFutureListener.CLOSE_ON_FAILURE);
+    isSendTimerRunning = true;
+    TransferTimer timer = startTransferTimer(this::getSentBytes, () -> true, channel::close);
+    write.addListener(
+        _ -> {
+          timer.cancel();
+          isSendTimerRunning = false;
+          updateSendTimer();
+        });
+  }
+
+  private long getSentBytes() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return unsent == null
+        ? writtenBytes
+        : writtenBytes - unsent.totalPendingWriteBytes() + unsent.currentProgress();
   }
 
   /** A request that arrives in one read, as nearly all do, never starts a timer. */
@@ -321,7 +360,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (receiving == null && isAdmitted) {
       cancelReceiveTimer();
     } else if (receiveTimer == null) {
-      receiveTimer = scheduleTransferTimeout(this::expireReceiving);
+      receiveTimer =
+          startTransferTimer(
+              () -> receivedBytes,
+              () ->
+                  receiving != null
+                      && receiving.memoryAccount.getReservedBytes() >= MIN_EVICTED_REQUEST_BYTES,
+              this::expireReceiving);
     }
   }
 
@@ -332,20 +377,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     abortReceiving(
         ErrorType.REQUEST_TIMEOUT.createException(
-            "the request did not arrive completely within %d ms",
-            server.config().limits().transferTimeout().toMillis()));
+            "the request did not arrive completely within %d ms, or arrived at less than %d bytes a second while the node was short of memory",
+            server.config().limits().transferTimeout().toMillis(),
+            TransferTimer.MIN_CONTENDED_BYTES_PER_SECOND));
     advance();
   }
 
   private void cancelReceiveTimer() {
     if (receiveTimer != null) {
-      receiveTimer.cancel(false);
+      receiveTimer.cancel();
       receiveTimer = null;
     }
   }
 
-  private Future<?> scheduleTransferTimeout(Runnable action) {
-    long timeoutNanos = server.config().limits().transferTimeout().toNanos();
-    return channel.eventLoop().schedule(action, timeoutNanos, TimeUnit.NANOSECONDS);
+  private TransferTimer startTransferTimer(
+      LongSupplier transferredBytes, BooleanSupplier holdsMemory, Runnable expiryAction) {
+    return new TransferTimer(
+        channel.eventLoop(),
+        server.config().limits().transferTimeout(),
+        transferredBytes,
+        () -> holdsMemory.getAsBoolean() && server.budget().isContended(),
+        expiryAction);
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.server.http;
 
+import com.kavra.search.scheduler.Scheduler;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,7 +27,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongSupplier;
 
 /** Serves a {@link Router} over HTTP/1.1. Its threads start when they are first needed. */
 public final class HttpServer implements AutoCloseable {
@@ -39,12 +39,12 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_EVENT_LOOP_COUNT = 16;
 
   private final EventLoopGroup eventLoops;
-  private final ThreadPoolExecutor largeMessageExecutor;
+  private final ThreadPoolExecutor largeWriteExecutor;
   private final ServerContext context;
   private final ChannelGroup connections;
   private final Channel listener;
 
-  private HttpServer(HttpServerConfig config, Router router, LongSupplier queueDelayNanos)
+  private HttpServer(HttpServerConfig config, Router router, Scheduler scheduler)
       throws IOException {
     int halfOfCores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     eventLoops =
@@ -52,8 +52,8 @@ public final class HttpServer implements AutoCloseable {
             Math.min(halfOfCores, MAX_EVENT_LOOP_COUNT),
             new DefaultThreadFactory("http", /* daemon= */ true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-            queueDelayNanos);
-    largeMessageExecutor =
+            scheduler::estimateQueueDelayNanos);
+    largeWriteExecutor =
         new ThreadPoolExecutor(
             halfOfCores,
             halfOfCores,
@@ -61,30 +61,27 @@ public final class HttpServer implements AutoCloseable {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("http-large", /* daemon= */ true));
-    largeMessageExecutor.allowCoreThreadTimeOut(true);
-    MemoryBudget budget = new MemoryBudget(config.limits().maxInFlightBytes());
-    context = new ServerContext(config, router, budget, largeMessageExecutor, new AtomicBoolean());
+    largeWriteExecutor.allowCoreThreadTimeOut(true);
+    context =
+        new ServerContext(
+            config,
+            router,
+            scheduler.getMemoryBudget(),
+            scheduler,
+            largeWriteExecutor,
+            new AtomicBoolean());
     connections = new DefaultChannelGroup(eventLoops.next());
     listener = bind(config.address());
   }
 
-  /**
-   * Returns a server that is listening.
-   *
-   * @param queueDelayNanos how long a search that arrives now would wait for a worker
-   */
-  public static HttpServer start(
-      HttpServerConfig config, Router router, LongSupplier queueDelayNanos) throws IOException {
-    return new HttpServer(config, router, queueDelayNanos);
+  /** Returns a server that is listening. */
+  public static HttpServer start(HttpServerConfig config, Router router, Scheduler scheduler)
+      throws IOException {
+    return new HttpServer(config, router, scheduler);
   }
 
   public InetSocketAddress getAddress() {
     return (InetSocketAddress) listener.localAddress();
-  }
-
-  /** Returns the bytes held by unanswered requests and by large unsent responses. */
-  public long getInFlightBytes() {
-    return context.budget().getUsedBytes();
   }
 
   /**
@@ -104,7 +101,7 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
-    largeMessageExecutor.shutdown();
+    largeWriteExecutor.shutdown();
   }
 
   private Channel bind(InetSocketAddress address) throws IOException {

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -21,14 +22,15 @@ final class RequestBody {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] EMPTY = new byte[0];
 
-  private final MemoryBudget budget;
+  private final LongConsumer memoryReserver;
   private final int maxBytes;
   private byte[] bytes = EMPTY;
   private int length;
   private long reservedBytes;
 
-  RequestBody(MemoryBudget budget, int maxBytes) {
-    this.budget = budget;
+  /** {@code memoryReserver} reserves a number of bytes, or throws. */
+  RequestBody(LongConsumer memoryReserver, int maxBytes) {
+    this.memoryReserver = memoryReserver;
     this.maxBytes = maxBytes;
   }
 
@@ -63,14 +65,6 @@ final class RequestBody {
     return bytes;
   }
 
-  /** Returns the reserved memory to the budget. Idempotent. */
-  void release() {
-    budget.release(reservedBytes);
-    reservedBytes = 0;
-    bytes = EMPTY;
-    length = 0;
-  }
-
   private void inflate() {
     InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
     bytes = EMPTY;
@@ -97,7 +91,7 @@ final class RequestBody {
     int capacity = (int) Math.max(required, Math.min(bytes.length * 4L, maxCapacity));
     long additionalBytes = (long) capacity + OVERHEAD_BYTES - reservedBytes;
     if (additionalBytes > 0) {
-      budget.reserve(additionalBytes, capacity);
+      memoryReserver.accept(additionalBytes);
       reservedBytes += additionalBytes;
     }
     bytes = Arrays.copyOf(bytes, capacity);

@@ -18,8 +18,10 @@ import java.util.Map;
  *
  * @param path as sent, for messages
  * @param segments split before they are decoded, so that an id may contain {@code %2F}
+ * @param length of the whole URI as sent
  */
-record RequestTarget(String path, List<String> segments, Map<String, String> parameters) {
+record RequestTarget(
+    String path, List<String> segments, Map<String, String> parameters, int length) {
   /** Parses a URI with one character for each byte, as Netty reads it. */
   static RequestTarget parse(String uri) {
     int queryIndex = uri.indexOf('?');
@@ -29,7 +31,7 @@ record RequestTarget(String path, List<String> segments, Map<String, String> par
     }
     try {
       return new RequestTarget(
-          path, splitPath(path), queryIndex < 0 ? Map.of() : decodeParameters(uri));
+          path, splitPath(path), queryIndex < 0 ? Map.of() : decodeParameters(uri), uri.length());
     } catch (IllegalArgumentException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException("malformed uri: %s", e.getMessage());
     }

@@ -3,7 +3,6 @@ package com.kavra.search.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -12,14 +11,15 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Turns a {@link RestResponse} into a Netty response whose content is a pooled buffer. */
@@ -30,32 +30,55 @@ final class ResponseRenderer {
       AsciiString.cached("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
-  /** Reformats a response without rounding the numbers of {@code _source}. */
+  /** Reads only responses that it has written, whose size the memory budget bounds. */
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
-              JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build())
+              JsonFactory.builder()
+                  .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNameLength(Integer.MAX_VALUE)
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .build())
+                  .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                  .build())
           .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
 
   private ResponseRenderer() {}
 
-  /** Renders {@code response} as the request's {@code pretty} and {@code filter_path} ask. */
+  /** Renders an error, whose length is bounded. */
+  static FullHttpResponse renderError(RestResponse error, ByteBufAllocator allocator) {
+    return render(error, Map.of(), allocator, _ -> {});
+  }
+
+  /**
+   * Renders {@code response} as the request's {@code pretty} and {@code filter_path} ask.
+   *
+   * @param lengthCheck receives each length in bytes before the content grows to it, and may throw
+   */
   static FullHttpResponse render(
-      RestResponse response, Map<String, String> parameters, ByteBufAllocator allocator) {
+      RestResponse response,
+      Map<String, String> parameters,
+      ByteBufAllocator allocator,
+      LongConsumer lengthCheck) {
     ByteBuf content;
     CharSequence contentType;
     switch (response.body()) {
       case RestResponse.BytesBody body -> {
+        lengthCheck.accept(body.bytes().length);
         content = Unpooled.wrappedBuffer(body.bytes());
         contentType = body.contentType();
       }
       case RestResponse.JsonBody body -> {
+        Supplier<ResponseBuffer> bufferFactory =
+            () -> new ResponseBuffer(allocator, response.expectedBytes(), lengthCheck);
         content =
-            reformat(
-                writeJson(body, allocator.ioBuffer(response.expectedBytes())),
+            reformatJson(
+                writeJson(body, /* isPretty= */ false, bufferFactory.get()),
                 response.status(),
-                parameters);
+                parameters,
+                bufferFactory);
         contentType = JSON_TYPE;
       }
     }
@@ -71,31 +94,39 @@ final class ResponseRenderer {
     return rendered;
   }
 
-  private static ByteBuf writeJson(RestResponse.JsonBody body, ByteBuf content) {
-    OutputStream output = new ByteBufOutputStream(content);
-    try (JsonGenerator json = MAPPER.createGenerator(output)) {
+  private static ByteBuf writeJson(
+      RestResponse.JsonBody body, boolean isPretty, ResponseBuffer buffer) {
+    try (JsonGenerator json =
+        isPretty
+            ? MAPPER.writerWithDefaultPrettyPrinter().createGenerator(buffer)
+            : MAPPER.createGenerator(buffer)) {
       body.writeTo(json);
+      if (isPretty) {
+        json.writeRaw('\n');
+      }
     } catch (RuntimeException | OutOfMemoryError e) {
-      content.release();
+      buffer.getContent().release();
       throw e;
     }
-    return content;
+    return buffer.getContent();
   }
 
-  private static ByteBuf reformat(ByteBuf content, int status, Map<String, String> parameters) {
+  private static ByteBuf reformatJson(
+      ByteBuf content,
+      int status,
+      Map<String, String> parameters,
+      Supplier<ResponseBuffer> bufferFactory) {
     boolean isPretty = !parameters.getOrDefault("pretty", "false").equals("false");
     String filterPath = status < 400 ? parameters.getOrDefault("filter_path", "") : "";
     if (!isPretty && filterPath.isEmpty()) {
       return content;
     }
     InputStream input = new ByteBufInputStream(content, /* releaseOnClose= */ true);
-    JsonNode tree = MAPPER.readTree(input);
-    if (!filterPath.isEmpty()) {
-      tree = FilterPath.apply(filterPath, tree);
+    try (JsonParser parser = MAPPER.createParser(input)) {
+      return writeJson(
+          json -> FilteredCopy.copyRoot(parser, FilterPath.parse(filterPath), json),
+          isPretty,
+          bufferFactory.get());
     }
-    return isPretty
-        ? Unpooled.wrappedBuffer(
-            MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(tree), new byte[] {'\n'})
-        : Unpooled.wrappedBuffer(MAPPER.writeValueAsBytes(tree));
   }
 }

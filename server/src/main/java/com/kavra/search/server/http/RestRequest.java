@@ -2,6 +2,7 @@ package com.kavra.search.server.http;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.search.TimeValues;
+import com.kavra.search.scheduler.MemoryAccount;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -13,11 +14,14 @@ public final class RestRequest {
   private final RequestHead head;
   private final byte[] body;
   private final Cancellation cancellation;
+  private final MemoryAccount memoryAccount;
 
-  RestRequest(RequestHead head, byte[] body, Cancellation cancellation) {
+  RestRequest(
+      RequestHead head, byte[] body, Cancellation cancellation, MemoryAccount memoryAccount) {
     this.head = head;
     this.body = body;
     this.cancellation = cancellation;
+    this.memoryAccount = memoryAccount;
   }
 
   public String getMethod() {
@@ -102,6 +106,11 @@ public final class RestRequest {
       throw ErrorType.PARSING.createException("request body is required");
     }
     return body;
+  }
+
+  /** Returns the account for what the request expands to. The server closes it. */
+  public MemoryAccount getMemoryAccount() {
+    return memoryAccount;
   }
 
   /** Cancels {@code future} if the client disconnects before it has the response. */

@@ -7,10 +7,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SerializationFeature;
 
 /**
- * The answer to a request. A JSON body is a function that the server calls once, later, on any
- * thread, so the function may read only immutable values.
+ * The answer to a request. A JSON body is a function that the server calls later, on any thread and
+ * possibly twice, so the function may read only immutable values.
  *
  * @param expectedBytes about how long a JSON body is, so that its buffer need not grow
  * @param isSlow whether the body takes so long to write that an event loop must not do it
@@ -21,6 +23,10 @@ public record RestResponse(
 
   /** An event loop writes this much JSON in well under a millisecond. */
   private static final int MAX_FAST_BYTES = 256 << 10;
+
+  /** Passes on a refusal of the memory budget as it is. */
+  private static final ObjectWriter VALUE_WRITER =
+      Json.MAPPER.rebuild().disable(SerializationFeature.WRAP_EXCEPTIONS).build().writer();
 
   /** The content of a response. */
   public sealed interface Body {}
@@ -40,7 +46,7 @@ public record RestResponse(
 
   /** Returns a 200 with a record, map or {@code JsonNode} as Jackson serializes it. */
   public static RestResponse ofValue(Object value) {
-    return ofJson(200, json -> Json.MAPPER.writeValue(json, value)).asSlow();
+    return ofJson(200, json -> VALUE_WRITER.writeValue(json, value)).asSlow();
   }
 
   public static RestResponse ofBytes(int status, String contentType, byte[] bytes) {

@@ -15,11 +15,12 @@ public record Route(
     List<String> methods,
     List<String> paths,
     Set<String> parameters,
-    boolean acceptsBody) {
+    boolean acceptsBody,
+    boolean isMonitoring) {
 
   /** Returns a route without parameters or body; {@code methods} is like {@code "GET POST"}. */
   public static Route of(Role role, String methods, String... paths) {
-    return new Route(role, List.of(methods.split(" ", -1)), List.of(paths), Set.of(), false);
+    return new Route(role, List.of(methods.split(" ", -1)), List.of(paths), Set.of(), false, false);
   }
 
   /** Returns this route with more URL parameters. */
@@ -31,11 +32,16 @@ public record Route(
   public Route withParameters(List<String> names) {
     Set<String> combined = new HashSet<>(parameters);
     combined.addAll(names);
-    return new Route(role, methods, paths, Set.copyOf(combined), acceptsBody);
+    return new Route(role, methods, paths, Set.copyOf(combined), acceptsBody, isMonitoring);
   }
 
   /** Returns this route with an optional JSON body. */
   public Route withBody() {
-    return new Route(role, methods, paths, parameters, true);
+    return new Route(role, methods, paths, parameters, true, isMonitoring);
+  }
+
+  /** Returns this route as one that answers even when the node's request memory is exhausted. */
+  public Route asMonitoring() {
+    return new Route(role, methods, paths, parameters, acceptsBody, true);
   }
 }

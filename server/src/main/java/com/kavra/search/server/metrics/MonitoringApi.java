@@ -22,13 +22,13 @@ public final class MonitoringApi {
 
   public static void register(Router router, StatisticsCollector collector) {
     router.register(
-        Route.of(Role.SEARCH, "GET", "/metrics"),
+        Route.of(Role.SEARCH, "GET", "/metrics").asMonitoring(),
         _ -> {
           byte[] text = PrometheusRenderer.render(collector.collectStatistics());
           return RestResponse.ofBytes(200, PrometheusRenderer.CONTENT_TYPE, text).toFuture();
         });
     router.register(
-        Route.of(Role.SEARCH, "GET", "/_kavra/stats"),
+        Route.of(Role.SEARCH, "GET", "/_kavra/stats").asMonitoring(),
         _ -> createResponse(collector.collectStatistics()).toFuture());
     IndexingControl indexing = collector.searches().getIndexingControl();
     router.register(

@@ -96,9 +96,7 @@ final class NodeInstance implements Closeable {
 
     httpServer =
         HttpServer.start(
-            httpConfig,
-            createRouter(node.name(), clusterNode, scheduler, cache),
-            scheduler::estimateQueueDelayNanos);
+            httpConfig, createRouter(node.name(), clusterNode, scheduler, cache), scheduler);
     closer.register(httpServer::close);
     LOGGER.info(
         "Node [{}] {} serves HTTP on port {} and its transport on port {}",

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.server.http.RawConnection.Response;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -91,7 +92,7 @@ class HttpSecurityTest {
 
   @Test
   void connectionWithoutAValidKeyIsClosedAfterTheTimeout() throws IOException {
-    HttpLimits limits = new HttpLimits(1000, 100_000, 10, Duration.ofMillis(100));
+    HttpLimits limits = new HttpLimits(1000, 10, Duration.ofMillis(100));
     startServer(new HttpServerConfig(ADDRESS, WITH_KEYS, null, limits));
     try (RawConnection connection = new RawConnection(server)) {
       assertThat(connection.isClosedByServer()).isTrue();
@@ -196,6 +197,6 @@ class HttpSecurityTest {
     router.register(Route.of(Role.SEARCH, "GET", "/search"), handler);
     router.register(Route.of(Role.WRITE, "POST", "/write").withBody(), handler);
     router.register(Route.of(Role.ADMIN, "POST", "/admin"), handler);
-    server = HttpServer.start(config, router, () -> 0);
+    server = HttpServer.start(config, router, new InlineScheduler(MemoryBudget.createUnlimited()));
   }
 }

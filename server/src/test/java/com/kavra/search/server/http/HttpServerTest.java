@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.server.http.RawConnection.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -24,13 +26,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpServerTest {
-  private static final int MAX_BODY_BYTES = 200_000;
+  private static final int MAX_BODY_BYTES = 800_000;
   private static final String JSON_TYPE = "Content-Type: application/json";
 
   /** The responses of the started {@code /read} and {@code /write} requests. */
   private final BlockingQueue<CompletableFuture<RestResponse>> started =
       new LinkedBlockingQueue<>();
 
+  private MemoryBudget budget = new MemoryBudget(MAX_BODY_BYTES * 21L / 10);
   private HttpServer server;
   private RawConnection connection;
 
@@ -49,20 +52,27 @@ class HttpServerTest {
     router.register(
         Route.of(Role.SEARCH, "GET HEAD", "/name/{name}"),
         request -> createText(request.getPathVariable("name")).toFuture());
+    router.register(Route.of(Role.SEARCH, "GET", "/zeros/{count}"), HttpServerTest::createZeros);
+    router.register(Route.of(Role.WRITE, "POST", "/zeros/{count}"), HttpServerTest::createZeros);
+    router.register(
+        Route.of(Role.SEARCH, "GET", "/monitor/{count}").asMonitoring(),
+        HttpServerTest::createZeros);
     router.register(Route.of(Role.SEARCH, "GET", "/read"), this::startDeferred);
     router.register(Route.of(Role.WRITE, "POST", "/write").withBody(), this::startDeferred);
-    HttpLimits limits = new HttpLimits(MAX_BODY_BYTES, 2L * MAX_BODY_BYTES, 100, transferTimeout);
+    HttpLimits limits = new HttpLimits(MAX_BODY_BYTES, 100, transferTimeout);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         HttpServer.start(
-            new HttpServerConfig(address, AccessPolicy.LOCAL, null, limits), router, () -> 0);
+            new HttpServerConfig(address, AccessPolicy.LOCAL, null, limits),
+            router,
+            new InlineScheduler(budget));
     connection = new RawConnection(server);
   }
 
   @AfterEach
   void stopServer() throws IOException {
     connection.close();
-    await().pollDelay(Duration.ZERO).until(() -> server.getInFlightBytes() == 0);
+    await().pollDelay(Duration.ZERO).until(() -> budget.getUsedBytes() == 0);
     server.close();
   }
 
@@ -240,6 +250,51 @@ class HttpServerTest {
       assertThat(connection.readResponse().headers()).containsEntry("connection", "close");
       assertThat(drain.join(Duration.ofSeconds(20))).isTrue();
     }
+  }
+
+  @Test
+  void reformatsANumberThatNoTypeCanHold() throws IOException {
+    assertThat(echo("?filter_path=a", "{\"a\":[1e99999999999,-0.0],\"b\":1}"))
+        .isEqualTo("{\"a\":[1e99999999999,-0.0]}");
+  }
+
+  @Test
+  void oversizedResponseIsRefusedUnlessItReportsAWrite() throws IOException {
+    Response read = connection.send(formatHead("GET /zeros/500000")).readResponse();
+    Response write = connection.send(formatHead("POST /zeros/500000")).readResponse();
+
+    assertThat(read.status()).isEqualTo(413);
+    assertThat(read.body()).contains(Long.toString(budget.getMaxRequestBytes()));
+    assertThat(write.body()).hasSize(1_000_001);
+  }
+
+  @Test
+  void monitoringAnswersWhenTheBudgetIsExhausted() throws IOException {
+    try (MemoryAccount account = budget.openAccount()) {
+      account.reserveUnconditionally(budget.getLimitBytes());
+
+      assertThat(connection.send(formatHead("GET /zeros/1")).readResponse().status())
+          .isEqualTo(429);
+      assertThat(connection.send(formatHead("GET /monitor/9000")).readResponse().status())
+          .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void clientThatDoesNotReadLosesContendedMemory() throws IOException {
+    stopServer();
+    budget = new MemoryBudget(64 << 20);
+    startServer();
+
+    connection.send(formatHead("GET /zeros/12000000"));
+
+    await().pollInterval(Duration.ofMillis(5)).until(budget::isContended);
+    await().atMost(Duration.ofSeconds(30)).until(() -> budget.getUsedBytes() == 0);
+  }
+
+  private static CompletableFuture<RestResponse> createZeros(RestRequest request) {
+    int[] zeros = new int[Integer.parseInt(request.getPathVariable("count"))];
+    return RestResponse.ofJson(200, json -> json.writeArray(zeros, 0, zeros.length)).toFuture();
   }
 
   private String echo(String query, String body) throws IOException {

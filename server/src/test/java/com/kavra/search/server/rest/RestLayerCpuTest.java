@@ -16,9 +16,11 @@ import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.server.http.AccessPolicy;
 import com.kavra.search.server.http.HttpServer;
 import com.kavra.search.server.http.HttpServerConfig;
+import com.kavra.search.server.http.InlineScheduler;
 import com.kavra.search.server.http.RawConnection;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.document.WriteEndpoints;
@@ -66,7 +68,10 @@ class RestLayerCpuTest {
                     ::formatted)
             .collect(joining());
     try (HttpServer server =
-        HttpServer.start(HttpServerConfig.of(address, AccessPolicy.LOCAL), router, () -> 0)) {
+        HttpServer.start(
+            HttpServerConfig.of(address, AccessPolicy.LOCAL),
+            router,
+            new InlineScheduler(MemoryBudget.createUnlimited()))) {
       measure(server, "search", "POST /listings/_search", SEARCH, 1);
       measure(server, "update", "POST /listings/_update/1000000", "{\"doc\":{\"price\":19.99}}", 1);
       measure(server, "bulk item", "POST /listings/_bulk", bulk, BULK_SIZE);

@@ -51,6 +51,7 @@ public final class HealthEndpoint {
   public void register(Router router) {
     router.register(
         Route.of(Role.SEARCH, "GET", "/_cluster/health", "/_cluster/health/{index}")
+            .asMonitoring()
             .withParameters(Parameters.CONTROLLER_TIMEOUTS)
             .withParameters(
                 "level",

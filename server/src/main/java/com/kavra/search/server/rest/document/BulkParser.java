@@ -5,6 +5,7 @@ import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.server.rest.common.LineReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,15 +22,22 @@ final class BulkParser {
   private final byte[] body;
   private final LineReader lines;
   private final String defaultIndex;
+  private final MemoryAccount memoryAccount;
 
-  private BulkParser(byte[] body, @Nullable String defaultIndex) {
+  private BulkParser(byte[] body, @Nullable String defaultIndex, MemoryAccount memoryAccount) {
+    this.memoryAccount = memoryAccount;
     this.body = body;
     this.lines = new LineReader(body, "bulk");
     this.defaultIndex = defaultIndex == null ? "" : defaultIndex;
   }
 
-  static List<BulkItem> parse(byte[] body, @Nullable String defaultIndex) {
-    return new BulkParser(body, defaultIndex).readItems();
+  /**
+   * Reserves the memory of each item and of its part of the response, so that a request which is
+   * too large is refused before any write.
+   */
+  static List<BulkItem> parse(
+      byte[] body, @Nullable String defaultIndex, MemoryAccount memoryAccount) {
+    return new BulkParser(body, defaultIndex, memoryAccount).readItems();
   }
 
   private List<BulkItem> readItems() {
@@ -42,7 +50,9 @@ final class BulkParser {
         throw ErrorType.TOO_LARGE.createException(
             "a bulk request may have at most %d actions", MAX_ITEM_COUNT);
       }
-      items.add(readItem(readActionLine()));
+      BulkItem item = readItem(readActionLine());
+      memoryAccount.reserve(WriteResponses.estimateItemBytes(item));
+      items.add(item);
     }
     if (items.isEmpty()) {
       throw ErrorType.VALIDATION.createException("the bulk request has no action");
@@ -60,7 +70,7 @@ final class BulkParser {
       return new BulkItem.Valid(
           write.kind, write.build(body, lines.getOffset(), lines.getLength()));
     } catch (KavraException e) {
-      return new BulkItem.Invalid(write.kind, write.index, write.id, e);
+      return new BulkItem.Invalid(write.kind, write.index, write.id, e.toCompactForm());
     }
   }
 

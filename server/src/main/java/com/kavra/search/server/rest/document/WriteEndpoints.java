@@ -119,7 +119,10 @@ public final class WriteEndpoints {
     Options options = Options.read(request);
     admissionCheck.run();
     List<BulkItem> items =
-        BulkParser.parse(request.getRequiredBody(), request.findPathVariable("index"));
+        BulkParser.parse(
+            request.getRequiredBody(),
+            request.findPathVariable("index"),
+            request.getMemoryAccount());
     List<WriteRequest> writes = new ArrayList<>(items.size());
     for (BulkItem item : items) {
       if (item instanceof BulkItem.Valid valid) {

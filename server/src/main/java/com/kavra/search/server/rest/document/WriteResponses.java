@@ -60,6 +60,12 @@ final class WriteResponses {
         .withExpectedBytes((long) items.size() * EXPECTED_ITEM_BYTES);
   }
 
+  /** Returns about how long the entry of {@code item} is. An error may quote its names again. */
+  static long estimateItemBytes(BulkItem item) {
+    String id = item.id();
+    return EXPECTED_ITEM_BYTES + 2L * (item.index().length() + (id == null ? 0 : id.length()));
+  }
+
   private static void writeItem(
       JsonGenerator json, BulkItem item, WriteOutcome outcome, boolean forcedRefresh) {
     switch (outcome) {

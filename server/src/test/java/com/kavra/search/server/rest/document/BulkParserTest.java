@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.scheduler.MemoryBudget;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,9 @@ class BulkParserTest {
   void acceptsCrLfAndBlankLinesBetweenItems() {
     String body = "\r\n{\"index\":{}}\r\n{\"a\":1}\r\n\n{\"delete\":{\"_id\":7}}\r\n\n";
 
-    List<BulkItem> items = BulkParser.parse(body.getBytes(UTF_8), "shop");
+    List<BulkItem> items =
+        BulkParser.parse(
+            body.getBytes(UTF_8), "shop", MemoryBudget.createUnlimited().openAccount());
 
     assertThat(items).extracting(BulkItem::id).containsExactly(null, "7");
     var action = (WriteAction.Index) ((BulkItem.Valid) items.getFirst()).request().action();
@@ -63,7 +66,9 @@ class BulkParserTest {
   private static String describe(String body) {
     BulkItem item;
     try {
-      item = BulkParser.parse(body.getBytes(UTF_8), null).getFirst();
+      item =
+          BulkParser.parse(body.getBytes(UTF_8), null, MemoryBudget.createUnlimited().openAccount())
+              .getFirst();
     } catch (KavraException e) {
       return "the request fails";
     }
