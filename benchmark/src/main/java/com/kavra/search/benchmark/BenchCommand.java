@@ -11,6 +11,7 @@ import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.engine.BacklogBenchCommand;
 import com.kavra.search.benchmark.engine.EngineBenchCommand;
 import com.kavra.search.benchmark.engine.StorageBenchCommand;
+import com.kavra.search.benchmark.group.ProcessGroup;
 import com.kavra.search.benchmark.isolation.ScenarioKind;
 import com.kavra.search.benchmark.isolation.ScenarioResult;
 import com.kavra.search.benchmark.load.LoadGenerator;
@@ -23,6 +24,7 @@ import com.kavra.search.benchmark.report.TextReport;
 import com.kavra.search.benchmark.scaling.ScalingPlan;
 import com.kavra.search.benchmark.scaling.ScalingResult;
 import com.kavra.search.benchmark.scaling.ScalingScenario;
+import com.kavra.search.benchmark.workload.Corpus;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Seeds;
 import java.io.IOException;
@@ -33,7 +35,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
@@ -66,12 +67,13 @@ public final class BenchCommand implements Callable<Integer> {
       arity = "0..1",
       paramLabel = "CONFIGURATION",
       converter = ConfigurationConverter.class,
-      description = "small (the default), partition, stand-in-local or stand-in.")
+      description = "small (the default), partition, stand-in-local, stand-in or full-size.")
   private Configuration configuration = Configuration.SMALL;
 
   @Mixin private TargetOptions targetOptions = new TargetOptions();
 
   @Mixin private TrafficOptions trafficOptions = new TrafficOptions();
+  @Mixin private GroupOptions groupOptions = new GroupOptions();
 
   @Option(
       names = "--output",
@@ -86,9 +88,11 @@ public final class BenchCommand implements Callable<Integer> {
     if (targetOptions.loadCores != null) {
       CoreList.parseCores(targetOptions.loadCores).pinCurrentProcess();
     }
-    Target target = new Target(targetOptions, configuration);
+    ProcessGroup group = groupOptions.joinGroup();
+    Target target = new Target(targetOptions, configuration, group);
     BenchmarkReport report;
-    try (target) {
+    try (group;
+        target) {
       if ((configuration.isScaling() || trafficOptions.scenario != null)
           && target.getSystem() != SearchSystem.KAVRA) {
         throw new ParameterException(
@@ -99,7 +103,9 @@ public final class BenchCommand implements Callable<Integer> {
               .formatted(target.getSystem().getDisplayName(), target.getDirectory()));
       target.startCluster();
       report = runBenchmark(target);
-      ReportWriter.writeReport(report, outputDirectory);
+      if (group.isLeader()) {
+        ReportWriter.writeReport(report, outputDirectory);
+      }
       printLine(
           "\n" + TextReport.formatMarkdown(report) + "\nResults and plots: " + outputDirectory);
     } catch (IllegalStateException | CompletionException e) {
@@ -117,6 +123,17 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       targetOptions.validateOptions();
       trafficOptions.validateOptions();
+      groupOptions.validateOptions();
+      checkArgument(
+          groupOptions.processCount == 1
+              || (!targetOptions.urls.isEmpty()
+                  && trafficOptions.scenario == null
+                  && !configuration.isScaling()),
+          "--processes needs --url, and excludes --scenario and the stand-in configurations");
+      checkArgument(
+          configuration != Configuration.FULL_SIZE || !targetOptions.urls.isEmpty(),
+          "full-size needs --url");
+      createCorpus(trafficOptions.seed);
       checkArgument(
           trafficOptions.scenario == null
               || (targetOptions.fault == null && !configuration.isScaling()),
@@ -157,22 +174,25 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private BenchmarkReport runBenchmark(Target target) throws IOException {
+    ProcessGroup group = target.getGroup();
+    long seed = group.computeInLeader(() -> trafficOptions.seed, Long.class);
     BenchmarkIndex index = new BenchmarkIndex(target, targetOptions);
-    Optional<ExpectedState> savedState = index.takeSavedState();
-    ExpectedState state = savedState.orElseGet(this::createInitialState);
-    ListingGenerator listings = state.getListings();
     LoadSettings settings =
         trafficOptions.createLoadSettings(configuration, target.getSystem(), targetOptions.index);
-    BulkLoad bulkLoad = savedState.isPresent() ? null : loadIndex(index, listings, settings);
-
-    long seed = trafficOptions.seed;
+    ExpectedState state = index.takeSavedState().orElse(null);
+    if (state == null) {
+      state =
+          new ExpectedState(new ListingGenerator(createCorpus(seed), group.getProcessIndex()), 0);
+      group.runInLeader(() -> index.createIndex(configuration, settings.freshness()));
+    }
+    BulkLoad bulkLoad = loadIndex(index, state);
     CheckResults checks = new CheckResults();
     TrafficRunner runner;
     ScalingResult scaling = null;
     ScenarioResult isolation = null;
     target.getShutdownLock().lock();
     try (LoadGenerator generator =
-        new LoadGenerator(settings, state, checks, target::startMonitor, seed)) {
+        new LoadGenerator(settings, group, state, checks, target::startMonitor, seed)) {
       runner = new TrafficRunner(generator, trafficOptions, configuration, target, this::printLine);
       printLine("Latency is p50 / p99 / p99.9.");
       runner.warmUp();
@@ -192,9 +212,12 @@ public final class BenchCommand implements Callable<Integer> {
     }
     if (!trafficOptions.skipsModel) {
       printLine("Comparing the index with the naive model");
-      index.refreshIndex();
-      new ModelComparison(state, index::searchIndex, checks)
-          .compareIndex(Seeds.deriveSeed(seed, 0));
+      group.runInLeader(index::refreshIndex);
+      new ModelComparison(state, group, index::searchIndex, checks)
+          .compareIndex(
+              Seeds.deriveSeed(seed, 0),
+              Objects.requireNonNullElse(
+                  trafficOptions.modelPercent, configuration.getModelPercent()));
     }
     String command =
         "kavra " + String.join(" ", spec.root().commandLine().getParseResult().originalArgs());
@@ -203,8 +226,8 @@ public final class BenchCommand implements Callable<Integer> {
             command,
             target.getSystem(),
             settings.freshness(),
-            listings.getListingCount(),
-            listings.getSeed(),
+            state.getRowCount() * group.getProcessCount(),
+            state.getListings().getSeed(),
             seed),
         bulkLoad,
         runner.getRuns(),
@@ -212,23 +235,27 @@ public final class BenchCommand implements Callable<Integer> {
         runner.getFaults(),
         scaling,
         isolation,
-        checks.getSummaries());
+        checks.mergeOverGroup(group).getSummaries());
   }
 
-  private ExpectedState createInitialState() {
-    int listingCount =
-        Objects.requireNonNullElse(targetOptions.listingCount, configuration.listingCount);
-    return new ExpectedState(new ListingGenerator(trafficOptions.seed, listingCount));
+  private Corpus createCorpus(long seed) {
+    return new Corpus(
+        seed,
+        Objects.requireNonNullElse(targetOptions.listingCount, configuration.listingCount),
+        Objects.requireNonNullElse(
+            targetOptions.descriptionPercent, configuration.getDescriptionPercent()),
+        groupOptions.processCount);
   }
 
-  private BulkLoad loadIndex(
-      BenchmarkIndex index, ListingGenerator listings, LoadSettings settings) {
-    printLine(
-        "Loading %,d listings with seed %d"
-            .formatted(listings.getListingCount(), listings.getSeed()));
-    BulkLoad bulkLoad = index.loadIndex(listings, configuration, settings.freshness());
-    printLine(TextReport.formatBulkLoad(bulkLoad));
-    return bulkLoad;
+  private @Nullable BulkLoad loadIndex(BenchmarkIndex index, ExpectedState state)
+      throws IOException {
+    try {
+      return index.loadMissingRows(state, this::printLine);
+    } catch (RuntimeException e) {
+      // With --reuse, the next command continues after the last complete stage.
+      index.saveState(state);
+      throw e;
+    }
   }
 
   private @Nullable ScalingResult runTraffic(
@@ -265,7 +292,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void printLine(String line) {
-    spec.commandLine().getOut().println(line);
+    if (groupOptions.processIndex == 0) {
+      spec.commandLine().getOut().println(line);
+    }
   }
 
   private static <E extends Enum<E>> E parseHyphenatedName(E[] values, String name) {

@@ -4,11 +4,14 @@ import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.check.ExpectedStateFile;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.deployment.ServerMonitor;
+import com.kavra.search.benchmark.deployment.ServerUsage;
+import com.kavra.search.benchmark.group.ProcessGroup;
 import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.http.Json;
 import com.kavra.search.benchmark.load.BulkLoader;
 import com.kavra.search.benchmark.load.Freshness;
 import com.kavra.search.benchmark.report.BenchmarkReport.BulkLoad;
+import com.kavra.search.benchmark.report.TextReport;
 import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import java.io.IOException;
@@ -16,11 +19,22 @@ import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, loads and reuses the index under test. */
 final class BenchmarkIndex {
 
   private static final int MAX_COPY_COUNT = 3;
+  private static final String SETTLED_HEALTH_PATH =
+      "/_cluster/health?wait_for_status=green&wait_for_no_relocating_shards=true&timeout=240s";
+
+  /** A cluster that was given by URL may be measured while it grows or repairs itself. */
+  private static final String SERVING_HEALTH_PATH =
+      "/_cluster/health?wait_for_status=yellow&timeout=240s";
+
+  /** A load records and reports its progress after each stage. */
+  private static final int STAGE_LISTING_COUNT = 50_000_000;
 
   private final Target target;
   private final TargetOptions options;
@@ -41,7 +55,8 @@ final class BenchmarkIndex {
   Optional<ExpectedState> takeSavedState() throws IOException {
     Optional<ExpectedState> state = Optional.empty();
     if (options.reusesIndex && Files.exists(target.getStateFile()) && exists()) {
-      waitUntilHealthy();
+      client.fetchBody(
+          "GET", options.urls.isEmpty() ? SETTLED_HEALTH_PATH : SERVING_HEALTH_PATH, "");
       state =
           Optional.of(ExpectedStateFile.readState(target.getStateFile()))
               .filter(
@@ -50,15 +65,15 @@ final class BenchmarkIndex {
                           || options.listingCount == saved.getListings().getListingCount());
     }
     Files.deleteIfExists(target.getStateFile());
-    return state;
+    return target.getGroup().isTrueInAnyProcess(state.isEmpty()) ? Optional.empty() : state;
   }
 
   void saveState(ExpectedState state) throws IOException {
     ExpectedStateFile.writeState(state, target.getStateFile());
   }
 
-  /** Replaces the index with a new one that holds the initial corpus. */
-  BulkLoad loadIndex(ListingGenerator listings, Configuration configuration, Freshness freshness) {
+  /** Replaces the index with an empty one. */
+  void createIndex(Configuration configuration, Freshness freshness) {
     if (exists()) {
       client.fetchBody("DELETE", path, "");
     }
@@ -78,13 +93,43 @@ final class BenchmarkIndex {
         "{\"settings\":%s,\"mappings\":%s}"
             .formatted(Json.MAPPER.writeValueAsString(settings), Listing.MAPPINGS_JSON));
     waitUntilHealthy();
+  }
 
+  /**
+   * Loads the rows that {@code state} lacks, up to {@code --load-percent}. Null if it lacks none.
+   */
+  @Nullable BulkLoad loadMissingRows(ExpectedState state, Consumer<String> progress) {
+    ProcessGroup group = target.getGroup();
+    ListingGenerator listings = state.getListings();
+    int endRow = (int) ((long) listings.getRowCount() * options.loadPercent / 100);
+    int missingCount = (endRow - state.getRowCount()) * group.getProcessCount();
+    if (missingCount <= 0) {
+      return null;
+    }
+    progress.accept(
+        "Loading %,d listings with seed %d".formatted(missingCount, listings.getSeed()));
     ServerMonitor monitor = target.startMonitor();
     long startNanos = System.nanoTime();
-    new BulkLoader(client, options.index).loadListings(listings);
-    refreshIndex();
+    while (state.getRowCount() < endRow) {
+      int stageEndRow =
+          Math.min(endRow, state.getRowCount() + STAGE_LISTING_COUNT / group.getProcessCount());
+      new BulkLoader(client, options.index).loadRows(listings, state.getRowCount(), stageEndRow);
+      group.waitForAllProcesses();
+      state.recordLoaded(stageEndRow);
+      progress.accept(
+          "%,d listings stored after %.0f s"
+              .formatted(
+                  stageEndRow * group.getProcessCount(), (System.nanoTime() - startNanos) / 1e9));
+    }
+    group.runInLeader(this::refreshIndex);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
-    return new BulkLoad(seconds, listings.getListingCount() / seconds, monitor.finishMonitoring());
+    ServerUsage usage =
+        group.gatherValues(monitor.finishMonitoring(), ServerUsage.class).stream()
+            .reduce(ServerUsage::addUsage)
+            .orElseThrow();
+    BulkLoad load = new BulkLoad(seconds, missingCount / seconds, usage);
+    progress.accept(TextReport.formatBulkLoad(load));
+    return load;
   }
 
   void refreshIndex() {
@@ -113,9 +158,6 @@ final class BenchmarkIndex {
   }
 
   void waitUntilHealthy() {
-    client.fetchBody(
-        "GET",
-        "/_cluster/health?wait_for_status=green&wait_for_no_relocating_shards=true&timeout=240s",
-        "");
+    client.fetchBody("GET", SETTLED_HEALTH_PATH, "");
   }
 }

@@ -14,7 +14,9 @@ enum Configuration {
   /** A thousandth of the marketplace, growing and shrinking. */
   STAND_IN_LOCAL(40, 2_000_000, List.of(150.0)),
   /** A hundredth of the marketplace, growing and shrinking. */
-  STAND_IN(40, 20_000_000, List.of(1_500.0));
+  STAND_IN(40, 20_000_000, List.of(1_500.0)),
+  /** The whole marketplace. It needs {@code --url} and {@code --processes}. */
+  FULL_SIZE(160, 2_000_000_000, List.of(5_000.0));
 
   final int nodeCount;
   final int listingCount;
@@ -37,12 +39,24 @@ enum Configuration {
   }
 
   OptionalInt getUpdateRate() {
-    return this == PARTITION ? OptionalInt.of(2_000) : OptionalInt.empty();
+    return switch (this) {
+      case PARTITION -> OptionalInt.of(2_000);
+      case FULL_SIZE -> OptionalInt.of(300_000);
+      default -> OptionalInt.empty();
+    };
+  }
+
+  int getDescriptionPercent() {
+    return this == FULL_SIZE ? 10 : 100;
+  }
+
+  int getModelPercent() {
+    return this == FULL_SIZE ? 10 : 100;
   }
 
   /** Low rates get small batches, so that writes still arrive many times a second. */
   int getBulkSize() {
-    return this == SMALL ? 100 : 10;
+    return this == SMALL || this == FULL_SIZE ? 100 : 10;
   }
 
   Map<String, String> getKavraIndexSettings() {

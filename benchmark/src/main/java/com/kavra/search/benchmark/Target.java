@@ -11,6 +11,7 @@ import com.kavra.search.benchmark.deployment.LaunchedCluster;
 import com.kavra.search.benchmark.deployment.OpenSearchCluster;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.deployment.ServerMonitor;
+import com.kavra.search.benchmark.group.ProcessGroup;
 import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.isolation.ScenarioCluster;
 import com.kavra.search.benchmark.scaling.NodeResizer;
@@ -19,12 +20,15 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster under test. Closing it, or ending the JVM, stops the nodes that it launched. */
@@ -33,6 +37,7 @@ final class Target implements AutoCloseable {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(45);
 
   private final TargetOptions options;
+  private final ProcessGroup group;
   private final ClusterDirectory directory;
   private final ClusterClient client;
   private final SearchSystem system;
@@ -41,8 +46,9 @@ final class Target implements AutoCloseable {
   private final Lock shutdownLock = new ReentrantLock();
   private volatile boolean isShuttingDown;
 
-  Target(TargetOptions options, Configuration configuration) {
+  Target(TargetOptions options, Configuration configuration, ProcessGroup group) {
     this.options = options;
+    this.group = group;
     this.directory = new ClusterDirectory(chooseDirectory(options).toAbsolutePath());
     if (options.urls.isEmpty()) {
       int nodeCount = Objects.requireNonNullElse(options.nodeCount, configuration.nodeCount);
@@ -61,7 +67,10 @@ final class Target implements AutoCloseable {
                       nodeCount, Objects.requireNonNullElse(options.finalNodeCount, nodeCount))));
     } else {
       this.cluster = null;
-      this.client = new ClusterClient(List.copyOf(options.urls));
+      // Each process starts at another node, so that they do not all visit the nodes in step.
+      List<URI> urls = new ArrayList<>(options.urls);
+      Collections.rotate(urls, urls.size() * group.getProcessIndex() / group.getProcessCount());
+      this.client = new ClusterClient(urls);
       this.system = SearchSystem.detectSystem(client);
     }
     Runtime.getRuntime().addShutdownHook(shutdownHook);
@@ -75,6 +84,10 @@ final class Target implements AutoCloseable {
     }
   }
 
+  ProcessGroup getGroup() {
+    return group;
+  }
+
   ClusterClient getClient() {
     return client;
   }
@@ -84,11 +97,24 @@ final class Target implements AutoCloseable {
   }
 
   Path getStateFile() {
-    return directory.path().resolve(options.index + ".expected-state");
+    return directory
+        .path()
+        .resolve(
+            "%s.expected-state-%d-of-%d"
+                .formatted(options.index, group.getProcessIndex(), group.getProcessCount()));
   }
 
+  /** Monitors this process's share of the nodes. */
   ServerMonitor startMonitor() {
-    return new ServerMonitor(directory, client, system);
+    if (group.getProcessCount() == 1) {
+      return new ServerMonitor(directory, client.getUrls(), system);
+    }
+    List<URI> urls =
+        IntStream.range(0, options.urls.size())
+            .filter(index -> index % group.getProcessCount() == group.getProcessIndex())
+            .mapToObj(options.urls::get)
+            .toList();
+    return new ServerMonitor(null, urls, system);
   }
 
   LaunchedCluster getLaunchedCluster() {

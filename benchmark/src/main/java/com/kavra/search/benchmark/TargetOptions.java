@@ -93,6 +93,19 @@ final class TargetOptions {
   @Nullable Integer listingCount;
 
   @Option(
+      names = "--description-percent",
+      paramLabel = "N",
+      description = "The length of descriptions. Default: 100, or 10 for full-size.")
+  @Nullable Integer descriptionPercent;
+
+  @Option(
+      names = "--load-percent",
+      paramLabel = "N",
+      description =
+          "The share of the listings to load. With --reuse, a later command loads more. Default: 100.")
+  int loadPercent = 100;
+
+  @Option(
       names = "--reuse",
       description = "Keep the index that the last command left, if there is one.")
   boolean reusesIndex;
@@ -123,6 +136,10 @@ final class TargetOptions {
           "--url must have the form http://HOST:PORT, got %s",
           url);
     }
+    checkArgument(
+        loadPercent >= 1 && loadPercent <= 100,
+        "--load-percent must be between 1 and 100, got %s",
+        loadPercent);
     checkArgument(!keepsRunning || directory != null, "--keep-running needs --dir");
     checkArgument(
         loadCores == null || cores != null || !urls.isEmpty(),

@@ -112,7 +112,7 @@ final class TrafficOptions {
   @Option(
       names = "--bulk-size",
       paramLabel = "N",
-      description = "Updates in a bulk request. Default: 100 for `small`, else 10.")
+      description = "Updates in a bulk request. Default: 100 for `small` and `full-size`, else 10.")
   @Nullable Integer bulkSize;
 
   @Option(
@@ -137,6 +137,13 @@ final class TrafficOptions {
       description = "Skip the comparison with the naive model, which scans every listing.")
   boolean skipsModel;
 
+  @Option(
+      names = "--model-percent",
+      paramLabel = "N",
+      description =
+          "The share of the naive model's 186 searches to compare. Default: 100, or 10 for full-size.")
+  @Nullable Integer modelPercent;
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: random.")
   long seed = ThreadLocalRandom.current().nextInt(1_000_000_000);
 
@@ -148,6 +155,7 @@ final class TrafficOptions {
         scenario == null || (variants.isEmpty() && rates.size() <= 1),
         "--scenario excludes --variant, and takes at most one --rate");
     checkMinimum("--expensive-percent", expensivePercent, 0);
+    checkMinimum("--model-percent", modelPercent, 0);
     checkMinimum("--backlog", backlogCount, 1);
     checkMinimum("--start-rate", startRate, 0.1);
     checkMinimum("--update-rate", updateRate, 0);

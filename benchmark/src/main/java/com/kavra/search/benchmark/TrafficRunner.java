@@ -85,7 +85,7 @@ final class TrafficRunner {
             new RateSearch(
                 variant,
                 options.getSearchDurations(configuration),
-                Ticker.systemTicker(),
+                createGroupTicker(),
                 plan -> runPlan(plan, () -> false).isSustained());
         highestRates.put(variant, search.findRate(getFirstRate(variant)).orElse(0));
       } else if (!duration.isZero()) {
@@ -159,6 +159,16 @@ final class TrafficRunner {
 
   Map<Variant, Double> getHighestRates() {
     return highestRates;
+  }
+
+  /** Returns the leader's clock, so that all processes reach a time limit at the same step. */
+  private Ticker createGroupTicker() {
+    return new Ticker() {
+      @Override
+      public long read() {
+        return target.getGroup().computeInLeader(System::nanoTime, Long.class);
+      }
+    };
   }
 
   private double getFirstRate(Variant variant) {

@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark.check;
 
+import com.kavra.search.benchmark.group.ProcessGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -39,6 +40,23 @@ public final class CheckResults {
       }
     }
     return passed;
+  }
+
+  /** Returns the sum of the results of all processes. */
+  public CheckResults mergeOverGroup(ProcessGroup group) {
+    CheckResults merged = new CheckResults();
+    for (Summary[] summaries :
+        group.gatherValues(getSummaries().toArray(Summary[]::new), Summary[].class)) {
+      for (Summary summary : summaries) {
+        Tally tally = merged.getTally(summary.check());
+        tally.runs().add(summary.runCount());
+        tally.failures().add(summary.failureCount());
+        summary.examples().stream()
+            .limit(MAX_EXAMPLES - tally.examples().size())
+            .forEach(tally.examples()::add);
+      }
+    }
+    return merged;
   }
 
   /** Returns the checks that ran at least once. */

@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark.check;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.kavra.search.benchmark.workload.Update.Partial.UNCHANGED;
 
 import com.kavra.search.benchmark.workload.Listing;
@@ -36,6 +37,7 @@ public final class ExpectedState implements RowDirectory {
   private static final int SETTLED = 0;
   private static final int CREATING = 1;
   private static final int UNKNOWN = 2;
+  private static final int MAX_ROW_COUNT = 175_000_000;
   private static final int LOCK_COUNT = 4_096;
 
   /** A row with no write in flight. {@code sentCount} changes when another write is sent. */
@@ -48,10 +50,23 @@ public final class ExpectedState implements RowDirectory {
   /** Bounded by the row count: {@link #takeRepairs} empties it after every run. */
   private final Queue<Update> failedDeletes = new ConcurrentLinkedQueue<>();
 
+  private volatile int rowCount;
+
   /** Creates the state of a freshly loaded corpus. */
   public ExpectedState(ListingGenerator listings) {
+    this(listings, listings.getRowCount());
+  }
+
+  /** Creates the state of a corpus of which the first {@code rowCount} rows are freshly loaded. */
+  public ExpectedState(ListingGenerator listings, int rowCount) {
+    checkArgument(
+        listings.getRowCount() <= MAX_ROW_COUNT,
+        "one process can track at most %s listings, got %s; pass --processes",
+        MAX_ROW_COUNT,
+        listings.getRowCount());
     this.listings = listings;
-    this.cells = new int[Math.multiplyExact(listings.getRowCount(), INTS_PER_ROW)];
+    this.rowCount = rowCount;
+    this.cells = new int[listings.getRowCount() * INTS_PER_ROW];
   }
 
   public ListingGenerator getListings() {
@@ -60,7 +75,12 @@ public final class ExpectedState implements RowDirectory {
 
   @Override
   public int getRowCount() {
-    return listings.getRowCount();
+    return rowCount;
+  }
+
+  /** Records that the rows before {@code endRow} are loaded. No run may be active. */
+  public void recordLoaded(int endRow) {
+    rowCount = endRow;
   }
 
   @Override
@@ -185,6 +205,11 @@ public final class ExpectedState implements RowDirectory {
   boolean hasNewTitle(int row) {
     int base = row * INTS_PER_ROW;
     return cells[base + REPLACEMENT_COUNT] > 0 || getField(base + TITLE_REVISION, 0) != 0;
+  }
+
+  /** Returns whether a write was ever sent to {@code row}. If not, its cells are all 0. */
+  boolean isWritten(int row) {
+    return cells[row * INTS_PER_ROW + SENT_COUNT] != 0;
   }
 
   int[] getCells() {

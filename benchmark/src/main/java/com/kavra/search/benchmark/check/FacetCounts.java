@@ -1,16 +1,26 @@
 package com.kavra.search.benchmark.check;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.Search;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** The exact facet counts of the listings that match one search. Confined to one thread. */
 final class FacetCounts {
+  /** The counts as plain values. */
+  record Tally(
+      Map<String, Integer> brands,
+      Map<String, Integer> categories,
+      Map<String, Integer> conditions,
+      List<Integer> priceBuckets) {}
+
   private final Multiset<String> brands = HashMultiset.create();
   private final Multiset<String> categories = HashMultiset.create();
   private final Multiset<String> conditions = HashMultiset.create();
@@ -27,11 +37,20 @@ final class FacetCounts {
     priceBuckets[bucket]++;
   }
 
-  void mergeFrom(FacetCounts other) {
-    brands.addAll(other.brands);
-    categories.addAll(other.categories);
-    conditions.addAll(other.conditions);
-    Arrays.setAll(priceBuckets, bucket -> priceBuckets[bucket] + other.priceBuckets[bucket]);
+  Tally getTally() {
+    return new Tally(
+        getCounts(brands), getCounts(categories), getCounts(conditions), Ints.asList(priceBuckets));
+  }
+
+  void addTally(Tally tally) {
+    tally.brands().forEach(brands::add);
+    tally.categories().forEach(categories::add);
+    tally.conditions().forEach(conditions::add);
+    Arrays.setAll(priceBuckets, bucket -> priceBuckets[bucket] + tally.priceBuckets().get(bucket));
+  }
+
+  private static Map<String, Integer> getCounts(Multiset<String> values) {
+    return Maps.asMap(values.elementSet(), values::count);
   }
 
   void checkAggregations(Search search, JsonNode aggregations, CheckResults results) {

@@ -1,10 +1,13 @@
 package com.kavra.search.benchmark.check;
 
+import com.google.common.primitives.Longs;
 import com.kavra.search.benchmark.check.NaiveScorer.Field;
 import com.kavra.search.benchmark.check.ResponseChecker.CheckedResponse;
 import com.kavra.search.benchmark.check.ResponseChecker.Hit;
+import com.kavra.search.benchmark.group.ProcessGroup;
 import com.kavra.search.benchmark.http.Json;
 import com.kavra.search.benchmark.workload.Listing;
+import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Search;
 import com.kavra.search.benchmark.workload.SearchGenerator;
 import com.kavra.search.benchmark.workload.TextQuery;
@@ -13,13 +16,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** Compares a quiescent index with a scan of every listing in the {@link ExpectedState}. */
+/**
+ * Compares a quiescent index with a scan of every listing. Each process scans its own {@link
+ * ExpectedState}, and the leader checks the sums.
+ */
 public final class ModelComparison {
   /** Sums over the whole index: one lost or misordered numeric update changes them. */
   static final String TOTALS_REQUEST =
@@ -39,36 +46,51 @@ public final class ModelComparison {
 
   private record Answer(Search search, CheckedResponse response) {}
 
+  /** What a {@link Scan} found. */
+  private record ScanTally(List<NaiveSearch.Tally> searches, List<Long> totals) {}
+
   private final ExpectedState state;
+  private final ProcessGroup group;
   private final Function<String, byte[]> searchFunction;
   private final CheckResults results;
   private final ResponseChecker responseChecker;
-  private final int listingCount;
+  private final int rowCount;
   private final Field title;
   private final Field description;
 
   /** {@code searchFunction} maps the body of a search request to the body of its response. */
   public ModelComparison(
-      ExpectedState state, Function<String, byte[]> searchFunction, CheckResults results) {
+      ExpectedState state,
+      ProcessGroup group,
+      Function<String, byte[]> searchFunction,
+      CheckResults results) {
     this.state = state;
     this.searchFunction = searchFunction;
     this.results = results;
     this.responseChecker = new ResponseChecker(state.getListings(), results);
-    this.listingCount = state.getListings().getListingCount();
+    this.group = group;
+    this.rowCount = state.getRowCount();
     this.title = new Field(true, estimateAverage(listing -> listing.title().getLength()));
     this.description =
         new Field(false, estimateAverage(listing -> listing.description().getLength()));
   }
 
-  /** Runs every comparison, with searches drawn from {@code seed}. */
-  public void compareIndex(long seed) {
-    SearchGenerator generator = new SearchGenerator(state.getListings(), seed);
+  /** Runs every comparison, with {@code searchPercent} of the searches, drawn from {@code seed}. */
+  public void compareIndex(long seed, int searchPercent) {
+    // Every process draws the searches of the first share.
+    SearchGenerator generator =
+        new SearchGenerator(new ListingGenerator(state.getListings().getCorpus(), 0), seed);
     List<Search> searches = new ArrayList<>();
-    addSearches(searches, generator::generateSimpleSearch, SIMPLE_SEARCH_COUNT);
-    addSearches(searches, generator::generatePopularitySearch, POPULARITY_SEARCH_COUNT);
-    addSearches(searches, generator::generateResultPage, RESULT_PAGE_COUNT);
-    addSearches(searches, generator::generateExpensiveSearch, EXPENSIVE_SEARCH_COUNT);
-    addSearches(searches, generator::generateDisguisedExpensiveSearch, 2);
+    ObjIntConsumer<Supplier<Search>> addSearches =
+        (kind, count) ->
+            Stream.generate(kind)
+                .limit(Math.ceilDiv(count * searchPercent, 100))
+                .forEach(searches::add);
+    addSearches.accept(generator::generateSimpleSearch, SIMPLE_SEARCH_COUNT);
+    addSearches.accept(generator::generatePopularitySearch, POPULARITY_SEARCH_COUNT);
+    addSearches.accept(generator::generateResultPage, RESULT_PAGE_COUNT);
+    addSearches.accept(generator::generateExpensiveSearch, EXPENSIVE_SEARCH_COUNT);
+    addSearches.accept(generator::generateDisguisedExpensiveSearch, 2);
     compareSearches(searches);
     probeNewTitles(seed);
   }
@@ -76,19 +98,32 @@ public final class ModelComparison {
   void compareSearches(List<Search> searches) {
     List<Answer> answers = new ArrayList<>();
     for (Search search : searches) {
+      byte[] body =
+          group.computeInLeader(() -> searchFunction.apply(search.toJson()), byte[].class);
       responseChecker
-          .checkResponse(search, searchFunction.apply(search.toJson()))
+          .checkResponse(search, body)
           .ifPresent(response -> answers.add(new Answer(search, response)));
     }
-    answers.forEach(answer -> answer.response().hits().forEach(this::checkHitIsCurrent));
-    Scan scan =
-        IntStream.range(0, listingCount)
+    answers.stream()
+        .flatMap(answer -> answer.response().hits().stream())
+        .filter(hit -> state.getListings().isInShare(hit.listing().number()))
+        .forEach(this::checkHitIsCurrent);
+    Scan share =
+        IntStream.range(0, rowCount)
             .parallel()
             .mapToObj(state::getListing)
-            .collect(() -> new Scan(answers), Scan::addListing, Scan::mergeFrom);
-    scan.searches.forEach(search -> search.checkResponse(results));
-    checkScores(scan.searches);
-    checkTotals(scan.totals);
+            .collect(
+                () -> new Scan(answers),
+                Scan::addListing,
+                (sum, other) -> sum.addTally(other.getTally()));
+    Scan scan = new Scan(answers);
+    group.gatherValues(share.getTally(), ScanTally.class).forEach(scan::addTally);
+    group.runInLeader(
+        () -> {
+          scan.searches.forEach(search -> search.checkResponse(results));
+          checkScores(scan.searches);
+          checkTotals(scan.totals);
+        });
   }
 
   private void checkHitIsCurrent(Hit hit) {
@@ -104,7 +139,8 @@ public final class ModelComparison {
   private void checkScores(List<NaiveSearch> searches) {
     double[] errors =
         searches.stream()
-            .flatMapToDouble(search -> search.computeScoreError(listingCount).stream())
+            .flatMapToDouble(
+                search -> search.computeScoreError(rowCount * group.getProcessCount()).stream())
             .sorted()
             .toArray();
     if (errors.length > 0) {
@@ -137,9 +173,9 @@ public final class ModelComparison {
   private void probeNewTitles(long seed) {
     int[] rows =
         new SplittableRandom(seed)
-            .ints(listingCount, 0, listingCount)
+            .ints(rowCount, 0, rowCount)
             .filter(state::hasNewTitle)
-            .limit(TITLE_PROBE_COUNT)
+            .limit(Math.ceilDiv(TITLE_PROBE_COUNT, group.getProcessCount()))
             .toArray();
     for (int row : rows) {
       Probe probe = Probe.expectListing(state.getListing(row));
@@ -150,15 +186,11 @@ public final class ModelComparison {
   }
 
   private double estimateAverage(ToIntFunction<Listing> length) {
-    return IntStream.range(0, Math.min(listingCount, LENGTH_SAMPLE_SIZE))
+    return IntStream.range(0, Math.min(rowCount, LENGTH_SAMPLE_SIZE))
         .mapToObj(state::getListing)
         .mapToInt(length)
         .average()
         .orElseThrow();
-  }
-
-  private static void addSearches(List<Search> searches, Supplier<Search> generator, int count) {
-    Stream.generate(generator).limit(count).forEach(searches::add);
   }
 
   /** One thread's share of the pass over the listings. */
@@ -185,11 +217,16 @@ public final class ModelComparison {
       totals[3] += listing.popularity();
     }
 
-    void mergeFrom(Scan other) {
+    ScanTally getTally() {
+      return new ScanTally(
+          searches.stream().map(NaiveSearch::getTally).toList(), Longs.asList(totals));
+    }
+
+    void addTally(ScanTally tally) {
       for (int index = 0; index < searches.size(); index++) {
-        searches.get(index).mergeFrom(other.searches.get(index));
+        searches.get(index).addTally(tally.searches().get(index));
       }
-      Arrays.setAll(totals, index -> totals[index] + other.totals[index]);
+      Arrays.setAll(totals, index -> totals[index] + tally.totals().get(index));
     }
   }
 }

@@ -3,6 +3,7 @@ package com.kavra.search.benchmark.check;
 import static com.kavra.search.benchmark.check.ResponseChecker.describe;
 
 import com.google.common.collect.MinMaxPriorityQueue;
+import com.google.common.primitives.Ints;
 import com.kavra.search.benchmark.check.ResponseChecker.CheckedResponse;
 import com.kavra.search.benchmark.check.ResponseChecker.Hit;
 import com.kavra.search.benchmark.workload.Listing;
@@ -21,6 +22,14 @@ import tools.jackson.databind.JsonNode;
  */
 final class NaiveSearch {
   private static final int DEFAULT_COUNT_LIMIT = 10_000;
+
+  /** What was found in some of the listings. */
+  record Tally(
+      long matchCount,
+      FacetCounts.Tally facets,
+      List<Integer> smallestSortKeys,
+      List<String> betterIds,
+      List<Integer> documentFrequencies) {}
 
   private final Search search;
   private final CheckedResponse response;
@@ -67,14 +76,23 @@ final class NaiveSearch {
     }
   }
 
-  void mergeFrom(NaiveSearch other) {
-    matchCount += other.matchCount;
-    facets.mergeFrom(other.facets);
-    smallestSortKeys.addAll(other.smallestSortKeys);
-    betterIds.addAll(other.betterIds);
+  Tally getTally() {
+    return new Tally(
+        matchCount,
+        facets.getTally(),
+        List.copyOf(smallestSortKeys),
+        betterIds,
+        Ints.asList(documentFrequencies));
+  }
+
+  void addTally(Tally tally) {
+    matchCount += tally.matchCount();
+    facets.addTally(tally.facets());
+    smallestSortKeys.addAll(tally.smallestSortKeys());
+    betterIds.addAll(tally.betterIds());
     Arrays.setAll(
         documentFrequencies,
-        index -> documentFrequencies[index] + other.documentFrequencies[index]);
+        index -> documentFrequencies[index] + tally.documentFrequencies().get(index));
   }
 
   /** Compares the response with the listings that were added. */

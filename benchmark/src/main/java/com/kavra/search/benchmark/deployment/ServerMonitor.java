@@ -1,9 +1,7 @@
 package com.kavra.search.benchmark.deployment;
 
 import com.google.common.base.CharMatcher;
-import com.kavra.search.benchmark.http.ClusterClient;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,34 +10,42 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.JsonNode;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the nodes' resource use from its creation until it finishes. Confined to one thread. */
 public final class ServerMonitor {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration STATISTICS_TIMEOUT = Duration.ofMillis(500);
 
-  /** Keeps the monitor's own requests negligible on a large cluster. */
+  /** Keeps the monitor's own requests negligible on a large local cluster. */
   private static final int MAX_STATISTICS_NODE_COUNT = 6;
 
-  private final ClusterDirectory directory;
-  private final ClusterClient client;
-  private final List<URI> statisticsUrls;
+  private final @Nullable ClusterDirectory localDirectory;
+  private final boolean samplesEveryUrl;
+  private final List<StatisticsSampler> samplers;
   private final Map<Long, Duration> cpuByPid = new HashMap<>();
-  private final Map<URI, Long> shardCpuNanosByUrl = new HashMap<>();
+  private final List<Long> segmentCounts = new ArrayList<>();
   private final List<Long> bufferedDocuments = new ArrayList<>();
   private Duration cpu = Duration.ZERO;
-  private long shardCpuNanos;
+
   private long peakResidentBytes;
   private long peakAnonymousBytes;
   private final long firstSampleNanos;
   private long lastSampleNanos;
 
-  public ServerMonitor(ClusterDirectory directory, ClusterClient client, SearchSystem system) {
-    this.directory = directory;
-    this.client = client;
-    int nodeCount = system == SearchSystem.KAVRA ? MAX_STATISTICS_NODE_COUNT : 0;
-    this.statisticsUrls = client.getUrls().stream().limit(nodeCount).toList();
+  /**
+   * Monitors the processes of {@code directory} or, if there are none, the nodes at {@code urls}.
+   */
+  public ServerMonitor(@Nullable ClusterDirectory directory, List<URI> urls, SearchSystem system) {
+    boolean isLocal = directory != null && !directory.findNodeProcesses().isEmpty();
+    this.localDirectory = isLocal ? directory : null;
+    int nodeCount = isLocal ? MAX_STATISTICS_NODE_COUNT : urls.size();
+    this.samplers =
+        urls.stream()
+            .limit(system == SearchSystem.KAVRA ? nodeCount : 0)
+            .map(StatisticsSampler::new)
+            .toList();
+    this.samplesEveryUrl = samplers.size() == urls.size();
     takeSample();
     firstSampleNanos = lastSampleNanos;
     cpu = Duration.ZERO;
@@ -53,26 +59,35 @@ public final class ServerMonitor {
 
   public ServerUsage finishMonitoring() {
     takeSample();
-    boolean coversEveryUrl = statisticsUrls.size() == client.getUrls().size();
     return new ServerUsage(
         (lastSampleNanos - firstSampleNanos) / 1e9,
-        cpu.toNanos() / 1e9,
-        peakResidentBytes,
+        (localDirectory != null ? cpu.toNanos() : sumOverNodes(StatisticsSampler::getCpuNanos))
+            / 1e9,
+        localDirectory != null
+            ? peakResidentBytes
+            : sumOverNodes(StatisticsSampler::getResidentBytes),
         peakAnonymousBytes,
-        directory.measureDataBytes(),
-        coversEveryUrl ? shardCpuNanos / 1e9 : 0,
-        List.copyOf(bufferedDocuments));
+        localDirectory != null
+            ? localDirectory.measureDataBytes()
+            : sumOverNodes(node -> node.sumOverReplicas("disk_bytes")),
+        samplesEveryUrl ? sumOverNodes(StatisticsSampler::getShardCpuNanos) / 1e9 : 0,
+        List.copyOf(bufferedDocuments),
+        List.copyOf(segmentCounts));
   }
 
   private void takeSample() {
     lastSampleNanos = System.nanoTime();
-    sampleProcesses();
-    if (!statisticsUrls.isEmpty()) {
-      sampleStatistics();
+    if (localDirectory != null) {
+      sampleProcesses(localDirectory);
+    }
+    if (!samplers.isEmpty()) {
+      samplers.forEach(StatisticsSampler::takeSample);
+      bufferedDocuments.add(sumOverNodes(node -> node.sumOverReplicas("buffered_documents")));
+      segmentCounts.add(sumOverNodes(node -> node.sumOverReplicas("segments")));
     }
   }
 
-  private void sampleProcesses() {
+  private void sampleProcesses(ClusterDirectory directory) {
     long residentBytes = 0;
     long anonymousBytes = 0;
     for (ProcessHandle process : directory.findNodeProcesses()) {
@@ -88,23 +103,8 @@ public final class ServerMonitor {
     peakAnonymousBytes = Math.max(peakAnonymousBytes, anonymousBytes);
   }
 
-  private void sampleStatistics() {
-    long documentCount = 0;
-    try {
-      for (URI url : statisticsUrls) {
-        JsonNode statistics =
-            ClusterClient.createNodeClient(url, STATISTICS_TIMEOUT)
-                .get("/_kavra/stats")
-                .parseJson();
-        documentCount += statistics.at("/indexing/buffered_documents").asLong(0);
-        long current = statistics.at("/search/shard_cpu_nanos").asLong(0);
-        shardCpuNanos += Math.max(0, current - shardCpuNanosByUrl.getOrDefault(url, current));
-        shardCpuNanosByUrl.put(url, current);
-      }
-      bufferedDocuments.add(documentCount);
-    } catch (UncheckedIOException _) {
-      // A dead or paused node costs one sample. The run reports its failed requests itself.
-    }
+  private long sumOverNodes(ToLongFunction<StatisticsSampler> figure) {
+    return samplers.stream().mapToLong(figure).sum();
   }
 
   private static List<String> readProcessStatus(long pid) {

@@ -15,7 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Sends idempotent writes as fast as the cluster takes them, and retries until all are stored. */
@@ -33,15 +33,17 @@ public final class BulkLoader {
     this.path = "/" + index + "/_bulk";
   }
 
-  /** Stores the initial corpus. */
-  public void loadListings(ListingGenerator listings) {
-    long listingCount = listings.getListingCount();
+  /** Stores the first listing of each row from {@code firstRow} to {@code endRow}, exclusive. */
+  public void loadRows(ListingGenerator listings, int firstRow, int endRow) {
+    // A description is two thirds of a listing, and a request has about 1 MB at any length.
+    int batchSize = BATCH_SIZE * 150 / (50 + listings.getCorpus().descriptionPercent());
     sendBatches(
-        (int) Math.ceilDiv(listingCount, BATCH_SIZE),
+        Math.ceilDiv(endRow - firstRow, batchSize),
         batch ->
-            LongStream.range(
-                    (long) batch * BATCH_SIZE, Math.min(listingCount, (batch + 1L) * BATCH_SIZE))
-                .<Update>mapToObj(number -> new Update.Create(listings.generateListing(number)))
+            IntStream.range(firstRow + batch * batchSize, endRow)
+                .limit(batchSize)
+                .<Update>mapToObj(
+                    row -> new Update.Create(listings.generateListing(listings.getNumber(row, 0))))
                 .toList());
   }
 
@@ -86,7 +88,7 @@ public final class BulkLoader {
 
   /** Returns the updates that must be sent again. */
   private List<Update> sendOnce(List<Update> updates) {
-    StringBuilder body = new StringBuilder(updates.size() * 1_100);
+    StringBuilder body = new StringBuilder(BATCH_SIZE * 1_100);
     updates.forEach(update -> update.appendBulkLines(body));
     byte[] response = client.fetchBody("POST", path, body.toString());
     List<WriteOutcome> outcomes = WriteOutcome.parseBulkResponse(response, updates.size());

@@ -5,10 +5,12 @@ import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.deployment.ServerMonitor;
 import com.kavra.search.benchmark.deployment.ServerUsage;
+import com.kavra.search.benchmark.group.ProcessGroup;
 import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.http.ConnectionPool;
 import com.kavra.search.benchmark.load.TrafficPlan.Purpose;
 import com.kavra.search.benchmark.workload.ListingGenerator;
+import com.kavra.search.benchmark.workload.Seeds;
 import com.kavra.search.benchmark.workload.SeenTexts;
 import io.netty.channel.EventLoopGroup;
 import java.net.URI;
@@ -24,7 +26,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Makes open-loop runs against one index, one at a time. Confined to the calling thread. */
+/**
+ * Makes open-loop runs against one index, one at a time, together with the other processes of its
+ * group. Confined to the calling thread.
+ */
 public final class LoadGenerator implements AutoCloseable {
   private static final int MAX_QUEUED_CHECKS = 2_000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -32,7 +37,17 @@ public final class LoadGenerator implements AutoCloseable {
   /** Process CPU time has a resolution of 10 ms, so a shorter run has no usable CPU figure. */
   private static final Duration MIN_RUN_DURATION = Duration.ofSeconds(1);
 
+  /** What one process measured in a run. */
+  private record RunShare(
+      double seconds,
+      Recorder.Snapshot outcomes,
+      RunResult.Completions completions,
+      double cpuCores,
+      int threadCount,
+      ServerUsage server) {}
+
   private final LoadSettings settings;
+  private final ProcessGroup group;
   private final ExpectedState state;
   private final CheckResults checks;
   private final Supplier<ServerMonitor> monitorFactory;
@@ -42,6 +57,7 @@ public final class LoadGenerator implements AutoCloseable {
 
   public LoadGenerator(
       LoadSettings settings,
+      ProcessGroup group,
       ExpectedState state,
       CheckResults checks,
       Supplier<ServerMonitor> monitorFactory,
@@ -50,7 +66,8 @@ public final class LoadGenerator implements AutoCloseable {
     this.state = state;
     this.checks = checks;
     this.monitorFactory = monitorFactory;
-    this.seeds = new SplittableRandom(seed);
+    this.group = group;
+    this.seeds = new SplittableRandom(Seeds.deriveSeed(seed, ~group.getProcessIndex()));
     this.eventLoops = ConnectionPool.createEventLoops(settings.threadCount());
   }
 
@@ -60,21 +77,50 @@ public final class LoadGenerator implements AutoCloseable {
    * state is exact again.
    */
   public RunResult runPlan(TrafficPlan plan, ClusterClient client, BooleanSupplier shouldStop) {
-    RunResult result;
+    RunShare share;
+    group.waitForAllProcesses();
     try (ExecutorService checkExecutor = createCheckExecutor()) {
       long startNanos = System.nanoTime() + settings.leadIn().toNanos();
       Recorder recorder = new Recorder(settings.window());
-      result =
+      share =
           measureRun(
               new RunContext(settings, plan, state, checks, recorder, checkExecutor, startNanos),
               client.getUrls(),
               shouldStop);
     }
     new BulkLoader(client, settings.index()).applyRepairs(state.takeRepairs());
-    return result.withMissedLimits(RateLimits.findMissedLimits(result, settings.freshness()));
+    return mergeShares(plan, group.gatherValues(share, RunShare.class));
   }
 
-  private RunResult measureRun(RunContext context, List<URI> urls, BooleanSupplier shouldStop) {
+  private RunResult mergeShares(TrafficPlan plan, List<RunShare> shares) {
+    Recorder recorder = new Recorder(settings.window());
+    shares.forEach(share -> recorder.addSnapshot(share.outcomes()));
+    double seconds = shares.getFirst().seconds();
+    long runNanos = (long) (seconds * 1e9);
+    RunResult result =
+        new RunResult(
+            plan.variant(),
+            plan.purpose(),
+            plan.rate(),
+            seconds,
+            recorder.summarizeTraffic(),
+            recorder.summarizeWindows(runNanos),
+            new RunResult.GeneratorUsage(
+                shares.stream().mapToDouble(RunShare::cpuCores).sum(),
+                shares.stream().mapToInt(RunShare::threadCount).sum(),
+                recorder.summarizeSendLag()),
+            shares.stream().map(RunShare::server).reduce(ServerUsage::addUsage).orElseThrow(),
+            new RunResult.Completions(
+                shares.stream().mapToLong(share -> share.completions().searchCount()).sum(),
+                shares.stream().mapToLong(share -> share.completions().updateCount()).sum()),
+            List.of());
+    int span = (int) Math.max(1, RateLimits.LIMIT_WINDOW.dividedBy(settings.window()));
+    return result.withMissedLimits(
+        RateLimits.findMissedLimits(
+            result, recorder.summarizeWindows(runNanos, span), settings.freshness()));
+  }
+
+  private RunShare measureRun(RunContext context, List<URI> urls, BooleanSupplier shouldStop) {
     List<LoadWorker> workers =
         Stream.generate(
                 () -> new LoadWorker(context, eventLoops.next(), urls, seenTexts, seeds.nextLong()))
@@ -88,12 +134,13 @@ public final class LoadGenerator implements AutoCloseable {
     Duration cpuAtStart = getOwnCpuTime();
     TrafficPlan plan = context.plan();
     boolean stopsOnMiss = plan.purpose() == Purpose.STEP || plan.purpose() == Purpose.CONFIRMATION;
-    boolean isCutShort = false;
-    while (!isCutShort && context.getOffsetNanos() < plan.duration().toNanos()) {
+    boolean isOver = false;
+    while (!group.isTrueInAnyProcess(isOver)) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       monitor.sampleIfDue();
-      isCutShort =
-          shouldStop.getAsBoolean()
+      isOver =
+          context.getOffsetNanos() >= plan.duration().toNanos()
+              || shouldStop.getAsBoolean()
               || (stopsOnMiss
                   && context.getOffsetNanos() >= MIN_RUN_DURATION.toNanos()
                   && RateLimits.isCertainToMiss(context))
@@ -110,18 +157,13 @@ public final class LoadGenerator implements AutoCloseable {
         getOwnCpuTime().minus(cpuAtStart).toNanos() / (double) context.getOffsetNanos();
     ServerUsage server = monitor.finishMonitoring();
     CompletableFuture.allOf(completions).join();
-
-    return new RunResult(
-        plan.variant(),
-        plan.purpose(),
-        plan.rate(),
+    return new RunShare(
         seconds,
-        recorder.summarizeTraffic(),
-        recorder.summarizeWindows((long) (seconds * 1e9)),
-        new RunResult.GeneratorUsage(cpuCores, settings.threadCount(), recorder.summarizeSendLag()),
-        server,
+        recorder.createSnapshot(),
         completedOperations,
-        List.of());
+        cpuCores,
+        settings.threadCount(),
+        server);
   }
 
   public ListingGenerator getListings() {

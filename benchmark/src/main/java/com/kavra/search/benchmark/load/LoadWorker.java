@@ -50,13 +50,14 @@ final class LoadWorker {
     SplittableRandom seeds = new SplittableRandom(seed);
     TrafficPlan plan = context.plan();
     Duration leadIn = context.settings().leadIn();
+    int workerCount = threadCount * context.state().getListings().getCorpus().shareCount();
     double writeRate =
         plan.getUpdateRate(context.settings()) / WriteSender.getUpdatesPerRequest(context);
     this.searchArrivals =
         new ArrivalProcess(
-            plan.getSearchRate() / threadCount, false, plan.surge(), leadIn, seeds.nextLong());
+            plan.getSearchRate() / workerCount, false, plan.surge(), leadIn, seeds.nextLong());
     this.writeArrivals =
-        new ArrivalProcess(writeRate / threadCount, true, plan.surge(), leadIn, seeds.nextLong());
+        new ArrivalProcess(writeRate / workerCount, true, plan.surge(), leadIn, seeds.nextLong());
     this.searchSender =
         new SearchSender(
             context,

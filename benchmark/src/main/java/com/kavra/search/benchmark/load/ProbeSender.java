@@ -37,7 +37,7 @@ final class ProbeSender {
     }
     ExpectedState state = context.state();
     if (random.nextInt(WRITE_PROBES_PER_RANDOM_PROBE + 1) == 0) {
-      probeRow(random.nextInt(state.getListings().getListingCount()));
+      probeRow(random.nextInt(state.getRowCount()));
     } else if (update instanceof Update.Delete) {
       sendProbe(Probe.expectDeleted(update.number()), () -> true);
     } else {

@@ -1,6 +1,7 @@
 package com.kavra.search.benchmark.load;
 
 import com.kavra.search.benchmark.load.RunResult.Traffic;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +12,12 @@ import java.util.TreeMap;
 public final class RateLimits {
   public static final double MAX_P99_MILLIS = 50;
 
+  /** The latency limits hold in each window of this length, as well as over the whole run. */
+  static final Duration LIMIT_WINDOW = Duration.ofMinutes(1);
+
+  /** A shorter run may not span one cycle of flushes and merges. */
+  private static final double MIN_SECONDS_TO_JUDGE_SEGMENTS = 300;
+
   /** Where the 50 ms limit does not apply, this one tells a growing queue from slow requests. */
   private static final double MAX_FINAL_MEDIAN_MILLIS = 2_000;
 
@@ -19,11 +26,13 @@ public final class RateLimits {
 
   private RateLimits() {}
 
-  static List<String> findMissedLimits(RunResult run, Freshness freshness) {
+  /** {@code limitWindows} are the run's windows of {@link #LIMIT_WINDOW}. */
+  static List<String> findMissedLimits(
+      RunResult run, List<RunResult.Window> limitWindows, Freshness freshness) {
     List<String> missed = new ArrayList<>();
-    checkP99(run, RequestClass.SIMPLE_SEARCH, missed);
+    checkP99(run, limitWindows, RequestClass.SIMPLE_SEARCH, missed);
     if (freshness == Freshness.IMMEDIATE) {
-      checkP99(run, RequestClass.WRITE, missed);
+      checkP99(run, limitWindows, RequestClass.WRITE, missed);
     } else {
       checkQueue(run, RequestClass.WRITE, missed);
     }
@@ -33,6 +42,10 @@ public final class RateLimits {
     missed.addAll(findErrors(run.variant(), run.traffic()));
     if (isBacklogGrowing(run.server().bufferedDocuments())) {
       missed.add("the indexing backlog grew");
+    }
+    if (run.seconds() >= MIN_SECONDS_TO_JUDGE_SEGMENTS
+        && measureGrowth(run.server().segmentCounts()) > 0) {
+      missed.add("the segment count grew");
     }
     return missed;
   }
@@ -57,13 +70,16 @@ public final class RateLimits {
   }
 
   static boolean isBacklogGrowing(List<Long> bufferedDocuments) {
-    int third = bufferedDocuments.size() / 3;
-    if (third == 0) {
-      return false;
-    }
-    long earlyPeak = Collections.max(bufferedDocuments.subList(0, third));
-    long lateTrough = Collections.min(bufferedDocuments.reversed().subList(0, third));
-    return lateTrough - earlyPeak > MIN_BACKLOG_GROWTH_DOCUMENTS;
+    return measureGrowth(bufferedDocuments) > MIN_BACKLOG_GROWTH_DOCUMENTS;
+  }
+
+  /** Returns the lowest sample of the last third less the highest of the first third. */
+  private static long measureGrowth(List<Long> samples) {
+    int third = samples.size() / 3;
+    return third == 0
+        ? 0
+        : Collections.min(samples.reversed().subList(0, third))
+            - Collections.max(samples.subList(0, third));
   }
 
   private static List<String> findErrors(Variant variant, Map<RequestClass, Traffic> traffic) {
@@ -82,10 +98,23 @@ public final class RateLimits {
     return missed;
   }
 
-  private static void checkP99(RunResult run, RequestClass requestClass, List<String> missed) {
+  private static void checkP99(
+      RunResult run,
+      List<RunResult.Window> windows,
+      RequestClass requestClass,
+      List<String> missed) {
     double p99 = run.getTraffic(requestClass).latency().p99();
     if (p99 > MAX_P99_MILLIS) {
       missed.add("%s p99 %.0f ms".formatted(requestClass.getLabel(), p99));
+      return;
+    }
+    for (RunResult.Window window : windows) {
+      double windowP99 = window.getLatency(requestClass).p99();
+      if (windowP99 > MAX_P99_MILLIS) {
+        missed.add(
+            "%s p99 %.0f ms in the minute from %.0f s"
+                .formatted(requestClass.getLabel(), windowP99, window.startSeconds()));
+      }
     }
   }
 

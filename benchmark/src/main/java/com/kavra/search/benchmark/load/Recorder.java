@@ -1,14 +1,18 @@
 package com.kavra.search.benchmark.load;
 
 import com.kavra.search.benchmark.load.RunResult.Latency;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -17,6 +21,11 @@ import org.HdrHistogram.Histogram;
  */
 final class Recorder {
   private static final int SIGNIFICANT_DIGITS = 2;
+
+  /** What a recorder holds, with each histogram in its encoded form. */
+  record Snapshot(Map<RequestClass, List<WindowSnapshot>> windows, String sendLagMicros) {}
+
+  record WindowSnapshot(String micros, Map<String, Long> errors, long successCount) {}
 
   private final long windowNanos;
   private final Map<RequestClass, Series> series = mapClasses(_ -> new Series());
@@ -77,19 +86,61 @@ final class Recorder {
   }
 
   /** Returns the windows that start within {@code runNanos}, up to the last with an outcome. */
-  synchronized List<RunResult.Window> summarizeWindows(long runNanos) {
+  List<RunResult.Window> summarizeWindows(long runNanos) {
+    return summarizeWindows(runNanos, 1);
+  }
+
+  /** As above, with each {@code span} consecutive windows as one, and without a shorter rest. */
+  synchronized List<RunResult.Window> summarizeWindows(long runNanos, int span) {
     int recordedCount =
         series.values().stream().mapToInt(each -> each.windows.size()).max().orElse(0);
     int windowCount = Math.min(recordedCount, getWindowIndex(runNanos - 1) + 1);
-    List<RunResult.Window> windows = new ArrayList<>();
-    for (int index = 0; index < windowCount; index++) {
-      int window = index;
-      windows.add(
-          new RunResult.Window(
-              window * windowNanos / 1e9,
-              mapClasses(each -> getSeries(each).getWindow(window).summarizeTraffic())));
-    }
-    return windows;
+    return IntStream.iterate(0, first -> first + span <= windowCount, first -> first + span)
+        .mapToObj(
+            first ->
+                new RunResult.Window(
+                    first * windowNanos / 1e9,
+                    mapClasses(each -> getSeries(each).sumWindows(first, span).summarizeTraffic())))
+        .toList();
+  }
+
+  synchronized Snapshot createSnapshot() {
+    return new Snapshot(
+        mapClasses(
+            each ->
+                getSeries(each).windows.stream()
+                    .map(
+                        window ->
+                            new WindowSnapshot(
+                                encodeHistogram(window.micros), window.errors, window.successCount))
+                    .toList()),
+        encodeHistogram(sendLagMicros));
+  }
+
+  synchronized void addSnapshot(Snapshot snapshot) {
+    sendLagMicros.add(decodeHistogram(snapshot.sendLagMicros()));
+    snapshot
+        .windows()
+        .forEach(
+            (requestClass, windows) -> {
+              Series target = getSeries(requestClass);
+              for (int index = 0; index < windows.size(); index++) {
+                WindowSnapshot window = windows.get(index);
+                Histogram micros = decodeHistogram(window.micros());
+                target.total.addOutcomes(micros, window.errors(), window.successCount());
+                target.getWindow(index).addOutcomes(micros, window.errors(), window.successCount());
+              }
+            });
+  }
+
+  private static String encodeHistogram(Histogram histogram) {
+    ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    int length = histogram.encodeIntoByteBuffer(buffer);
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
+  }
+
+  private static Histogram decodeHistogram(String text) {
+    return Histogram.decodeFromByteBuffer(ByteBuffer.wrap(Base64.getDecoder().decode(text)), 0);
   }
 
   static <T> Map<RequestClass, T> mapClasses(Function<RequestClass, T> function) {
@@ -120,6 +171,15 @@ final class Recorder {
       }
       return windows.get(index);
     }
+
+    Outcomes sumWindows(int firstIndex, int count) {
+      Outcomes sum = new Outcomes();
+      for (int index = firstIndex; index < firstIndex + count; index++) {
+        Outcomes window = getWindow(index);
+        sum.addOutcomes(window.micros, window.errors, window.successCount);
+      }
+      return sum;
+    }
   }
 
   private static final class Outcomes {
@@ -130,6 +190,12 @@ final class Recorder {
     void addSuccess(long latencyMicros, int operationCount) {
       micros.recordValue(latencyMicros);
       successCount += operationCount;
+    }
+
+    void addOutcomes(Histogram otherMicros, Map<String, Long> otherErrors, long otherSuccessCount) {
+      micros.add(otherMicros);
+      otherErrors.forEach((cause, count) -> errors.merge(cause, count, Long::sum));
+      successCount += otherSuccessCount;
     }
 
     /** Returns the errors with {@code cause} so far. */

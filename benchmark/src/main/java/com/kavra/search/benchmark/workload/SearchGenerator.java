@@ -127,16 +127,19 @@ public final class SearchGenerator {
     return intent;
   }
 
+  /** Each text is new to one share only, so that no two processes send it as new. */
   private Intent drawNewIntent() {
-    for (int attempt = 0; attempt < MAX_NEW_TEXT_ATTEMPTS; attempt++) {
+    int maxAttempts = MAX_NEW_TEXT_ATTEMPTS * listings.getCorpus().shareCount();
+    for (int attempt = 0; attempt < maxAttempts; attempt++) {
       Intent intent = drawIntent(random);
-      if (seenTexts.addText(intent.query().words())) {
+      Text words = intent.query().words();
+      if (listings.isInShare(SeenTexts.hashText(words) >>> 1) && seenTexts.addText(words)) {
         return intent;
       }
     }
     throw new IllegalStateException(
         "no new query text in %d attempts; listingCount %d is too small for this many searches"
-            .formatted(MAX_NEW_TEXT_ATTEMPTS, listings.getListingCount()));
+            .formatted(maxAttempts, listings.getListingCount()));
   }
 
   private Intent drawIntent(RandomGenerator source) {

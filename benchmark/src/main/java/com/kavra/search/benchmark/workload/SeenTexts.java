@@ -13,12 +13,17 @@ public final class SeenTexts {
 
   /** Records {@code text} and returns whether it is certainly new. Word order is ignored. */
   boolean addText(Text text) {
+    int bit = (int) (hashText(text) >>> (Long.SIZE - BIT_COUNT_LOG2));
+    long mask = 1L << (bit % Long.SIZE);
+    return (bits.getAndAccumulate(bit / Long.SIZE, mask, (word, set) -> word | set) & mask) == 0;
+  }
+
+  /** Returns a hash that does not depend on the order of the words. */
+  static long hashText(Text text) {
     long hash = 0;
     for (int position = 0; position < text.getLength(); position++) {
       hash += Seeds.deriveSeed(0, text.getTermId(position));
     }
-    int bit = (int) (hash >>> (Long.SIZE - BIT_COUNT_LOG2));
-    long mask = 1L << (bit % Long.SIZE);
-    return (bits.getAndAccumulate(bit / Long.SIZE, mask, (word, set) -> word | set) & mask) == 0;
+    return hash;
   }
 }

@@ -2,6 +2,7 @@ package com.kavra.search.benchmark.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.benchmark.group.ProcessGroup;
 import com.kavra.search.benchmark.http.Json;
 import com.kavra.search.benchmark.workload.Filter;
 import com.kavra.search.benchmark.workload.Listing;
@@ -190,6 +191,7 @@ class AnswerChecksTest {
     corruption.accept(response);
     new ModelComparison(
             state,
+            ProcessGroup.createSingle(),
             body ->
                 Json.MAPPER.writeValueAsBytes(
                     body.equals(ModelComparison.TOTALS_REQUEST) ? INDEX.answerTotals() : response),

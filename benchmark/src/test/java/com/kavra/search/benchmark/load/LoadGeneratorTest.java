@@ -11,6 +11,7 @@ import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.deployment.ClusterDirectory;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.deployment.ServerMonitor;
+import com.kavra.search.benchmark.group.ProcessGroup;
 import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import java.io.IOException;
@@ -123,11 +124,12 @@ class LoadGeneratorTest {
       try (LoadGenerator generator =
           new LoadGenerator(
               settings,
+              ProcessGroup.createSingle(),
               state,
               checks,
               () ->
                   new ServerMonitor(
-                      new ClusterDirectory(directory), client, SearchSystem.OPENSEARCH),
+                      new ClusterDirectory(directory), client.getUrls(), SearchSystem.OPENSEARCH),
               1)) {
         return generator.runPlan(
             new TrafficPlan(variant, TrafficPlan.Purpose.FIXED_RATE, 100, Duration.ofMillis(500)),

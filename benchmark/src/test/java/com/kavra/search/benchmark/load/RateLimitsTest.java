@@ -23,6 +23,16 @@ class RateLimitsTest {
   }
 
   @Test
+  void oneSlowMinuteMissesTheLimitThatTheWholeRunMeets() {
+    recordLatency(RequestClass.SIMPLE_SEARCH, 5, 1_000);
+    long dueNanos = Duration.ofSeconds(119).toNanos();
+    recorder.recordSuccess(RequestClass.SIMPLE_SEARCH, dueNanos, dueNanos + 80_000_000, 1);
+
+    assertThat(findMissedLimits(Variant.MAIN, Freshness.IMMEDIATE))
+        .containsExactly("simple search p99 80 ms in the minute from 60 s");
+  }
+
+  @Test
   void waivedWriteLimitStillRejectsAGrowingQueue() {
     recordLatency(RequestClass.WRITE, 300, 10);
     assertThat(findMissedLimits(Variant.MAIN, Freshness.IMMEDIATE)).hasSize(1);
@@ -71,9 +81,10 @@ class RateLimitsTest {
             recorder.summarizeTraffic(),
             recorder.summarizeWindows(Duration.ofSeconds(5).toNanos()),
             new RunResult.GeneratorUsage(0, 1, recorder.summarizeSendLag()),
-            new ServerUsage(1, 0, 0, 0, 0, 0, List.of()),
+            new ServerUsage(1, 0, 0, 0, 0, 0, List.of(), List.of()),
             new RunResult.Completions(0, 0),
             List.of());
-    return RateLimits.findMissedLimits(run, freshness);
+    return RateLimits.findMissedLimits(
+        run, recorder.summarizeWindows(600_000_000_000L, 12), freshness);
   }
 }
