@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -89,6 +90,10 @@ final class SchemaChangePlanner {
    */
   void deleteIndices(String expression) {
     for (IndexMetadata index : resolveConcreteIndices(expression)) {
+      if (index.open()) {
+        checkShardsReachable(
+            index, shard -> !Majorities.isPermanentlyLost(map, shard.membership()));
+      }
       map.findSchemaChange(index.id())
           .filter(change -> change.getIndexIds().size() == 1 && change.deletedIndices().isEmpty())
           .ifPresent(change -> preparations.add(new MapChange.RemoveSchemaChange(change.id())));
@@ -224,6 +229,7 @@ final class SchemaChangePlanner {
       if (!updatedIndices.isEmpty()
           && !updatedIndices.containsKey(index.id())
           && !deletedIndices.contains(index.id())) {
+        checkShardsReachable(index, _ -> true);
         putIndex(
             index.createSuccessor(index.settings(), index.schema().mapping(), index.aliases()));
       }
@@ -237,15 +243,16 @@ final class SchemaChangePlanner {
         || !mapping.equals(index.schema().mapping())
         || !aliases.equals(getPlannedAliases(index))) {
       affectedNames.addAll(index.aliases());
-      checkShardsReachable(index);
+      checkShardsReachable(index, _ -> true);
       putIndex(index.createSuccessor(settings, mapping, aliases));
     }
   }
 
   /** A change that reaches only some shards makes those refuse requests until the rest return. */
-  private void checkShardsReachable(IndexMetadata index) {
+  private void checkShardsReachable(IndexMetadata index, Predicate<ShardInfo> mustConfirm) {
     for (ShardInfo shard : map.getShards(index.id())) {
       if (shard.state() != ShardState.CREATING
+          && mustConfirm.test(shard)
           && !VoterPlanner.hasReachableMajority(map, shard.getVoters())) {
         throw ErrorType.UNAVAILABLE.createException(
             "index [%s] cannot change while shard %s has no reachable majority",

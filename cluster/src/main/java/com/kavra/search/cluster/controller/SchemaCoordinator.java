@@ -9,7 +9,6 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
-import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
@@ -128,7 +127,7 @@ final class SchemaCoordinator {
     for (IndexId indexId : change.deletedIndices()) {
       if (map.getIndex(indexId).open()) {
         getInitializedShards(map, indexId)
-            .filter(shard -> !hasLostMajority(map, shard))
+            .filter(shard -> !Majorities.isPermanentlyLost(map, shard.membership()))
             .forEach(shard -> confirmations.add(context.shardClient().markIndexDeleted(shard)));
       }
     }
@@ -137,16 +136,6 @@ final class SchemaCoordinator {
 
   private static Stream<ShardInfo> getInitializedShards(ClusterMap map, IndexId indexId) {
     return map.getShards(indexId).stream().filter(shard -> shard.state() != ShardState.CREATING);
-  }
-
-  /** Such a shard cannot serve, and waiting for it would make its index impossible to delete. */
-  private static boolean hasLostMajority(ClusterMap map, ShardInfo shard) {
-    long remainingCount =
-        shard.getVoters().stream()
-            .map(voter -> map.getNode(voter).state())
-            .filter(state -> state != NodeState.LOST && state != NodeState.SUPERSEDED)
-            .count();
-    return remainingCount <= shard.getVoters().size() / 2;
   }
 
   private static List<MapChange> planPublication(ClusterMap map, SchemaChange change) {

@@ -11,6 +11,9 @@ public enum NodeState {
   /** Unreachable past the repair delay, so its replicas are being replaced. It may still return. */
   LOST,
 
-  /** Its name was taken over by a node with a new disk (I11). It never returns. */
+  /**
+   * A node with a new disk took over its name or address (I11). If only its name, it may still run
+   * behind a network cut.
+   */
   SUPERSEDED
 }

@@ -157,6 +157,15 @@ public final class SimulatedCluster {
     nodes.forEach(other -> network.cutBothWays(node.getName(), other.getName()));
   }
 
+  /** Cuts {@code side} off from the other nodes, both ways, until the network is healed. */
+  public void isolateNodes(List<SimulatedNode> side) {
+    for (SimulatedNode other : nodes) {
+      if (!side.contains(other)) {
+        side.forEach(node -> network.cutBothWays(node.getName(), other.getName()));
+      }
+    }
+  }
+
   /** Runs until {@link #isSettled}, and fails if that takes over two simulated minutes. */
   public void waitUntilSettled() {
     long deadlineNanos = simulator.getNowNanos() + Duration.ofMinutes(2).toNanos();

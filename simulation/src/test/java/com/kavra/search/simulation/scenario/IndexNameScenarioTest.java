@@ -2,11 +2,13 @@ package com.kavra.search.simulation.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
@@ -108,10 +110,61 @@ final class IndexNameScenarioTest {
             .getSearchService()
             .search("new", ParsedSearch.parse("{}".getBytes(UTF_8)));
 
-    assertThat(
-            KavraException.from(simulator.waitFor(search.handle((_, failure) -> failure)))
-                .getType())
-        .isEqualTo(ErrorType.UNAVAILABLE);
+    assertUnavailable(search);
+  }
+
+  @Test
+  void cutOffNodesAnswer503ForAPatternThatMayMatchANewIndex() {
+    SimulatedNode staleNode = cutOffMajorityOfAShard().getFirst();
+    simulator.waitFor(getControllerAdmin().autoCreateIndex("new"));
+
+    assertUnavailable(
+        staleNode
+            .getClusterNode()
+            .getSearchService()
+            .search("ne*", ParsedSearch.parse("{}".getBytes(UTF_8))));
+  }
+
+  @Test
+  void indexIsNotDeletedWhileTheMajorityOfAShardMayServeBehindACut() {
+    cutOffMajorityOfAShard();
+
+    assertUnavailable(getControllerAdmin().deleteIndices(INDEX_NAME));
+    assertUnavailable(
+        getControllerAdmin()
+            .updateAliases(
+                List.of(new AliasAction(AliasAction.Type.REMOVE_INDEX, INDEX_NAME, ""))));
+    assertThat(cluster.getNewestMap().getSchemaChanges()).isEmpty();
+
+    cluster.getNetwork().heal();
+    cluster.waitUntilSettled();
+    simulator.waitFor(getControllerAdmin().deleteIndices(INDEX_NAME));
+    assertThat(cluster.getNewestMap().getIndices()).isEmpty();
+  }
+
+  /** Cuts off the three nodes outside the metadata group until they count as lost. */
+  private List<SimulatedNode> cutOffMajorityOfAShard() {
+    GroupMembership metadataGroup = cluster.getNewestMap().getMetadataGroup();
+    List<SimulatedNode> side =
+        cluster.getNodes().stream()
+            .filter(node -> !metadataGroup.isHostedBy(node.getId()))
+            .toList();
+    cluster.isolateNodes(side);
+    simulator.runFor(SimulationSettings.DEFAULT.controller().repairDelay().plusSeconds(5));
+    assertThat(side).allMatch(node -> !cluster.getNewestMap().isReachable(node.getId()));
+    return side;
+  }
+
+  private void assertUnavailable(CompletableFuture<?> operation) {
+    assertThatThrownBy(() -> simulator.waitFor(operation))
+        .satisfies(
+            failure ->
+                assertThat(KavraException.from(failure).getType())
+                    .isEqualTo(ErrorType.UNAVAILABLE));
+  }
+
+  private ClusterAdmin getControllerAdmin() {
+    return cluster.findController().orElseThrow().getClusterNode().getAdmin();
   }
 
   private ClusterAdmin getAdmin(int nodeIndex) {

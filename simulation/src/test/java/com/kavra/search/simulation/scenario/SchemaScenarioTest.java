@@ -16,6 +16,7 @@ import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.fault.DiskImage;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -68,7 +69,7 @@ final class SchemaScenarioTest {
   }
 
   @Test
-  void indexWhoseShardIsGoneRefusesChangesAndCanStillBeDeleted() {
+  void indexWhoseShardIsDownRefusesChangesAndCanBeDeletedOnceTheDisksAreReplaced() {
     ClusterMap map = cluster.getNewestMap();
     List<NodeId> metadataVoters = map.getMetadataGroup().voters();
     ShardInfo shard =
@@ -78,11 +79,14 @@ final class SchemaScenarioTest {
                     candidate ->
                         candidate.getVoters().stream().filter(metadataVoters::contains).count()))
             .orElseThrow();
-    cluster.getNodes().stream()
-        .filter(
-            node ->
-                shard.getVoters().contains(node.getId()) && !metadataVoters.contains(node.getId()))
-        .forEach(SimulatedNode::crash);
+    List<SimulatedNode> crashedNodes =
+        cluster.getNodes().stream()
+            .filter(
+                node ->
+                    shard.getVoters().contains(node.getId())
+                        && !metadataVoters.contains(node.getId()))
+            .toList();
+    crashedNodes.forEach(SimulatedNode::crash);
     scenario.simulator.runFor(SimulationSettings.DEFAULT.controller().repairDelay().plusSeconds(5));
 
     assertThat(scenario.simulator.waitFor(scenario.getAdmin().fetchStatus()).health())
@@ -90,7 +94,14 @@ final class SchemaScenarioTest {
     assertFails(
         scenario.getAdmin().putMapping(INDEX_NAME, createMapping("colour", "keyword")),
         ErrorType.UNAVAILABLE);
+    assertFails(scenario.getAdmin().deleteIndices(INDEX_NAME), ErrorType.UNAVAILABLE);
     assertThat(cluster.getNewestMap().getSchemaChanges()).isEmpty();
+
+    for (SimulatedNode node : crashedNodes) {
+      DiskImage.createEmpty(node.getDataDirectory()).restore();
+      node.ensureRunning();
+      scenario.simulator.waitUntil(() -> node.getMap().isReachable(node.getId()));
+    }
 
     scenario.simulator.waitFor(scenario.getAdmin().deleteIndices(INDEX_NAME));
     scenario.simulator.waitUntil(

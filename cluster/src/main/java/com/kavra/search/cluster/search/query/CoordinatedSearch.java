@@ -45,7 +45,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     return service
         .getEnvironment()
         .mapSource()
-        .refreshMap()
+        .confirmLatestMap()
         .thenCompose(latestMap -> startRuns(scope, latestMap));
   }
 
