@@ -90,6 +90,7 @@ final class EmbeddedShard implements AutoCloseable {
     if (!Files.exists(checkpoint)) {
       try (EmbeddedShard shard = new EmbeddedShard(directory, null, SETTINGS)) {
         shard.loadListings(listings, 0, listings.getListingCount());
+        shard.finishLoad();
         Files.move(shard.writeCheckpoint(), checkpoint);
       }
     }
@@ -133,6 +134,15 @@ final class EmbeddedShard implements AutoCloseable {
       indexingNanos += runPendingTasks() ? getThreadCpuNanos() - appliedNanos : 0;
     }
     return new WriteCost((double) applyNanos / 1e3 / count, (double) indexingNanos / 1e3 / count);
+  }
+
+  /** Runs the merges that follow a bulk load, by showing the engine an interval without writes. */
+  void finishLoad() {
+    runPendingTasks();
+    long nowNanos = System.nanoTime();
+    engine.runPeriodicChecks(nowNanos - Duration.ofMinutes(1).toNanos());
+    engine.runPeriodicChecks(nowNanos);
+    runPendingTasks();
   }
 
   /** Completes the flushes and merges that are due, and returns a snapshot. */

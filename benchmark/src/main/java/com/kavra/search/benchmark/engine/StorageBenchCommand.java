@@ -42,6 +42,13 @@ public final class StorageBenchCommand implements Callable<Integer> {
     try (EmbeddedShard shard =
         new EmbeddedShard(corpus.directory, null, EngineSettings.createDefault())) {
       printPhase("load", shard.loadListings(listings, 0, corpus.listingCount), shard);
+      long mergeStartNanos = EmbeddedShard.getThreadCpuNanos();
+      shard.finishLoad();
+      double mergeMicros = (double) (EmbeddedShard.getThreadCpuNanos() - mergeStartNanos) / 1e3;
+      printPhase(
+          "after the load",
+          new EmbeddedShard.WriteCost(0, mergeMicros / corpus.listingCount),
+          shard);
       // The first round of price and stock updates includes their compilation.
       for (int round = 0; round < 2; round++) {
         printPhase(

@@ -3,10 +3,12 @@ package com.kavra.search.engine.segment;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.permutation.DocumentPermutation;
+import com.kavra.search.engine.permutation.InputRanges;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -23,11 +25,11 @@ public final class DocumentSelection {
   /** The first {@code documentCount} documents of a leaf. */
   public record Input(LeafContent content, LeafColumns columns, int documentCount) {}
 
-  /** The documents of one output, each as its input's index above its number there. */
+  /** The documents of one output, by their addresses in the {@link InputRanges}. */
   private record Candidates(
-      LongArrayList liveDocuments, LongArrayList tombstones, IntSet partitionOrdinals) {
+      IntArrayList liveDocuments, IntArrayList tombstones, IntSet partitionOrdinals) {
     Candidates() {
-      this(new LongArrayList(), new LongArrayList(), new IntOpenHashSet());
+      this(new IntArrayList(), new IntArrayList(), new IntOpenHashSet());
     }
 
     int getCount() {
@@ -46,13 +48,23 @@ public final class DocumentSelection {
    *     outputCount}, or {@link #NO_OUTPUT}
    */
   public DocumentSelection(
-      List<Input> inputs, long version, int outputCount, IntUnaryOperator outputByPartition) {
+      List<Input> inputs,
+      long version,
+      int outputCount,
+      IntUnaryOperator outputByPartition,
+      DocumentOrder order) {
     this.inputs = List.copyOf(inputs);
     List<Candidates> outputs = Stream.generate(Candidates::new).limit(outputCount).toList();
+    int[] inputSizes = inputs.stream().mapToInt(Input::documentCount).toArray();
+    InputRanges ranges = new InputRanges(inputSizes);
     for (int index = 0; index < inputs.size(); index++) {
-      collectCandidates(inputs.get(index), index, version, outputByPartition, outputs);
+      collectCandidates(
+          inputs.get(index), ranges.getStart(index), version, outputByPartition, outputs);
     }
-    DocumentPermutation numbers = createPermutation(inputs, outputs);
+    for (Candidates output : outputs) {
+      order.sortAddresses(output.liveDocuments.elements(), output.liveDocuments.size(), ranges);
+    }
+    DocumentPermutation numbers = createPermutation(inputSizes, ranges, outputs);
     permutation = numbers;
     segments =
         IntStream.range(0, outputCount)
@@ -62,7 +74,8 @@ public final class DocumentSelection {
                         inputs,
                         numbers,
                         numbers.getOutputs().get(index),
-                        outputs.get(index).partitionOrdinals))
+                        outputs.get(index).partitionOrdinals,
+                        /* isClustered= */ !order.equals(DocumentOrder.CONCATENATED)))
             .toList();
   }
 
@@ -81,7 +94,7 @@ public final class DocumentSelection {
 
   private static void collectCandidates(
       Input input,
-      int inputIndex,
+      int firstAddress,
       long version,
       IntUnaryOperator outputByPartition,
       List<Candidates> outputs) {
@@ -95,23 +108,22 @@ public final class DocumentSelection {
       if (outputIndex != NO_OUTPUT) {
         Candidates output = outputs.get(outputIndex);
         (status == DocumentStatus.LIVE ? output.liveDocuments : output.tombstones)
-            .add((long) inputIndex << Integer.SIZE | document);
+            .add(firstAddress + document);
         output.partitionOrdinals.add(partitionOrdinal);
       }
     }
   }
 
   private static DocumentPermutation createPermutation(
-      List<Input> inputs, List<Candidates> outputs) {
+      int[] inputSizes, InputRanges ranges, List<Candidates> outputs) {
     DocumentPermutation.Builder builder =
         new DocumentPermutation.Builder(
-            inputs.stream().mapToInt(Input::documentCount).toArray(),
-            outputs.stream().mapToInt(Candidates::getCount).sum());
+            inputSizes, outputs.stream().mapToInt(Candidates::getCount).sum());
     for (Candidates output : outputs) {
-      for (LongArrayList addresses : List.of(output.liveDocuments, output.tombstones)) {
+      for (IntArrayList addresses : List.of(output.liveDocuments, output.tombstones)) {
         for (int i = 0; i < addresses.size(); i++) {
-          long address = addresses.getLong(i);
-          builder.addDocument((int) (address >>> Integer.SIZE), (int) address);
+          int inputIndex = ranges.findInputIndex(addresses.getInt(i));
+          builder.addDocument(inputIndex, addresses.getInt(i) - ranges.getStart(inputIndex));
         }
       }
       builder.finishOutput(output.liveDocuments.size());

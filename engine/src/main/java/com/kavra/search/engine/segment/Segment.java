@@ -95,6 +95,11 @@ public final class Segment implements LeafContent {
                 : SegmentMetadata.readFrom(input).getFileIds(files));
   }
 
+  /** Returns whether a merge has ordered the documents by the topic of their text. */
+  public boolean isClustered() {
+    return metadata.isClustered();
+  }
+
   public SourceDictionary getDictionary() {
     return metadata.dictionary();
   }

@@ -29,6 +29,7 @@ import org.apache.lucene.store.DataOutput;
 record SegmentMetadata(
     int documentCount,
     int liveDocumentLimit,
+    boolean isClustered,
     RowLayout rowLayout,
     List<UUID> sourceWriterIds,
     long unreferencedSourceBytes,
@@ -67,6 +68,7 @@ record SegmentMetadata(
   void writeTo(DataOutput output) throws IOException {
     output.writeVInt(documentCount);
     output.writeVInt(liveDocumentLimit);
+    output.writeByte((byte) (isClustered ? 1 : 0));
     output.writeVInt(rowLayout.idWidth());
     output.writeVInt(rowLayout.lengthWidth());
     output.writeVInt(sourceWriterIds.size());
@@ -84,6 +86,7 @@ record SegmentMetadata(
     return new SegmentMetadata(
         documentCount,
         input.readVInt(),
+        input.readByte() != 0,
         new RowLayout(input.readVInt(), input.readVInt()),
         readIds(input),
         input.readVLong(),

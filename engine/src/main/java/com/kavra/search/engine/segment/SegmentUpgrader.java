@@ -120,6 +120,7 @@ final class SegmentUpgrader {
     return new SegmentMetadata(
         old.documentCount,
         old.liveDocumentLimit,
+        /* isClustered= */ false,
         RowLayout.create(old.idWidth, readField(RECORD_LENGTH_OFFSET).max().orElse(0)),
         Stream.generate(UUID::randomUUID).limit(old.sourceFileCount).toList(),
         old.unreferencedSourceBytes,

@@ -128,6 +128,7 @@ public final class SegmentWriter {
     return new SegmentMetadata(
         selection.getDocumentCount(),
         selection.getLiveDocumentLimit(),
+        selection.isClustered(),
         rowLayout,
         Stream.concat(Stream.of(UUID.randomUUID()), linkedFiles.getWriterIds().stream()).toList(),
         linkedFiles.getUnreferencedBytes(),

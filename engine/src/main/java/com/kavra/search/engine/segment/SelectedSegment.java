@@ -22,16 +22,19 @@ public final class SelectedSegment {
   private final DocumentPermutation permutation;
   private final OutputRange range;
   private final IntSet partitionOrdinals;
+  private final boolean isClustered;
 
   SelectedSegment(
       List<Input> inputs,
       DocumentPermutation permutation,
       OutputRange range,
-      IntSet partitionOrdinals) {
+      IntSet partitionOrdinals,
+      boolean isClustered) {
     this.inputs = inputs;
     this.permutation = permutation;
     this.range = range;
     this.partitionOrdinals = partitionOrdinals;
+    this.isClustered = isClustered;
   }
 
   public int getDocumentCount() {
@@ -46,6 +49,10 @@ public final class SelectedSegment {
   public LeafColumns copyColumns(UndoLog undoLog, long version) {
     List<LeafColumns> columns = inputs.stream().map(Input::columns).toList();
     return new ColumnMerger(columns, permutation, range, version, undoLog).mergeColumns();
+  }
+
+  boolean isClustered() {
+    return isClustered;
   }
 
   int getLiveDocumentLimit() {

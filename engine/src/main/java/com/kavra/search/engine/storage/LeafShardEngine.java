@@ -84,7 +84,8 @@ final class LeafShardEngine implements ShardEngine {
         new MergeScheduler(
             context,
             leaves,
-            totals,
+            store::getMapping,
+            content.leaves().isEmpty(),
             () -> {
               onLayoutChange();
               layoutListener.run();
@@ -147,6 +148,7 @@ final class LeafShardEngine implements ShardEngine {
   public void runPeriodicChecks(long nowNanos) {
     verifier.checkUndamaged();
     verifier.startDueVerification(nowNanos);
+    mergeScheduler.recordSample(nowNanos, store.getTextChangeCount());
     onLayoutChange();
   }
 
@@ -182,6 +184,7 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public CompletableFuture<Void> exportPartition(PartitionId partition, Path directory) {
+    mergeScheduler.recordExport();
     LeafSnapshot snapshot = createSnapshot();
     PartitionCounters counters = totals.getOrCreate(partition.toOrdinal()).copy();
     return write(
@@ -208,12 +211,14 @@ final class LeafShardEngine implements ShardEngine {
     LoadedContent content = (LoadedContent) preparedImport;
     content.partitions().forEach(counters -> removePartition(counters.getPartitionOrdinal()));
     addContent(content);
+    mergeScheduler.recordImport();
     onLayoutChange();
   }
 
   @Override
   public void dropPartition(PartitionId partition) {
     removePartition(partition.toOrdinal());
+    mergeScheduler.recordExport();
     onLayoutChange();
   }
 

@@ -18,10 +18,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -73,21 +71,11 @@ final class EngineLifecycleTest {
   }
 
   @Test
-  void largePartitionIsExportedByHardLink() throws IOException {
-    EngineSettings settings =
-        new EngineSettings(50, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 0.3, 300);
-    try (EngineHarness harness = new EngineHarness(directory, settings)) {
-      for (int batch = 0; batch < 8; batch++) {
-        indexDocuments(harness, LARGE, batch * 45, 45);
-        indexDocuments(harness, EngineHarness.PARTITION, batch * 5, 5);
-        harness.runAllTasks();
-      }
-      EngineSnapshot snapshot = harness.getEngine().createSnapshot();
-      assertThat(snapshot.getLeaves())
-          .anyMatch(
-              leaf ->
-                  leaf.getPartitions().equals(Set.of(LARGE)) && leaf.getLiveDocumentCount() >= 300);
-      snapshot.release();
+  void segmentOfOnePartitionIsExportedByHardLink() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(50))) {
+      indexDocuments(harness, LARGE, 0, 50);
+      indexDocuments(harness, EngineHarness.PARTITION, 0, 5);
+      harness.runAllTasks();
 
       Path linkedSource = harness.export(LARGE).resolve("0.source0");
 

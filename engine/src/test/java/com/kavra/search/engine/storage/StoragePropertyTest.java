@@ -44,6 +44,7 @@ final class StoragePropertyTest {
   private SplittableRandom random;
   private EngineHarness harness;
   private long clockMillis;
+  private long clockNanos = System.nanoTime();
 
   /** More seeds run with {@code -Dkavra.seed.count=N}. */
   static LongStream listSeeds() {
@@ -79,8 +80,11 @@ final class StoragePropertyTest {
 
   private void runStep() throws IOException {
     int choice = random.nextInt(1_000);
-    if (choice < 880) {
+    if (choice < 878) {
       writeDocument();
+    } else if (choice < 880) {
+      clockNanos += Duration.ofSeconds(20).toNanos();
+      harness.getEngine().runPeriodicChecks(clockNanos);
     } else if (choice < 920) {
       EngineHarness.runTask(harness.indexingTasks);
     } else if (choice < 960) {

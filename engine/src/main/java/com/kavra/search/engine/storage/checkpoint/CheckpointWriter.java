@@ -6,6 +6,7 @@ import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.segment.DocumentSelection;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.segment.SegmentWriter;
@@ -121,7 +122,8 @@ public final class CheckpointWriter {
               ordinal ->
                   extraction != null && ordinal == extraction.partition.toOrdinal()
                       ? 0
-                      : DocumentSelection.NO_OUTPUT);
+                      : DocumentSelection.NO_OUTPUT,
+              DocumentOrder.CONCATENATED);
       SelectedSegment selected = selection.getSegments().getFirst();
       if (selected.getDocumentCount() > 0) {
         LeafColumns columns = selected.copyColumns(context.undoLog(), version);

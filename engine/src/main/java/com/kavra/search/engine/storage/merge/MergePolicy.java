@@ -1,32 +1,38 @@
 package com.kavra.search.engine.storage.merge;
 
-import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.storage.state.EngineSettings;
-import com.kavra.search.engine.storage.state.OpenLeaf;
-import com.kavra.search.engine.storage.state.PartitionCounters;
-import com.kavra.search.engine.storage.state.PartitionTotals;
-import com.kavra.search.model.PartitionId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the next merge. Segment sizes are kept geometric, so that their number grows with the
- * logarithm of the shard's size. A large partition's segments merge only with each other, so that
- * it moves by hard link; all other segments are shared. See journal/shard-layout.md.
+ * Chooses the next merge. Each segment adds a fixed cost to every search, so a shard normally keeps
+ * very few. During a bulk load, merges of many equal segments write each document less often. See
+ * journal/merge-policy.md.
  */
 final class MergePolicy {
-  /**
-   * Leaves to rewrite as one segment.
-   *
-   * @param extractedPartition if not null, only this partition is taken and the leaves remain
-   */
-  record Merge(List<OpenLeaf> leaves, @Nullable PartitionId extractedPartition) {}
+  /** What a merge takes while it runs. */
+  record Cost(long diskBytes, long heapBytes) {
+    Cost add(Cost other) {
+      return new Cost(diskBytes + other.diskBytes, heapBytes + other.heapBytes);
+    }
 
-  private static final int SHARED_GROUP = -1;
+    boolean fits(Cost limit) {
+      return diskBytes <= limit.diskBytes && heapBytes <= limit.heapBytes;
+    }
+  }
+
+  /**
+   * A segment that is not being merged.
+   *
+   * @param currentCount its live documents and tombstones
+   * @param deadShare the share of its disk bytes that a merge would free
+   */
+  record Candidate<T>(
+      T segment, int currentCount, double deadShare, boolean isClustered, Cost mergeCost) {}
+
+  /** Outside a bulk load, a segment has over this many times the documents of all smaller ones. */
+  private static final int SIZE_RATIO = 3;
 
   private final EngineSettings settings;
 
@@ -35,89 +41,58 @@ final class MergePolicy {
   }
 
   /**
-   * Returns a merge of segments that are not being merged, or null if none is due. A merge may fill
-   * half of {@code freeDiskBytes}; the rest is for the log, flushes and another merge.
+   * Returns the largest segment that is due, with the smaller ones that fit {@code limit}; or no
+   * segment.
    */
-  @Nullable Merge findMerge(List<OpenLeaf> leaves, PartitionTotals totals, long freeDiskBytes) {
-    boolean hasSeveralPartitions = totals.getAll().size() > 1;
-    Map<Integer, List<OpenLeaf>> groups = new TreeMap<>();
-    long unavailableCount = 0;
-    for (OpenLeaf leaf : leaves) {
-      if (leaf.isBuffered() || leaf.isMerging()) {
-        unavailableCount += leaf.getColumns().getLiveCount();
-      } else {
-        int group = hasSeveralPartitions ? findGroup(leaf) : SHARED_GROUP;
-        groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(leaf);
+  <T> List<Candidate<T>> findMerge(List<Candidate<T>> candidates, Workload workload, Cost limit) {
+    List<Candidate<T>> sorted = new ArrayList<>(candidates);
+    sorted.sort(Comparator.comparingInt(candidate -> -candidate.currentCount));
+    for (int index = 0; index < sorted.size(); index++) {
+      List<Candidate<T>> merge = selectAffordable(sorted.subList(index, sorted.size()), limit);
+      if (!merge.isEmpty() && isDue(merge, workload)) {
+        return merge;
       }
     }
-    Merge extraction =
-        hasSeveralPartitions ? findExtraction(groups, totals, unavailableCount) : null;
-    if (extraction != null) {
-      return extraction;
+    if (sorted.size() <= 3 * settings.mergeFactor()) {
+      return List.of();
     }
-    for (List<OpenLeaf> group : groups.values()) {
-      List<OpenLeaf> selected = selectSegments(group, freeDiskBytes / 2);
-      if (!selected.isEmpty()) {
-        return new Merge(selected, null);
-      }
-    }
-    return null;
+    List<Candidate<T>> smallest =
+        selectAffordable(
+            sorted.subList(sorted.size() - settings.mergeFactor(), sorted.size()), limit);
+    return smallest.size() > 1 ? smallest : List.of();
   }
 
-  private int findGroup(OpenLeaf segment) {
-    boolean isDedicated =
-        segment.getPartitions().size() == 1
-            && segment.getContent().getDocumentCount() >= settings.dedicatedDocumentCount() / 2;
-    return isDedicated ? segment.getPartitions().iterator().next().toOrdinal() : SHARED_GROUP;
-  }
-
-  /** Finds a partition that is certain to have enough documents in the idle shared segments. */
-  private @Nullable Merge findExtraction(
-      Map<Integer, List<OpenLeaf>> groups, PartitionTotals totals, long unavailableCount) {
-    for (PartitionCounters counters : totals.getAll()) {
-      int ordinal = counters.getPartitionOrdinal();
-      long sharedCount = counters.getStatistics().documentCount() - unavailableCount;
-      for (OpenLeaf dedicated : groups.getOrDefault(ordinal, List.of())) {
-        sharedCount -= dedicated.getColumns().getLiveCount();
-      }
-      if (sharedCount >= settings.dedicatedDocumentCount()) {
-        List<OpenLeaf> holders =
-            groups.getOrDefault(SHARED_GROUP, List.of()).stream()
-                .filter(leaf -> leaf.hasPartition(ordinal))
-                .toList();
-        return new Merge(holders, PartitionId.fromOrdinal(ordinal));
+  /** Returns the first candidate and those that fit beside it, or none if the first does not. */
+  private static <T> List<Candidate<T>> selectAffordable(
+      List<Candidate<T>> candidates, Cost limit) {
+    List<Candidate<T>> selected = new ArrayList<>();
+    Cost total = new Cost(0, 0);
+    for (Candidate<T> candidate : candidates) {
+      if (total.add(candidate.mergeCost).fits(limit)) {
+        total = total.add(candidate.mergeCost);
+        selected.add(candidate);
+      } else if (selected.isEmpty()) {
+        break;
       }
     }
-    return null;
+    return selected;
   }
 
-  /** Returns the largest segment that is due, with all smaller ones. */
-  private List<OpenLeaf> selectSegments(List<OpenLeaf> group, long maxWrittenBytes) {
-    group.sort(Comparator.comparingInt(OpenLeaf::getCurrentCount).reversed());
-    long smallerCount = group.stream().mapToLong(OpenLeaf::getCurrentCount).sum();
-    for (int i = 0; i < group.size(); i++) {
-      OpenLeaf segment = group.get(i);
-      long currentCount = segment.getCurrentCount();
-
-      smallerCount -= currentCount;
-      // Half a segment of slack, because segments of one tier differ by their dead documents.
-      boolean isOutgrown = 2 * smallerCount >= currentCount * (2L * settings.mergeFactor() - 3);
-      boolean isWasteful =
-          ((Segment) segment.getContent()).estimateUsedShare(segment.getCurrentCount())
-              < 1 - settings.maxDeadShare();
-      boolean isCrowded = group.size() - i > 3 * settings.mergeFactor();
-      int firstIndex = isOutgrown || isWasteful ? i : group.size() - settings.mergeFactor();
-      if ((isOutgrown || isWasteful || isCrowded)
-          && estimateWrittenBytes(group.subList(firstIndex, group.size())) <= maxWrittenBytes) {
-        return List.copyOf(group.subList(firstIndex, group.size()));
-      }
-    }
-    return List.of();
-  }
-
-  private static long estimateWrittenBytes(List<OpenLeaf> segments) {
-    return segments.stream()
-        .mapToLong(leaf -> ((Segment) leaf.getContent()).estimateMergeBytes(leaf.getCurrentCount()))
-        .sum();
+  private <T> boolean isDue(List<Candidate<T>> merge, Workload workload) {
+    Candidate<T> largest = merge.getFirst();
+    long smallerCount = merge.stream().skip(1).mapToLong(Candidate::currentCount).sum();
+    // Half a segment of slack, because segments of one tier differ by their dead documents.
+    boolean isTierFull =
+        2 * smallerCount >= largest.currentCount * (2L * settings.mergeFactor() - 3);
+    boolean isWasteful = largest.deadShare > settings.maxDeadShare();
+    return switch (workload) {
+      case EXPORTING -> isTierFull;
+      case LOADING -> isTierFull || isWasteful;
+      case SERVING ->
+          isWasteful
+              || SIZE_RATIO * smallerCount >= largest.currentCount
+              || (!largest.isClustered
+                  && largest.currentCount >= settings.minClusteredDocumentCount());
+    };
   }
 }

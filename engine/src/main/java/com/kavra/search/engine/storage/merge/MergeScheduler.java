@@ -1,16 +1,20 @@
 package com.kavra.search.engine.storage.merge;
 
+import com.kavra.search.engine.clustering.DocumentClusterer;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceDictionary;
+import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
+import com.kavra.search.engine.storage.merge.MergePolicy.Cost;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
-import com.kavra.search.engine.storage.state.PartitionTotals;
+import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,13 +34,18 @@ public final class MergeScheduler {
   /** Bounds how long a backlog's memory stays held before the first of it is freed. */
   private static final int MAX_CHUNKS_PER_FLUSH = 2;
 
+  /** The permutation and one sort or table at a time, beside the copy of the columns. */
+  private static final int MERGE_HEAP_BYTES_PER_DOCUMENT = 20;
+
   private static final int MAX_DEFERRED_SEGMENT_COUNT = 16;
   private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EngineContext context;
   private final LeafSet leaves;
-  private final PartitionTotals totals;
+  private final Supplier<Mapping> mappingSupplier;
+  private final WorkloadDetector workloadDetector;
+  private final DocumentClusterer clusterer = new DocumentClusterer();
   private final MergePolicy policy;
   private final Runnable installListener;
   private int flushCount;
@@ -48,10 +57,15 @@ public final class MergeScheduler {
   private volatile long freeDiskBytes = Long.MAX_VALUE;
 
   public MergeScheduler(
-      EngineContext context, LeafSet leaves, PartitionTotals totals, Runnable installListener) {
+      EngineContext context,
+      LeafSet leaves,
+      Supplier<Mapping> mappingSupplier,
+      boolean isEmpty,
+      Runnable installListener) {
     this.context = context;
     this.leaves = leaves;
-    this.totals = totals;
+    this.mappingSupplier = mappingSupplier;
+    this.workloadDetector = new WorkloadDetector(isEmpty);
     this.policy = new MergePolicy(context.settings());
     this.installListener = installListener;
   }
@@ -62,14 +76,30 @@ public final class MergeScheduler {
       return;
     }
     isRetryPending = false;
-    for (MergePolicy.Merge flush = findFlush(); flush != null; flush = findFlush()) {
+    for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
       flushCount++;
-      start(flush);
+      start(flush, /* reservedHeapBytes= */ 0);
     }
-    for (MergePolicy.Merge merge = findMerge(); merge != null; merge = findMerge()) {
+    while (mayStartMerge() && tryStartMerge()) {
       mergeCount++;
-      start(merge);
     }
+  }
+
+  /** Records the state of the engine at {@code nowNanos}, from which its workload follows. */
+  public void recordSample(long nowNanos, long textChangeCount) {
+    long liveCount =
+        leaves.getLeaves().stream().mapToLong(leaf -> leaf.getColumns().getLiveCount()).sum();
+    workloadDetector.recordSample(nowNanos, liveCount, textChangeCount);
+  }
+
+  /** Records that a partition was exported or dropped. */
+  public void recordExport() {
+    workloadDetector.recordExport();
+  }
+
+  /** Records that a partition was attached. */
+  public void recordImport() {
+    workloadDetector.recordImport();
   }
 
   /** Returns the dictionary of the largest segment, so that merges copy records undecoded. */
@@ -80,7 +110,7 @@ public final class MergeScheduler {
         : null;
   }
 
-  private MergePolicy.@Nullable Merge findFlush() {
+  private List<OpenLeaf> findFlush() {
     List<OpenLeaf> chunks = new ArrayList<>();
     for (OpenLeaf leaf : leaves.getLeaves()) {
       if (leaf.isBuffered()
@@ -90,12 +120,10 @@ public final class MergeScheduler {
         chunks.add(leaf);
       }
     }
-    return chunks.isEmpty() || flushCount == MAX_FLUSH_COUNT
-        ? null
-        : new MergePolicy.Merge(chunks, null);
+    return flushCount == MAX_FLUSH_COUNT ? List.of() : chunks;
   }
 
-  private MergePolicy.@Nullable Merge findMerge() {
+  private boolean mayStartMerge() {
     // While flushes are more than one chunk behind, as in a bulk load, they get the CPU. One merge
     // of many segments afterwards is also less work than several tiers of merges meanwhile.
     boolean isDeferred =
@@ -105,13 +133,54 @@ public final class MergeScheduler {
                     .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
                     .count()
                 < MAX_DEFERRED_SEGMENT_COUNT;
-    return isDeferred || mergeCount == MAX_MERGE_COUNT
-        ? null
-        : policy.findMerge(leaves.getLeaves(), totals, freeDiskBytes);
+    return !isDeferred && mergeCount < MAX_MERGE_COUNT;
   }
 
-  private void start(MergePolicy.Merge merge) {
-    MergeTask task = new MergeTask(context, merge, findSharedDictionary());
+  /** A merge may fill half of the free disk; the rest is for the log, flushes and another merge. */
+  private boolean tryStartMerge() {
+    List<Candidate<OpenLeaf>> merge =
+        policy.findMerge(
+            leaves.getLeaves().stream()
+                .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
+                .map(this::createCandidate)
+                .toList(),
+            workloadDetector.getWorkload(),
+            new Cost(freeDiskBytes / 2, context.mergeMemory().getAvailableBytes()));
+    long heapBytes = merge.stream().mapToLong(input -> input.mergeCost().heapBytes()).sum();
+    if (merge.isEmpty() || !context.mergeMemory().tryReserve(heapBytes)) {
+      return false;
+    }
+    start(merge.stream().map(Candidate::segment).toList(), heapBytes);
+    return true;
+  }
+
+  /** Any one segment fits the heap limit, so that its dead documents can always be removed. */
+  private Candidate<OpenLeaf> createCandidate(OpenLeaf leaf) {
+    Segment segment = (Segment) leaf.getContent();
+    int currentCount = leaf.getCurrentCount();
+    long heapBytes =
+        currentCount
+            * (leaf.getMemoryBytes() / segment.getDocumentCount() + MERGE_HEAP_BYTES_PER_DOCUMENT);
+    return new Candidate<>(
+        leaf,
+        currentCount,
+        1 - segment.estimateUsedShare(currentCount),
+        segment.isClustered(),
+        new Cost(
+            segment.estimateMergeBytes(currentCount),
+            Math.min(heapBytes, context.mergeMemory().getLimitBytes())));
+  }
+
+  private void start(List<OpenLeaf> inputs, long reservedHeapBytes) {
+    Mapping mapping = mappingSupplier.get();
+    MergeTask task =
+        new MergeTask(
+            context,
+            inputs,
+            reservedHeapBytes,
+            (contents, cancellationCheck) ->
+                clusterer.createOrder(contents, mapping, cancellationCheck),
+            findSharedDictionary());
     boolean isUrgent = task.isFlush() && isBufferFilling();
     context.indexingExecutor().execute(() -> runInBackground(task, isUrgent));
   }

@@ -3,6 +3,8 @@ package com.kavra.search.engine.storage.merge;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.segment.DocumentSelection;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
@@ -32,19 +34,32 @@ final class MergeTask {
   private static final int MAX_CATCH_UP_ROUNDS = 8;
   private static final int MAX_CHANGES_FOR_WRITER = 1_000;
 
+  /** Creates the clustered order of the documents of {@code leaves}. */
+  interface OrderFactory {
+    DocumentOrder createOrder(List<LeafContent> leaves, Runnable cancellationCheck);
+  }
+
   private record Output(OpenLeaf leaf, DocumentSelection selection) {}
 
   private final EngineContext context;
   private final List<OpenLeaf> inputLeaves;
-  private final @Nullable PartitionId extractedPartition;
+  private final long reservedHeapBytes;
+  private final OrderFactory orderFactory;
   private final @Nullable SourceDictionary dictionary;
   private final List<ChangedDocuments> changedDocuments;
   private @Nullable Output output;
 
-  MergeTask(EngineContext context, MergePolicy.Merge merge, @Nullable SourceDictionary dictionary) {
+  /** Takes over {@code reservedHeapBytes} of the merge memory of {@code context}. */
+  MergeTask(
+      EngineContext context,
+      List<OpenLeaf> inputLeaves,
+      long reservedHeapBytes,
+      OrderFactory orderFactory,
+      @Nullable SourceDictionary dictionary) {
     this.context = context;
-    this.inputLeaves = merge.leaves();
-    this.extractedPartition = merge.extractedPartition();
+    this.inputLeaves = inputLeaves;
+    this.reservedHeapBytes = reservedHeapBytes;
+    this.orderFactory = orderFactory;
     this.dictionary = dictionary;
     this.changedDocuments = inputLeaves.stream().map(OpenLeaf::startMerge).toList();
     inputLeaves.forEach(OpenLeaf::retain);
@@ -71,30 +86,30 @@ final class MergeTask {
    */
   void buildSegment(boolean isUrgent) throws IOException {
     checkNotObsolete();
+    Runnable pacer = isUrgent ? () -> {} : context.mergePacers().get();
+    Runnable cancellationCheck =
+        () -> {
+          checkNotObsolete();
+          pacer.run();
+        };
     DocumentSelection selection =
         new DocumentSelection(
             inputLeaves.stream().map(MergeTask::createInput).toList(),
             LATEST,
             /* outputCount= */ 1,
-            ordinal ->
-                extractedPartition == null || ordinal == extractedPartition.toOrdinal()
-                    ? 0
-                    : DocumentSelection.NO_OUTPUT);
+            _ -> 0,
+            chooseOrder(cancellationCheck));
     SelectedSegment selected = selection.getSegments().getFirst();
     if (selected.getDocumentCount() == 0) {
       return;
     }
-    Runnable pacer = isUrgent ? () -> {} : context.mergePacers().get();
     Segment segment =
         SegmentWriter.write(
                 context.workingDirectory(),
                 selection,
                 dictionary,
                 context.settings().getMinLinkedRecordCount(),
-                () -> {
-                  checkNotObsolete();
-                  pacer.run();
-                })
+                cancellationCheck)
             .getFirst();
     segment.prefaultPages();
     changedDocuments.forEach(changed -> changed.drain(_ -> {}));
@@ -127,11 +142,7 @@ final class MergeTask {
     }
     for (OpenLeaf input : inputLeaves) {
       input.finishMerge();
-      if (extractedPartition == null) {
-        leaves.remove(input);
-      } else {
-        input.removePartition(extractedPartition.toOrdinal());
-      }
+      leaves.remove(input);
     }
   }
 
@@ -142,10 +153,20 @@ final class MergeTask {
 
   /** Releases this task's references. Called once, on any thread. */
   void release() {
+    context.mergeMemory().release(reservedHeapBytes);
     inputLeaves.forEach(OpenLeaf::release);
     if (output != null) {
       output.leaf.release();
     }
+  }
+
+  /** A flush keeps the arrival order, so that it frees the write buffer as early as possible. */
+  private DocumentOrder chooseOrder(Runnable cancellationCheck) {
+    List<LeafContent> contents = inputLeaves.stream().map(OpenLeaf::getContent).toList();
+    long documentCount = contents.stream().mapToLong(LeafContent::getDocumentCount).sum();
+    return isFlush() || documentCount < context.settings().minClusteredDocumentCount()
+        ? DocumentOrder.CONCATENATED
+        : orderFactory.createOrder(contents, cancellationCheck);
   }
 
   private void checkNotObsolete() {

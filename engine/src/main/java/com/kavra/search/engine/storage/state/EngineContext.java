@@ -25,6 +25,7 @@ public record EngineContext(
     Executor indexingExecutor,
     Executor backgroundExecutor,
     Supplier<Runnable> mergePacers,
+    MergeMemory mergeMemory,
     AtomicBoolean closed) {
 
   /** Throws if the engine was closed, to stop background work. */

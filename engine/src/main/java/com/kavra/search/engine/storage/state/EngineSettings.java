@@ -15,9 +15,9 @@ import java.util.random.RandomGenerator;
  * @param bufferLimitBytes the heap that frozen chunks may hold, over all engines of the node,
  *     before writes that need the buffer are refused
  * @param maxTailTokenCount the unindexed tokens of one field that a search may have to scan
- * @param mergeFactor how many segments of similar size are merged into one
+ * @param mergeFactor how many segments of similar size are merged into one during a bulk load
  * @param maxDeadShare a segment is rewritten when more of it than this is dead
- * @param dedicatedDocumentCount the documents from which a partition gets segments of its own
+ * @param minClusteredDocumentCount the documents from which a merge orders its segment by topic
  */
 public record EngineSettings(
     int chunkDocumentCount,
@@ -27,7 +27,7 @@ public record EngineSettings(
     int maxTailTokenCount,
     int mergeFactor,
     double maxDeadShare,
-    int dedicatedDocumentCount) {
+    int minClusteredDocumentCount) {
   private static final long MEBIBYTE = 1 << 20;
   private static final double MERGE_JITTER = 0.15;
 
@@ -45,7 +45,7 @@ public record EngineSettings(
     long heapBytes = Runtime.getRuntime().maxMemory();
     long chunkBytes = Math.clamp(heapBytes / 24, 2 * MEBIBYTE, 96 * MEBIBYTE);
     return new EngineSettings(
-        32_768, chunkBytes, Duration.ofSeconds(3), heapBytes / 3, 512, 4, 0.3, 1_000_000);
+        32_768, chunkBytes, Duration.ofSeconds(3), heapBytes / 3, 512, 10, 0.3, 50_000);
   }
 
   /**
@@ -62,7 +62,7 @@ public record EngineSettings(
         BufferChunk.UNLIMITED_TAIL,
         mergeFactor,
         maxDeadShare,
-        dedicatedDocumentCount);
+        minClusteredDocumentCount);
   }
 
   /** Returns the records from which a merge links a source file, as it does for most flushes. */
@@ -83,7 +83,7 @@ public record EngineSettings(
         maxTailTokenCount,
         mergeFactor,
         maxDeadShare * random.nextDouble(1 - MERGE_JITTER, 1 + MERGE_JITTER),
-        dedicatedDocumentCount);
+        minClusteredDocumentCount);
   }
 
   public EngineSettings withMinChunkAge(Duration age) {
@@ -95,7 +95,7 @@ public record EngineSettings(
         maxTailTokenCount,
         mergeFactor,
         maxDeadShare,
-        dedicatedDocumentCount);
+        minClusteredDocumentCount);
   }
 
   public EngineSettings withBufferLimitBytes(long limitBytes) {
@@ -107,6 +107,6 @@ public record EngineSettings(
         maxTailTokenCount,
         mergeFactor,
         maxDeadShare,
-        dedicatedDocumentCount);
+        minClusteredDocumentCount);
   }
 }

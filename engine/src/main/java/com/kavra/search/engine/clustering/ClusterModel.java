@@ -1,0 +1,125 @@
+package com.kavra.search.engine.clustering;
+
+import static com.kavra.search.engine.clustering.Classifier.CLUSTER_BITS;
+import static com.kavra.search.engine.clustering.Classifier.NO_CLUSTER;
+import static com.kavra.search.engine.clustering.Classifier.TERM_STRIDE;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Gives each document a rank in the order of a clustered segment, which has three sections:
+ *
+ * <ol>
+ *   <li>the shortest texts, which score highest, by cluster and then length
+ *   <li>the other texts, by cluster and then length
+ *   <li>the tail, by length and then cluster: texts of no cluster, and those that would bring the
+ *       terms of other clusters into their own
+ * </ol>
+ *
+ * <p>Immutable.
+ */
+final class ClusterModel {
+  private static final int LENGTH_BITS = 7;
+  private static final int SECTION_SHIFT = CLUSTER_BITS + LENGTH_BITS;
+
+  /** The bits of a rank. */
+  static final int RANK_BITS = SECTION_SHIFT + 2;
+
+  /** The rank of a document that lacks the field. */
+  static final int LAST_RANK = 3 << SECTION_SHIFT;
+
+  private static final int MAX_SAMPLE_COUNT = 250_000;
+  private static final double SHORT_SHARE = 0.1;
+  private static final double TAIL_SHARE = 0.08;
+
+  /** A large leaf is read in several ranges, because the terms of a range are on the heap. */
+  private static final int MAX_RANGE_COUNT = 4;
+
+  private static final int MIN_RANGE_SIZE = 1 << 20;
+
+  private final Int2IntMap termIdsByHash = new Int2IntOpenHashMap();
+  private final int[] termTable;
+  private final int maxShortLength;
+  private final int maxMisplacementCost;
+
+  /** Trains a model on an even sample of {@code fields}. */
+  ClusterModel(List<TextField> fields, Runnable cancellationCheck) {
+    int documentCount = fields.stream().mapToInt(TextField::documentCount).sum();
+    int strideShift =
+        Integer.SIZE - Integer.numberOfLeadingZeros((documentCount - 1) / MAX_SAMPLE_COUNT);
+    Int2IntMap sampleTermIds = new Int2IntOpenHashMap();
+    SparseMatrix sample =
+        SparseMatrix.concatenate(
+            fields.stream()
+                .map(field -> field.readSample(strideShift, sampleTermIds, cancellationCheck))
+                .toList());
+    int[] sampleTable =
+        new ClusterTrainer(sample, sampleTermIds.size()).trainTermTable(cancellationCheck);
+    Classifier classifier = new Classifier(sampleTable);
+    maxShortLength =
+        findQuantile(
+            IntStream.range(0, sample.getRowCount())
+                .map(sample::getRowLength)
+                .filter(length -> length > 0),
+            SHORT_SHARE);
+    maxMisplacementCost =
+        findQuantile(
+            IntStream.range(0, sample.getRowCount())
+                .map(
+                    row ->
+                        classifier.computeMisplacementCost(
+                            sample, row, classifier.findCluster(sample, row))),
+            1 - TAIL_SHARE);
+    termTable = copyVotingTerms(sampleTermIds, sampleTable, termIdsByHash);
+  }
+
+  /** Sets {@code ranks[offset + document]} for every document of {@code field}. */
+  void computeRanks(TextField field, int[] ranks, int offset, Runnable cancellationCheck) {
+    Classifier classifier = new Classifier(termTable);
+    int rangeSize = Math.max(MIN_RANGE_SIZE, Math.ceilDiv(field.documentCount(), MAX_RANGE_COUNT));
+    for (int from = 0; from < field.documentCount(); from += rangeSize) {
+      int to = Math.min(field.documentCount(), from + rangeSize);
+      SparseMatrix terms = field.readRange(from, to, termIdsByHash, cancellationCheck);
+      for (int document = from; document < to; document++) {
+        cancellationCheck.run();
+        ranks[offset + document] =
+            computeRank(classifier, terms, document - from, field.lengths().get(document));
+      }
+    }
+  }
+
+  private int computeRank(Classifier classifier, SparseMatrix terms, int row, int tokenCount) {
+    if (tokenCount <= 0) {
+      return LAST_RANK;
+    }
+    int length = Math.min(tokenCount, (1 << LENGTH_BITS) - 1);
+    int cluster = classifier.findCluster(terms, row);
+    if (cluster == NO_CLUSTER
+        || classifier.computeMisplacementCost(terms, row, cluster) > maxMisplacementCost) {
+      return 2 << SECTION_SHIFT | length << CLUSTER_BITS | Math.max(0, cluster);
+    }
+    return (length <= maxShortLength ? 0 : 1) << SECTION_SHIFT | cluster << LENGTH_BITS | length;
+  }
+
+  /** Returns the table of the terms that have votes, and adds their new ids to {@code newIds}. */
+  private static int[] copyVotingTerms(Int2IntMap oldIds, int[] oldTable, Int2IntMap newIds) {
+    IntArrayList newTable = new IntArrayList();
+    for (Int2IntMap.Entry entry : oldIds.int2IntEntrySet()) {
+      int offset = entry.getIntValue() * TERM_STRIDE;
+      if (oldTable[offset] != Classifier.NO_VOTE) {
+        newIds.put(entry.getIntKey(), newIds.size());
+        newTable.addElements(newTable.size(), oldTable, offset, TERM_STRIDE);
+      }
+    }
+    return newTable.toIntArray();
+  }
+
+  private static int findQuantile(IntStream values, double share) {
+    int[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(int) (share * sorted.length)];
+  }
+}

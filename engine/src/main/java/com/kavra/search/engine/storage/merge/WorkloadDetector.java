@@ -1,0 +1,62 @@
+package com.kavra.search.engine.storage.merge;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Derives an engine's {@link Workload} from periodic samples. Confined to the writer thread. */
+final class WorkloadDetector {
+  private record Sample(long nanos, long liveCount, long textChangeCount) {}
+
+  private static final long MIN_SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final double MIN_LOADING_GROWTH_PER_SECOND = 4_000;
+  private static final double MIN_LOADING_TEXT_CHANGES_PER_SECOND = 20_000;
+
+  /** How long a workload lasts after its last sign. */
+  private static final long LOADING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+  private static final long EXPORTING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private @Nullable Sample previous;
+  private long remainingLoadingNanos;
+  private long remainingExportingNanos;
+
+  /** Creates a detector, which expects a load if the engine {@code isEmpty}. */
+  WorkloadDetector(boolean isEmpty) {
+    remainingLoadingNanos = isEmpty ? LOADING_TIMEOUT_NANOS : 0;
+  }
+
+  Workload getWorkload() {
+    if (remainingExportingNanos > 0) {
+      return Workload.EXPORTING;
+    }
+    return remainingLoadingNanos > 0 ? Workload.LOADING : Workload.SERVING;
+  }
+
+  /** Records that a partition was exported or dropped. More usually follow. */
+  void recordExport() {
+    remainingExportingNanos = EXPORTING_TIMEOUT_NANOS;
+  }
+
+  /** Records that a partition was attached. More usually follow, at the pace of their exports. */
+  void recordImport() {
+    remainingLoadingNanos = EXPORTING_TIMEOUT_NANOS;
+  }
+
+  void recordSample(long nowNanos, long liveCount, long textChangeCount) {
+    if (previous != null) {
+      long elapsedNanos = nowNanos - previous.nanos;
+      if (elapsedNanos < MIN_SAMPLE_INTERVAL_NANOS) {
+        return;
+      }
+      remainingExportingNanos = Math.max(0, remainingExportingNanos - elapsedNanos);
+      double seconds = (double) elapsedNanos / TimeUnit.SECONDS.toNanos(1);
+      boolean isLoading =
+          (double) (liveCount - previous.liveCount) > seconds * MIN_LOADING_GROWTH_PER_SECOND
+              || (double) (textChangeCount - previous.textChangeCount)
+                  > seconds * MIN_LOADING_TEXT_CHANGES_PER_SECOND;
+      remainingLoadingNanos =
+          Math.max(isLoading ? LOADING_TIMEOUT_NANOS : 0, remainingLoadingNanos - elapsedNanos);
+    }
+    previous = new Sample(nowNanos, liveCount, textChangeCount);
+  }
+}

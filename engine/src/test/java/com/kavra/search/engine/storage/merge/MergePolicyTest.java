@@ -1,0 +1,72 @@
+package com.kavra.search.engine.storage.merge;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
+import com.kavra.search.engine.storage.merge.MergePolicy.Cost;
+import com.kavra.search.engine.storage.state.EngineSettings;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class MergePolicyTest {
+  private static final Cost UNLIMITED = new Cost(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  private final MergePolicy policy = new MergePolicy(EngineSettings.createDefault());
+
+  @Test
+  void servingKeepsFewSegmentsAndLoadingWaitsForAFullTier() {
+    assertThat(findMerge(Workload.SERVING, UNLIMITED, 1_000, 200, 50)).isEmpty();
+    assertThat(findMerge(Workload.SERVING, UNLIMITED, 1_000, 200, 50, 20))
+        .containsExactly(200, 50, 20);
+    assertThat(findMerge(Workload.LOADING, UNLIMITED, 100, 9, 9, 9, 9, 9, 9, 9, 9, 9)).isEmpty();
+    assertThat(findMerge(Workload.LOADING, UNLIMITED, 100, 9, 9, 9, 9, 9, 9, 9, 9, 9, 9))
+        .hasSize(10)
+        .containsOnly(9);
+  }
+
+  @Test
+  void mergeLeavesOutSegmentsThatExceedTheDiskOrTheHeap() {
+    assertThat(findMerge(Workload.SERVING, new Cost(250, 1_000), 300, 100, 100, 100, 10))
+        .containsExactly(100, 100, 10);
+    assertThat(findMerge(Workload.SERVING, new Cost(1_000, 120), 100, 100, 10)).isEmpty();
+  }
+
+  @Test
+  void deadDocumentsAreRemovedUnlessPartitionsAreLeaving() {
+    List<Candidate<Integer>> wasteful = List.of(new Candidate<>(0, 10, 0.4, true, new Cost(1, 1)));
+
+    assertThat(policy.findMerge(wasteful, Workload.LOADING, UNLIMITED)).isEqualTo(wasteful);
+    assertThat(policy.findMerge(wasteful, Workload.EXPORTING, UNLIMITED)).isEmpty();
+  }
+
+  @Test
+  void largeSegmentInArrivalOrderIsRewritten() {
+    List<Candidate<Integer>> old = List.of(new Candidate<>(0, 1_000_000, 0, false, new Cost(1, 1)));
+
+    assertThat(policy.findMerge(old, Workload.SERVING, UNLIMITED)).isEqualTo(old);
+    assertThat(findMerge(Workload.SERVING, UNLIMITED, 1_000_000)).isEmpty();
+  }
+
+  @Test
+  void workloadFollowsTheRateOfNewDocuments() {
+    WorkloadDetector detector = new WorkloadDetector(/* isEmpty= */ false);
+    detector.recordSample(0, 0, 0);
+    detector.recordSample(SECONDS.toNanos(2), 100_000, 100_000);
+    detector.recordSample(SECONDS.toNanos(4), 100_000, 100_000);
+    assertThat(detector.getWorkload()).isEqualTo(Workload.LOADING);
+
+    detector.recordSample(SECONDS.toNanos(14), 100_000, 200_000);
+    assertThat(detector.getWorkload()).isEqualTo(Workload.SERVING);
+  }
+
+  /** Each document costs one byte of disk and one of heap. */
+  private List<Integer> findMerge(Workload workload, Cost limit, int... sizes) {
+    List<Candidate<Integer>> candidates =
+        Arrays.stream(sizes)
+            .mapToObj(size -> new Candidate<>(size, size, 0, true, new Cost(size, size)))
+            .toList();
+    return policy.findMerge(candidates, workload, limit).stream().map(Candidate::segment).toList();
+  }
+}
