@@ -1,5 +1,7 @@
 package com.kavra.search.engine.postings;
 
+import java.util.zip.CRC32;
+import org.apache.lucene.index.CorruptIndexException;
 import com.kavra.search.engine.io.FileFormat;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,7 +19,7 @@ import org.apache.lucene.store.FSDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The inverted index of a segment, in two mapped files. Thread-safe.
+ * The inverted index of a segment, read from verified copies of two files. Thread-safe.
  *
  * <p>The {@code postings} file has each field's lengths and the {@link StoredPostings} of its
  * terms. The {@code terms} file has each field's {@link TermDictionary}, then the descriptions of
@@ -33,7 +35,9 @@ public final class SegmentPostings implements Closeable {
   static final FileFormat TERMS_FORMAT = new FileFormat("KavraTerms", 1);
   static final FileFormat POSTINGS_FORMAT = new FileFormat("KavraPostings", 1);
 
-  private final Arena arena;
+  private static final int READ_BYTES = 64 << 10;
+
+private final Arena arena;
   private final List<MemorySegment> files;
   private final int[] fieldOrdinals;
   private final @Nullable StoredField[] fieldsByOrdinal;
@@ -55,15 +59,15 @@ public final class SegmentPostings implements Closeable {
     }
   }
 
-  /** Maps the files that {@link PostingsWriter} wrote under {@code baseName}. */
+  /** Reads the files that {@link PostingsWriter} wrote under {@code baseName}. */
   @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
   public static SegmentPostings open(FSDirectory directory, String baseName) throws IOException {
     Arena arena = Arena.ofShared();
     try {
       return new SegmentPostings(
           arena,
-          mapFile(directory, baseName + "." + TERMS_EXTENSION, TERMS_FORMAT, arena),
-          mapFile(directory, baseName + "." + POSTINGS_EXTENSION, POSTINGS_FORMAT, arena));
+          readFile(directory, baseName + "." + TERMS_EXTENSION, TERMS_FORMAT, arena),
+          readFile(directory, baseName + "." + POSTINGS_EXTENSION, POSTINGS_FORMAT, arena));
     } catch (IOException | RuntimeException e) {
       arena.close();
       throw e;
@@ -82,19 +86,33 @@ public final class SegmentPostings implements Closeable {
 
   /** Maps the pages of each file that is entirely in the page cache. */
   public void prefaultPages() {
-    files.stream().filter(MemorySegment::isLoaded).forEach(MemorySegment::load);
+    files.stream().filter(MemorySegment::isMapped).filter(MemorySegment::isLoaded).forEach(MemorySegment::load);
   }
 
-  /** Unmaps the files. A later read throws {@link IllegalStateException}. */
+  /** Frees the copies. A later read throws {@link IllegalStateException}. */
   @Override
   public void close() {
     arena.close();
   }
 
-  private static MemorySegment mapFile(
+  /** A mapping would show damage that the file suffers later. */
+private static MemorySegment readFile(
       FSDirectory directory, String fileName, FileFormat format, Arena arena) throws IOException {
     try (FileChannel channel = FileChannel.open(directory.getDirectory().resolve(fileName))) {
-      MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      MemorySegment file = arena.allocate(channel.size(), Long.BYTES);
+long checksumOffset = file.byteSize() - Long.BYTES;
+CRC32 checksum = new CRC32();
+ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
+for (long offset = 0; offset < file.byteSize(); offset += buffer.position()) {
+  if (channel.read(buffer.clear()) < 0) {
+    throw new CorruptIndexException("the file ends at offset " + offset, fileName);
+  }
+  MemorySegment.copy(buffer.array(), 0, file, Layouts.BYTE, offset, buffer.position());
+  checksum.update(buffer.array(), 0, Math.clamp(checksumOffset - offset, 0, buffer.position()));
+}
+if (checksumOffset < 0 || Long.reverseBytes(file.get(Layouts.LONG, checksumOffset)) != checksum.getValue()) {
+  throw new CorruptIndexException("the checksum in the footer is wrong", fileName);
+}
       ByteBuffer header = file.asSlice(0, CodecUtil.headerLength(format.name())).asByteBuffer();
       format.checkHeader(
           new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(header)), fileName));

@@ -1,0 +1,103 @@
+package com.kavra.search.engine.search;
+
+import java.util.Arrays;
+import com.kavra.search.engine.io.DamagedFileException;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import com.kavra.search.engine.postings.SegmentPostings;
+import java.util.SplittableRandom;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** Damages the inverted index of an open engine, after searches have read it. */
+class DamagedPostingsTest {
+  private static final String PROPERTIES =
+      "{\"title\": {\"type\": \"text\"}, \"brand\": {\"type\": \"keyword\"}}";
+  private static final int SECTOR_BYTES = 512;
+
+  @TempDir private Path directory;
+
+  private enum Damage {
+    INVERTED_BYTES,
+    FLIPPED_BITS,
+    ZEROED_SECTOR,
+    MISDIRECTED_SECTOR
+  }
+
+  @ParameterizedTest
+  @EnumSource(Damage.class)
+  void searchFailsOrIsRight(Damage damage) throws IOException {
+    SplittableRandom random = new SplittableRandom(damage.name().hashCode());
+    for (String extension : SegmentPostings.EXTENSIONS) {
+      Path engineDirectory = directory.resolve(extension);
+      try (SearchFixture fixture = new SearchFixture(engineDirectory, PROPERTIES, "{}")) {
+        RandomDocuments values = new RandomDocuments(random);
+        fixture.addDocuments(
+            Stream.generate(() -> generateSource(values, random)).limit(17_000).toArray(String[]::new));
+        Map<String, List<?>> expectedAnswers = new HashMap<>();
+        for (int i = 0; i < 60; i++) {
+          String request = generateRequest(values, random);
+          expectedAnswers.put(request, runSearch(fixture, request));
+        }
+        damageFile(findFile(engineDirectory, extension), damage, random);
+        expectedAnswers.forEach((request, expected) -> assertFailsOrEquals(fixture, request, expected));
+      }
+    }
+  }
+
+  private static void assertFailsOrEquals(SearchFixture fixture, String request, List<?> expected) {
+    try {
+      assertThat(runSearch(fixture, request)).as(request).isEqualTo(expected);
+    } catch (DamagedFileException e) {
+      assertThatThrownBy(() -> fixture.search("{\"size\": 0}"), "the engine must stop")
+          .isInstanceOf(DamagedFileException.class);
+    }
+  }
+
+  private static String generateSource(RandomDocuments values, SplittableRandom random) {
+    return "{\"title\": \"%s\", \"brand\": \"b%d\"}"
+        .formatted(values.generateText(random.nextInt(2, 12)), random.nextInt(500));
+  }
+
+  private static String generateRequest(RandomDocuments values, SplittableRandom random) {
+    return """
+        {"query": {"%s": {"title": "%s"}},
+         "aggs": {"brands": {"terms": {"field": "brand", "size": 500}}}}"""
+        .formatted(values.pick(List.of("match", "match_phrase")), values.generateText(random.nextInt(1, 3)));
+  }
+
+  private static List<?> runSearch(SearchFixture fixture, String request) {
+    SearchFixture.Response response = fixture.search(request);
+    return List.of(response.listIds(), response.aggregations());
+  }
+
+  private static Path findFile(Path engineDirectory, String extension) throws IOException {
+    try (Stream<Path> files = Files.walk(engineDirectory)) {
+      return files.filter(file -> file.toString().endsWith("." + extension)).findAny().orElseThrow();
+    }
+  }
+
+  private static void damageFile(Path file, Damage damage, SplittableRandom random) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    for (int i = 0; i < 20; i++) {
+      int offset = random.nextInt(bytes.length);
+      int sector = random.nextInt(bytes.length / SECTOR_BYTES) * SECTOR_BYTES;
+      int otherSector = random.nextInt(bytes.length / SECTOR_BYTES) * SECTOR_BYTES;
+      switch (damage) {
+        case INVERTED_BYTES -> bytes[offset] = (byte) ~bytes[offset];
+        case FLIPPED_BITS -> bytes[offset] = (byte) (bytes[offset] ^ 1 << random.nextInt(Byte.SIZE));
+        case ZEROED_SECTOR -> Arrays.fill(bytes, sector, sector + SECTOR_BYTES, (byte) 0);
+        case MISDIRECTED_SECTOR -> System.arraycopy(bytes, otherSector, bytes, sector, SECTOR_BYTES);
+      }
+    }
+    Files.write(file, bytes, StandardOpenOption.WRITE);
+  }
+}
