@@ -1,7 +1,5 @@
 package com.kavra.search.engine.postings;
 
-import java.util.zip.CRC32;
-import org.apache.lucene.index.CorruptIndexException;
 import com.kavra.search.engine.io.FileFormat;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,7 +10,9 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32;
 import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.ByteBuffersIndexInput;
 import org.apache.lucene.store.FSDirectory;
@@ -37,7 +37,7 @@ public final class SegmentPostings implements Closeable {
 
   private static final int READ_BYTES = 64 << 10;
 
-private final Arena arena;
+  private final Arena arena;
   private final List<MemorySegment> files;
   private final int[] fieldOrdinals;
   private final @Nullable StoredField[] fieldsByOrdinal;
@@ -86,7 +86,10 @@ private final Arena arena;
 
   /** Maps the pages of each file that is entirely in the page cache. */
   public void prefaultPages() {
-    files.stream().filter(MemorySegment::isMapped).filter(MemorySegment::isLoaded).forEach(MemorySegment::load);
+    files.stream()
+        .filter(MemorySegment::isMapped)
+        .filter(MemorySegment::isLoaded)
+        .forEach(MemorySegment::load);
   }
 
   /** Frees the copies. A later read throws {@link IllegalStateException}. */
@@ -96,23 +99,25 @@ private final Arena arena;
   }
 
   /** A mapping would show damage that the file suffers later. */
-private static MemorySegment readFile(
+  private static MemorySegment readFile(
       FSDirectory directory, String fileName, FileFormat format, Arena arena) throws IOException {
     try (FileChannel channel = FileChannel.open(directory.getDirectory().resolve(fileName))) {
       MemorySegment file = arena.allocate(channel.size(), Long.BYTES);
-long checksumOffset = file.byteSize() - Long.BYTES;
-CRC32 checksum = new CRC32();
-ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
-for (long offset = 0; offset < file.byteSize(); offset += buffer.position()) {
-  if (channel.read(buffer.clear()) < 0) {
-    throw new CorruptIndexException("the file ends at offset " + offset, fileName);
-  }
-  MemorySegment.copy(buffer.array(), 0, file, Layouts.BYTE, offset, buffer.position());
-  checksum.update(buffer.array(), 0, Math.clamp(checksumOffset - offset, 0, buffer.position()));
-}
-if (checksumOffset < 0 || Long.reverseBytes(file.get(Layouts.LONG, checksumOffset)) != checksum.getValue()) {
-  throw new CorruptIndexException("the checksum in the footer is wrong", fileName);
-}
+      long checksumOffset = file.byteSize() - Long.BYTES;
+      CRC32 checksum = new CRC32();
+      ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
+      for (long offset = 0; offset < file.byteSize(); offset += buffer.position()) {
+        if (channel.read(buffer.clear()) < 0) {
+          throw new CorruptIndexException("the file ends at offset " + offset, fileName);
+        }
+        MemorySegment.copy(buffer.array(), 0, file, Layouts.BYTE, offset, buffer.position());
+        checksum.update(
+            buffer.array(), 0, Math.clamp(checksumOffset - offset, 0, buffer.position()));
+      }
+      if (checksumOffset < 0
+          || Long.reverseBytes(file.get(Layouts.LONG, checksumOffset)) != checksum.getValue()) {
+        throw new CorruptIndexException("the checksum in the footer is wrong", fileName);
+      }
       ByteBuffer header = file.asSlice(0, CodecUtil.headerLength(format.name())).asByteBuffer();
       format.checkHeader(
           new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(header)), fileName));

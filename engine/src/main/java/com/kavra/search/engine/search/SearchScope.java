@@ -1,7 +1,9 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.model.PartitionId;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a search that one snapshot answers.
@@ -10,9 +12,22 @@ import java.util.function.Predicate;
  * @param hitCountLimit hits are counted exactly up to this number; negative for no count
  * @param isOnlyResult whether the result is merged with no other, so that buckets that cannot be in
  *     the response may be left out
+ * @param hitLimit the result has at most this many hits, and at most the request's {@code from +
+ *     size}
+ * @param threshold hits that rank after this one may be left out, so the result is right only up to
+ *     it. It affects neither the count nor the aggregations.
  */
 public record SearchScope(
-    Predicate<PartitionId> partitions, int hitCountLimit, boolean isOnlyResult) {
+    Predicate<PartitionId> partitions,
+    int hitCountLimit,
+    boolean isOnlyResult,
+    int hitLimit,
+    @Nullable RankedHit threshold) {
   /** Selects every partition of a snapshot, and is recognized without being evaluated. */
   public static final Predicate<PartitionId> ALL_PARTITIONS = _ -> true;
+
+  /** Creates a scope whose result has the first {@code from + size} hits. */
+  public SearchScope(Predicate<PartitionId> partitions, int hitCountLimit, boolean isOnlyResult) {
+    this(partitions, hitCountLimit, isOnlyResult, Integer.MAX_VALUE, null);
+  }
 }

@@ -32,7 +32,7 @@ record SearchState(
       CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
     SearchRequest request = search.getRequest();
     TermWeight[] weights = search.getWeights().computeWeights(statistics);
-    int limit = request.from() + request.size();
+    int limit = Math.min(scope.hitLimit(), request.from() + request.size());
     QueryPlan scoredQuery = search.getQuery();
     while (scoredQuery instanceof QueryPlan.Filtered filtered) {
       scoredQuery = filtered.query();
@@ -45,7 +45,12 @@ record SearchState(
         new IdResolver(snapshot, scope.partitions()),
         limit == 0
             ? null
-            : new TopHits(search.getSort(), limit, search.getIndexId(), snapshot.getLeaves()),
+            : new TopHits(
+                search.getSort(),
+                limit,
+                scope.threshold(),
+                search.getIndexId(),
+                snapshot.getLeaves()),
         limit > 0 && search.getSort().isPlainRelevance()
             ? RankedMatches.Key.create(scoredQuery, weights)
             : null,

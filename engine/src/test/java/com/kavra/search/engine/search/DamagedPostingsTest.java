@@ -1,22 +1,24 @@
 package com.kavra.search.engine.search;
 
-import java.util.Arrays;
-import com.kavra.search.engine.io.DamagedFileException;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import com.kavra.search.engine.postings.SegmentPostings;
-import java.util.SplittableRandom;
-import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.engine.io.DamagedFileException;
+import com.kavra.search.engine.postings.SegmentPostings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /** Damages the inverted index of an open engine, after searches have read it. */
 class DamagedPostingsTest {
   private static final String PROPERTIES =
@@ -25,7 +27,7 @@ class DamagedPostingsTest {
 
   @TempDir private Path directory;
 
-  private enum Damage {
+  enum Damage {
     INVERTED_BYTES,
     FLIPPED_BITS,
     ZEROED_SECTOR,
@@ -41,14 +43,17 @@ class DamagedPostingsTest {
       try (SearchFixture fixture = new SearchFixture(engineDirectory, PROPERTIES, "{}")) {
         RandomDocuments values = new RandomDocuments(random);
         fixture.addDocuments(
-            Stream.generate(() -> generateSource(values, random)).limit(17_000).toArray(String[]::new));
+            Stream.generate(() -> generateSource(values, random))
+                .limit(17_000)
+                .toArray(String[]::new));
         Map<String, List<?>> expectedAnswers = new HashMap<>();
         for (int i = 0; i < 60; i++) {
           String request = generateRequest(values, random);
           expectedAnswers.put(request, runSearch(fixture, request));
         }
         damageFile(findFile(engineDirectory, extension), damage, random);
-        expectedAnswers.forEach((request, expected) -> assertFailsOrEquals(fixture, request, expected));
+        expectedAnswers.forEach(
+            (request, expected) -> assertFailsOrEquals(fixture, request, expected));
       }
     }
   }
@@ -71,7 +76,9 @@ class DamagedPostingsTest {
     return """
         {"query": {"%s": {"title": "%s"}},
          "aggs": {"brands": {"terms": {"field": "brand", "size": 500}}}}"""
-        .formatted(values.pick(List.of("match", "match_phrase")), values.generateText(random.nextInt(1, 3)));
+        .formatted(
+            values.pick(List.of("match", "match_phrase")),
+            values.generateText(random.nextInt(1, 3)));
   }
 
   private static List<?> runSearch(SearchFixture fixture, String request) {
@@ -81,11 +88,15 @@ class DamagedPostingsTest {
 
   private static Path findFile(Path engineDirectory, String extension) throws IOException {
     try (Stream<Path> files = Files.walk(engineDirectory)) {
-      return files.filter(file -> file.toString().endsWith("." + extension)).findAny().orElseThrow();
+      return files
+          .filter(file -> file.toString().endsWith("." + extension))
+          .findAny()
+          .orElseThrow();
     }
   }
 
-  private static void damageFile(Path file, Damage damage, SplittableRandom random) throws IOException {
+  private static void damageFile(Path file, Damage damage, SplittableRandom random)
+      throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     for (int i = 0; i < 20; i++) {
       int offset = random.nextInt(bytes.length);
@@ -93,9 +104,11 @@ class DamagedPostingsTest {
       int otherSector = random.nextInt(bytes.length / SECTOR_BYTES) * SECTOR_BYTES;
       switch (damage) {
         case INVERTED_BYTES -> bytes[offset] = (byte) ~bytes[offset];
-        case FLIPPED_BITS -> bytes[offset] = (byte) (bytes[offset] ^ 1 << random.nextInt(Byte.SIZE));
+        case FLIPPED_BITS ->
+            bytes[offset] = (byte) (bytes[offset] ^ 1 << random.nextInt(Byte.SIZE));
         case ZEROED_SECTOR -> Arrays.fill(bytes, sector, sector + SECTOR_BYTES, (byte) 0);
-        case MISDIRECTED_SECTOR -> System.arraycopy(bytes, otherSector, bytes, sector, SECTOR_BYTES);
+        case MISDIRECTED_SECTOR ->
+            System.arraycopy(bytes, otherSector, bytes, sector, SECTOR_BYTES);
       }
     }
     Files.write(file, bytes, StandardOpenOption.WRITE);

@@ -214,6 +214,7 @@ class SearchPropertyTest {
               request.trackTotalHitsUpTo(),
               shardCount == 1);
       QueryResult result = runTask(searcher.startSearch(search, statistics, snapshot, scope));
+      checkReducedScope(search, statistics, snapshot, scope, result);
       results.add(QueryResult.CODEC.decode(QueryResult.CODEC.encode(result)));
     }
     ResultMerger merger = new ResultMerger(request);
@@ -236,6 +237,34 @@ class SearchPropertyTest {
         merged.maxScore(),
         hits,
         NaiveAggregations.describeResults(merger.reduceAggregations(merged)));
+  }
+
+  /** A lower hit limit and a threshold leave a prefix of the hits, and the same total. */
+  private void checkReducedScope(
+      CompiledSearch search,
+      long[] statistics,
+      EngineSnapshot snapshot,
+      SearchScope scope,
+      QueryResult full) {
+    if (full.hits().isEmpty()) {
+      return;
+    }
+    int hitLimit = 1 + random.nextInt(full.hits().size());
+    int thresholdIndex = random.nextInt(full.hits().size());
+    SearchScope reducedScope =
+        new SearchScope(
+            scope.partitions(),
+            scope.hitCountLimit(),
+            scope.isOnlyResult(),
+            hitLimit,
+            full.hits().get(thresholdIndex));
+    QueryResult reduced = runTask(searcher.startSearch(search, statistics, snapshot, reducedScope));
+    int prefixLength = Math.min(hitLimit, thresholdIndex + 1);
+    assertThat(reduced.hits()).hasSizeBetween(prefixLength, hitLimit);
+    assertThat(reduced.hits().subList(0, prefixLength))
+        .isEqualTo(full.hits().subList(0, prefixLength));
+    ResultMerger merger = new ResultMerger(search.getRequest());
+    assertThat(merger.getTotalHits(reduced)).isEqualTo(merger.getTotalHits(full));
   }
 
   /** The statistics of disjoint partitions add up to those of a full scan. */

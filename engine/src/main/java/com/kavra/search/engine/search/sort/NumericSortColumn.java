@@ -80,6 +80,31 @@ public final class NumericSortColumn implements SortColumn {
     };
   }
 
+  @Override
+  public long computeKeyBound(SortValue value) {
+    long encoded = toEncodedValue(value);
+    long key = toKey(encoded);
+    // A scaled_float can decode neighbouring values to one double.
+    boolean isExact =
+        decodeValue(encoded).equals(value) && !decodeValue(toKey(key + 1)).equals(value);
+    return isExact ? key : Long.MAX_VALUE;
+  }
+
+  private long toEncodedValue(SortValue value) {
+    if (value instanceof SortValue.OfLong(long integer)) {
+      return integer;
+    }
+    double number = value.toDouble();
+    if (!Double.isFinite(number)) {
+      return number < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    return switch (field.type()) {
+      case FLOAT -> NumericUtils.floatToSortableInt((float) number);
+      case DOUBLE -> NumericUtils.doubleToSortableLong(number);
+      default -> Math.round(number * field.getScalingFactor());
+    };
+  }
+
   private SortValue decodeValue(long encoded) {
     double number =
         encoded == Long.MAX_VALUE || encoded == Long.MIN_VALUE
@@ -119,21 +144,7 @@ public final class NumericSortColumn implements SortColumn {
 
     @Override
     public long encodeValue(SortValue value) {
-      double number = value.toDouble();
-      long encoded;
-      if (value instanceof SortValue.OfLong(long integer)) {
-        encoded = integer;
-      } else if (!Double.isFinite(number)) {
-        encoded = number < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
-      } else {
-        encoded =
-            switch (field.type()) {
-              case FLOAT -> NumericUtils.floatToSortableInt((float) number);
-              case DOUBLE -> NumericUtils.doubleToSortableLong(number);
-              default -> Math.round(number * field.getScalingFactor());
-            };
-      }
-      return encoded ^ inversion;
+      return toKey(toEncodedValue(value));
     }
 
     private long selectValue(int document) {

@@ -39,6 +39,11 @@ record ScoreColumn(boolean descending) implements SortColumn, SortColumn.Reader 
     return encodeScore((float) value.toDouble());
   }
 
+  @Override
+  public long computeKeyBound(SortValue value) {
+    return encodeValue(value);
+  }
+
   /** Returns the lowest score whose key in descending order is at most {@code key}. */
   static float decodeMinScore(long key) {
     return key > Integer.MAX_VALUE ? 0 : Math.max(0, NumericUtils.sortableIntToFloat(~(int) key));

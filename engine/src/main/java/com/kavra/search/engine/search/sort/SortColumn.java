@@ -47,4 +47,12 @@ public interface SortColumn {
   default boolean hasGlobalKeys() {
     return true;
   }
+
+  /**
+   * Returns a key of every leaf past which documents sort after {@code value}, which may come from
+   * an index in which the field has another type.
+   */
+  default long computeKeyBound(SortValue value) {
+    return Long.MAX_VALUE;
+  }
 }

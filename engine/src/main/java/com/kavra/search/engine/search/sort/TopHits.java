@@ -9,6 +9,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.search.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the first hits of one search over the leaves of a snapshot. Not thread-safe.
@@ -51,8 +52,17 @@ public final class TopHits {
   /** The key of {@code search_after}. */
   private long afterKey = Long.MIN_VALUE;
 
-  /** Creates a selection of the first {@code limit} hits, which is positive. */
-  public TopHits(SortPlan plan, int limit, IndexId indexId, List<Leaf> leaves) {
+  /**
+   * Creates a selection of the first {@code limit} hits, which is positive.
+   *
+   * @param lastNeededHit hits that rank after it may be left out
+   */
+  public TopHits(
+      SortPlan plan,
+      int limit,
+      @Nullable RankedHit lastNeededHit,
+      IndexId indexId,
+      List<Leaf> leaves) {
     this.plan = plan;
     this.indexId = indexId;
     this.leaves = leaves;
@@ -66,11 +76,14 @@ public final class TopHits {
     this.candidateKeys = new long[capacity];
     this.candidateAddresses = new long[capacity];
     this.candidateScores = new float[capacity];
+    if (lastNeededHit != null) {
+      threshold = firstColumn.computeKeyBound(getFirstValue(lastNeededHit));
+    }
   }
 
   /** Returns an empty selection of {@code otherLimit} hits in the same order. */
   public TopHits createSibling(int otherLimit) {
-    return new TopHits(plan, otherLimit, indexId, leaves);
+    return new TopHits(plan, otherLimit, null, indexId, leaves);
   }
 
   /** Returns the leaf index in the address of a hit. */
@@ -264,12 +277,13 @@ public final class TopHits {
     return (SortColumn.Reader) valuesByLeaf[leafIndex][0];
   }
 
+  private SortValue getFirstValue(RankedHit hit) {
+    return plan.showsValues() ? hit.sortValues().getFirst() : new SortValue.OfFloat(hit.score());
+  }
+
   private void updateLastHitKey() {
     if (hits.size() == limit) {
-      RankedHit last = hits.getLast();
-      SortValue value =
-          plan.showsValues() ? last.sortValues().getFirst() : new SortValue.OfFloat(last.score());
-      lastHitKey = getKeyReader().encodeValue(value);
+      lastHitKey = getKeyReader().encodeValue(getFirstValue(hits.getLast()));
       threshold = Math.min(threshold, lastHitKey);
     }
   }
