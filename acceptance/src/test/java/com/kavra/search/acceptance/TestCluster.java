@@ -39,7 +39,12 @@ public final class TestCluster implements AutoCloseable {
   public static TestCluster start(
       Path directory, int nodeCount, Map<String, String> nodeProperties, int basePort)
       throws IOException {
-    var settings = new LocalClusterSettings(basePort, "1g", List.of(), nodeProperties);
+    return start(
+        directory, nodeCount, new LocalClusterSettings(basePort, "1g", List.of(), nodeProperties));
+  }
+
+  public static TestCluster start(Path directory, int nodeCount, LocalClusterSettings settings)
+      throws IOException {
     var testCluster = new TestCluster(LocalCluster.configure(directory, settings));
     testCluster.cluster.start(nodeCount);
     return testCluster;

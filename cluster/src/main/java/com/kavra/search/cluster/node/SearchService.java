@@ -16,6 +16,8 @@ import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.shard.ReadableReplica;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,13 +59,25 @@ public final class SearchService implements SearchCoordinator {
   }
 
   @Override
+  public CompletableFuture<SearchResponse> search(
+      String indexExpression, ParsedSearch search, MemoryAccount memoryAccount) {
+    return queries.search(indexExpression, search, memoryAccount);
+  }
+
+  /** Runs a search whose results are not charged to the node's memory budget. */
   public CompletableFuture<SearchResponse> search(String indexExpression, ParsedSearch search) {
-    return queries.search(indexExpression, search);
+    return search(indexExpression, search, MemoryBudget.createUnlimited().openAccount());
   }
 
   @Override
+  public CompletableFuture<List<GetResult>> getDocuments(
+      List<GetRequest> requests, MemoryAccount memoryAccount) {
+    return gets.getDocuments(requests, memoryAccount);
+  }
+
+  /** Reads documents that are not charged to the node's memory budget. */
   public CompletableFuture<List<GetResult>> getDocuments(List<GetRequest> requests) {
-    return gets.getDocuments(requests);
+    return getDocuments(requests, MemoryBudget.createUnlimited().openAccount());
   }
 
   public SearchReplay getReplay() {

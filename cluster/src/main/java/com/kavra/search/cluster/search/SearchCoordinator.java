@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.MemoryAccount;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,12 +23,15 @@ public interface SearchCoordinator {
    * Runs a search, or a count, which is a search for no hits.
    *
    * @param indexExpression comma-separated index names, aliases and patterns
+   * @param memoryAccount is charged for the results, and stays open while the caller holds them
    */
-  CompletableFuture<SearchResponse> search(String indexExpression, ParsedSearch search);
+  CompletableFuture<SearchResponse> search(
+      String indexExpression, ParsedSearch search, MemoryAccount memoryAccount);
 
   /**
    * Reads documents by id. The future does not fail: it has one result for each request, in order,
    * and a failure such as an unknown index is the result of the requests that it affects.
    */
-  CompletableFuture<List<GetResult>> getDocuments(List<GetRequest> requests);
+  CompletableFuture<List<GetResult>> getDocuments(
+      List<GetRequest> requests, MemoryAccount memoryAccount);
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 record NodeStatistics(
     String node,
     ProcessUsage process,
+    Requests requests,
     Search search,
     Writes writes,
     Indexing indexing,
@@ -70,6 +71,9 @@ record NodeStatistics(
       long evictions,
       long usedBytes,
       long capacityBytes) {}
+
+  /** {@code overruns} counts the steps that lost their worker because they did not return. */
+  record Requests(long memoryBytes, long memoryLimitBytes, long memoryRefusals, long overruns) {}
 
   record Writes(long pendingBytes, long rejected) {}
 

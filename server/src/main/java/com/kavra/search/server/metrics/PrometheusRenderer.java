@@ -106,6 +106,11 @@ final class PrometheusRenderer {
   }
 
   private void addNode(NodeStatistics statistics) {
+    new Family<>("kavra_request_", Map.of(Labels.EMPTY, statistics.requests()))
+        .addGauge("memory_bytes", "Memory that requests hold", usage -> usage.memoryBytes())
+        .addGauge("memory_limit_bytes", "Memory budget", usage -> usage.memoryLimitBytes())
+        .addCounter("memory_refusals", "Reservations refused", usage -> usage.memoryRefusals())
+        .addCounter("overruns", "Steps that lost their worker", usage -> usage.overruns());
     new Family<>("kavra_write_", Map.of(Labels.EMPTY, statistics.writes()))
         .addGauge("pending_bytes", "Size of unanswered writes", writes -> writes.pendingBytes())
         .addCounter("rejected", "Writes refused at admission", writes -> writes.rejected());

@@ -16,6 +16,7 @@ import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.scheduler.ClassMetrics;
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.scheduler.DurationHistogram;
+import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.server.metrics.NodeStatistics.Replica;
 import com.kavra.search.server.metrics.NodeStatistics.SearchClassUsage;
@@ -42,6 +43,7 @@ public record StatisticsCollector(
     return new NodeStatistics(
         nodeName,
         ProcessMonitor.readUsage(),
+        describeRequests(),
         describeSearches(),
         new NodeStatistics.Writes(writes.getPendingBytes(), writes.getRejectedWriteCount()),
         new NodeStatistics.Indexing(
@@ -55,6 +57,15 @@ public record StatisticsCollector(
             map.getNodes().stream().filter(node -> !node.reachable()).count(),
             map.getMoves().size()),
         replicas);
+  }
+
+  private NodeStatistics.Requests describeRequests() {
+    MemoryBudget budget = scheduler.getMemoryBudget();
+    return new NodeStatistics.Requests(
+        budget.getUsedBytes(),
+        budget.getLimitBytes(),
+        budget.getRefusalCount(),
+        scheduler.getOverrunCount());
   }
 
   private NodeStatistics.Search describeSearches() {

@@ -16,6 +16,7 @@ import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.server.http.AccessPolicy;
 import com.kavra.search.server.http.HttpServer;
@@ -157,12 +158,14 @@ class RestLayerCpuTest {
     public void checkAdmission() {}
 
     @Override
-    public CompletableFuture<SearchResponse> search(String indexExpression, ParsedSearch search) {
+    public CompletableFuture<SearchResponse> search(
+        String indexExpression, ParsedSearch search, MemoryAccount memoryAccount) {
       return CompletableFuture.completedFuture(response);
     }
 
     @Override
-    public CompletableFuture<List<GetResult>> getDocuments(List<GetRequest> requests) {
+    public CompletableFuture<List<GetResult>> getDocuments(
+        List<GetRequest> requests, MemoryAccount memoryAccount) {
       throw new UnsupportedOperationException("only searches are timed");
     }
   }

@@ -218,6 +218,9 @@ final class FanOut<Q, R> {
       return;
     }
     try {
+      if (response != null && response.body() != null) {
+        operation.memoryReserver().accept(response.body());
+      }
       List<SubRequest> abandoned =
           response != null
               ? recordResponse(request, response)

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.search.get;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
@@ -19,6 +21,7 @@ import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
@@ -57,13 +60,15 @@ public final class GetService {
   }
 
   /** Returns one result for each request, in order. The future does not fail. */
-  public CompletableFuture<List<GetResult>> getDocuments(List<GetRequest> requests) {
+  public CompletableFuture<List<GetResult>> getDocuments(
+      List<GetRequest> requests, MemoryAccount memoryAccount) {
     Map<String, Set<String>> idsByIndex = new LinkedHashMap<>();
     for (GetRequest request : requests) {
       idsByIndex.computeIfAbsent(request.index(), _ -> new LinkedHashSet<>()).add(request.id());
     }
     List<CompletableFuture<Map<GetRequest, GetResult>>> reads = new ArrayList<>();
-    idsByIndex.forEach((index, ids) -> reads.add(readIndex(index, List.copyOf(ids))));
+    idsByIndex.forEach(
+        (index, ids) -> reads.add(readIndex(index, List.copyOf(ids), memoryAccount)));
     return Futures.collectAll(reads)
         .thenApply(
             indexResults -> {
@@ -73,10 +78,12 @@ public final class GetService {
             });
   }
 
-  private CompletableFuture<Map<GetRequest, GetResult>> readIndex(String name, List<String> ids) {
+  private CompletableFuture<Map<GetRequest, GetResult>> readIndex(
+      String name, List<String> ids, MemoryAccount memoryAccount) {
     return dispatcher
         .<Map<GetRequest, GetResult>>runRead(
-            ReadMessages.DEFAULT_TIMEOUT, (scope, map) -> readSlots(scope, map, name, ids))
+            ReadMessages.DEFAULT_TIMEOUT,
+            (scope, map) -> readSlots(scope, map, name, ids, memoryAccount))
         .exceptionally(
             failure -> {
               Map<GetRequest, GetResult> results = new HashMap<>();
@@ -89,7 +96,7 @@ public final class GetService {
   }
 
   private static CompletableFuture<Map<GetRequest, GetResult>> readSlots(
-      ReadScope scope, ClusterMap map, String name, List<String> ids) {
+      ReadScope scope, ClusterMap map, String name, List<String> ids, MemoryAccount memoryAccount) {
     IndexMetadata index = map.getNameResolver().findSingleIndex(name);
     if (index == null) {
       throw IndexNameResolver.createNotFoundException(name);
@@ -97,7 +104,14 @@ public final class GetService {
     List<Integer> slots = ids.stream().map(index::computeSlot).distinct().toList();
     return scope
         .readPartitions(
-            ReadPlan.createForSlots(map, index, slots), new ReadOperation<>(GET, _ -> ids))
+            ReadPlan.createForSlots(map, index, slots),
+            new ReadOperation<>(
+                GET,
+                _ -> ids,
+                documents ->
+                    documents.forEach(
+                        document ->
+                            memoryAccount.reserve(requireNonNull(document.source()).length))))
         .thenApply(
             replies -> {
               Map<String, DocumentState> documents = new HashMap<>();

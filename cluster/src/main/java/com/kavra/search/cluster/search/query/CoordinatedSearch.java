@@ -9,6 +9,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,13 +24,19 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private final QueryService service;
   private final String indexExpression;
   private final ParsedSearch search;
+  private final MemoryAccount memoryAccount;
   private final long nowMillis;
   private volatile SearchClass searchClass = SearchClass.SIMPLE;
 
   @GuardedBy("this")
   private @Nullable CompletableFuture<Void> admissionTicket;
 
-  CoordinatedSearch(QueryService service, String indexExpression, ParsedSearch search) {
+  CoordinatedSearch(
+      QueryService service,
+      String indexExpression,
+      ParsedSearch search,
+      MemoryAccount memoryAccount) {
+    this.memoryAccount = memoryAccount;
     this.service = service;
     this.indexExpression = indexExpression;
     this.search = search;
@@ -69,6 +76,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
 
   ParsedSearch getSearch() {
     return search;
+  }
+
+  MemoryAccount getMemoryAccount() {
+    return memoryAccount;
   }
 
   long getNowMillis() {

@@ -11,6 +11,7 @@ import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -69,14 +70,16 @@ public final class QueryService {
   }
 
   /** Runs a search. Cancelling the returned future cancels it on every node. */
-  public CompletableFuture<SearchResponse> search(String indexExpression, ParsedSearch search) {
+  public CompletableFuture<SearchResponse> search(
+      String indexExpression, ParsedSearch search, MemoryAccount memoryAccount) {
     long startNanos = environment.executor().getMonotonicNanos();
     Duration requestedTimeout = search.request().timeout();
     Duration timeout = requestedTimeout == null ? ReadMessages.DEFAULT_TIMEOUT : requestedTimeout;
     if (timeout.compareTo(ReadMessages.MAX_TIMEOUT) > 0) {
       timeout = ReadMessages.MAX_TIMEOUT;
     }
-    CoordinatedSearch coordinated = new CoordinatedSearch(this, indexExpression, search);
+    CoordinatedSearch coordinated =
+        new CoordinatedSearch(this, indexExpression, search, memoryAccount);
     CompletableFuture<SearchResponse> response = dispatcher.runRead(timeout, coordinated);
     response.whenComplete(
         (_, failure) -> recordOutcome(coordinated.getSearchClass(), startNanos, failure));

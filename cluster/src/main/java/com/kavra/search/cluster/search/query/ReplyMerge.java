@@ -1,10 +1,12 @@
 package com.kavra.search.cluster.search.query;
 
 import com.kavra.search.cluster.search.fanout.NodeReply;
+import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.List;
@@ -20,6 +22,8 @@ final class ReplyMerge implements SearchTask {
 
   private final ResultMerger merger;
   private final List<NodeReply<QueryReply>> replies;
+  private final ReadScope scope;
+  private final MemoryAccount memoryAccount;
   private final CompletableFuture<Merged> outcome = new CompletableFuture<>();
   private QueryResult result;
   private List<AggregationResult> aggregations = List.of();
@@ -27,7 +31,13 @@ final class ReplyMerge implements SearchTask {
 
   record Merged(QueryResult result, List<AggregationResult> aggregations) {}
 
-  ReplyMerge(ResultMerger merger, List<NodeReply<QueryReply>> replies) {
+  ReplyMerge(
+      ResultMerger merger,
+      List<NodeReply<QueryReply>> replies,
+      ReadScope scope,
+      MemoryAccount memoryAccount) {
+    this.scope = scope;
+    this.memoryAccount = memoryAccount;
     this.merger = merger;
     this.replies = replies;
     result = replies.isEmpty() ? merger.createEmptyResult() : replies.getFirst().body().result();
@@ -73,6 +83,11 @@ final class ReplyMerge implements SearchTask {
 
   @Override
   public boolean isCancelled() {
-    return false;
+    return scope.isClosed();
+  }
+
+  @Override
+  public MemoryAccount getMemoryAccount() {
+    return memoryAccount;
   }
 }

@@ -128,10 +128,28 @@ final class SearchRun {
           scope.readPartitions(
               index.plan(),
               new ReadOperation<>(
-                  QueryMessages.QUERY, coversPlan -> createRequest(index, values, coversPlan))));
+                  QueryMessages.QUERY,
+                  coversPlan -> createRequest(index, values, coversPlan),
+                  this::reserveReply)));
     }
     return Futures.collectUntilFailure(pending)
         .thenCompose(replies -> mergeReplies(inputs, replies));
+  }
+
+  private void reserveReply(QueryReply reply) {
+    search.getMemoryAccount().reserve(reply.result().estimateMemoryBytes());
+    if (reply.documents() != null) {
+      reserveDocuments(reply.documents());
+    }
+  }
+
+  private List<FetchedDocument> reserveDocuments(List<FetchedDocument> documents) {
+    long byteCount = 0;
+    for (FetchedDocument document : documents) {
+      byteCount += document.estimateMemoryBytes();
+    }
+    search.getMemoryAccount().reserve(byteCount);
+    return documents;
   }
 
   private QueryRequest createRequest(SearchedIndex index, long[] values, boolean coversPlan) {
@@ -160,7 +178,7 @@ final class SearchRun {
       startSuccessor(true, false);
       return completedFuture(null);
     }
-    ReplyMerge merge = new ReplyMerge(merger, replies);
+    ReplyMerge merge = new ReplyMerge(merger, replies, scope, search.getMemoryAccount());
     if (isMergeLarge(replies.size())) {
       search.getService().getEnvironment().scheduler().submit(merge, SearchClass.SIMPLE, 0);
     } else {
@@ -172,9 +190,9 @@ final class SearchRun {
 
   private boolean isMergeLarge(int replyCount) {
     SearchRequest request = search.getSearch().request();
-    return replyCount > 1
-        && (!request.aggregations().isEmpty()
-            || replyCount * (request.from() + request.size()) > MAX_INLINE_MERGE_HIT_COUNT);
+    return !request.aggregations().isEmpty()
+        || (replyCount > 1
+            && replyCount * (request.from() + request.size()) > MAX_INLINE_MERGE_HIT_COUNT);
   }
 
   private void runFetchPhase(List<NodeReply<QueryReply>> replies, ReplyMerge.Merged merged) {
@@ -218,6 +236,7 @@ final class SearchRun {
             new QueryMessages.FetchRequest(
                 reply.request().getRequestId(), reply.body().executionId(), nodeHits),
             this::hedgeFetch)
+        .thenApply(this::reserveDocuments)
         .whenComplete((_, failure) -> handleFetchFailure(failure));
   }
 

@@ -101,7 +101,7 @@ public final class GetEndpoints {
     GetRequest get =
         new GetRequest(request.getPathVariable("index"), request.getPathVariable("id"));
     return coordinator
-        .getDocuments(List.of(get))
+        .getDocuments(List.of(get), request.getMemoryAccount())
         .thenApply(
             results ->
                 results.getFirst() instanceof GetResult.Failed failed
@@ -125,7 +125,7 @@ public final class GetEndpoints {
           "[mget] may have at most %d documents, got %d", MAX_DOCUMENT_COUNT, items.size());
     }
     return coordinator
-        .getDocuments(items.stream().map(Item::request).toList())
+        .getDocuments(items.stream().map(Item::request).toList(), request.getMemoryAccount())
         .thenApply(
             results ->
                 RestResponse.ofJson(200, json -> writeResults(json, results, items))

@@ -121,6 +121,8 @@ public final class SearchEndpoints {
     return selector
         .fetchExpression(mapSource)
         .thenCompose(
-            expression -> request.cancelOnDisconnect(coordinator.search(expression, search)));
+            expression ->
+                request.cancelOnDisconnect(
+                    coordinator.search(expression, search, request.getMemoryAccount())));
   }
 }
