@@ -16,6 +16,13 @@ public interface EngineFactory {
   byte[] readCheckpointState(Path checkpointDirectory) throws IOException;
 
   /**
+   * Reads one file of a checkpoint. Blocks on file I/O.
+   *
+   * @throws IOException if it cannot be read or fails its checksum
+   */
+  void verifyCheckpointFile(Path checkpointDirectory, String fileName) throws IOException;
+
+  /**
    * Opens an engine. Blocks on file I/O, and may be called on any thread.
    *
    * @param workingDirectory a directory for this engine alone, whose content is deleted first. It

@@ -61,6 +61,9 @@ public interface ReplicatedGroup<R> {
 
   GroupStatus getStatus();
 
+  /** Returns whether this replica's disk or executor has made no progress for about two seconds. */
+  boolean isStalled();
+
   /** Returns the index of the last entry that the state machine has published. */
   long getAppliedIndex();
 

@@ -51,9 +51,16 @@ public interface StateMachine<R> {
    *
    * @param directory holds durable copies of the files of the peer's {@link #pinCheckpoint}; the
    *     state machine may move them, and the group deletes the rest
-   * @return the {@code groupState} that was stored in that checkpoint
+   * @return the {@code groupState} that was stored in that checkpoint; fails with {@link
+   *     CorruptCheckpointException}, having changed nothing, if the files are damaged
    */
   CompletableFuture<byte[]> installCheckpoint(Path directory);
+
+  /**
+   * Reads every file of a pinned checkpoint, and fails with {@link CorruptCheckpointException} if
+   * one is damaged.
+   */
+  CompletableFuture<Void> verifyCheckpoint(FileSet files);
 
   /** Called about once a second, with the monotonic time. An exception stops the replica. */
   default void onTick(long nowNanos) {}

@@ -53,7 +53,11 @@ final class DiskRecoveryIT {
       LocalNode corrupt = cluster.getNode(2);
       corrupt.stop();
       damageCheckpoints(corrupt.getDataDirectory());
-      assertRejoinsAsNewMember(cluster, corrupt);
+      List<String> memberIds = fetchMemberIds(cluster.getClient(0), corrupt);
+      cluster.getLocalCluster().startNodes(List.of(corrupt));
+      cluster.waitUntilGreen();
+      assertThat(fetchMemberIds(cluster.getClient(0), corrupt)).isEqualTo(memberIds);
+      assertHasAllDocuments(corrupt);
     }
   }
 
@@ -73,6 +77,10 @@ final class DiskRecoveryIT {
                     .doesNotContainAnyElementsOf(oldIds));
     cluster.waitUntilGreen();
 
+    assertHasAllDocuments(node);
+  }
+
+  private void assertHasAllDocuments(LocalNode node) {
     assertThat(node.getClient().get("/listings/_count").requireSuccess().path("count").asInt())
         .isEqualTo(documentCount);
   }

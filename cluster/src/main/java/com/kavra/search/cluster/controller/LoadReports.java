@@ -8,6 +8,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.replication.GroupId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadReports {
   private final Map<NodeId, Map<ShardId, ReplicaReport>> reportsByNode = new HashMap<>();
+  private final Map<NodeId, List<GroupId>> lostLogsByNode = new HashMap<>();
 
   /** The highest applied index of each shard at the last two calls of {@link #advanceLagWindow}. */
   private Map<ShardId, Long> recentAppliedIndexes = Map.of();
 
   private Map<ShardId, Long> requiredAppliedIndexes = Map.of();
 
-  void putReports(NodeId nodeId, List<ReplicaReport> reports) {
+  void putReports(NodeId nodeId, List<ReplicaReport> reports, List<GroupId> lostLogs) {
+    lostLogsByNode.put(nodeId, lostLogs);
     reportsByNode.put(
         nodeId,
         reports.stream().collect(Collectors.toMap(ReplicaReport::shardId, report -> report)));
@@ -37,6 +40,7 @@ final class LoadReports {
 
   void removeReports(NodeId nodeId) {
     reportsByNode.remove(nodeId);
+    lostLogsByNode.remove(nodeId);
   }
 
   /** From now on, a replica lags if it lacks what some replica had applied at the previous call. */
@@ -73,6 +77,17 @@ final class LoadReports {
               return report != null && report.serving() && report.appliedIndex() >= requiredIndex;
             })
         .toList();
+  }
+
+  boolean hasStalledReplica(ShardInfo shard) {
+    return shard.membership().getHosts().stream()
+        .map(host -> findReport(host, shard.id()))
+        .anyMatch(report -> report != null && report.stalled());
+  }
+
+  /** Returns whether the node has lost the log of a group, and has not deleted that replica yet. */
+  boolean hasLostLog(NodeId nodeId, GroupId groupId) {
+    return lostLogsByNode.getOrDefault(nodeId, List.of()).contains(groupId);
   }
 
   /** Returns the loads reported by the most advanced replica of {@code shard}. */

@@ -93,7 +93,7 @@ final class NodePoller {
       mapVersion = report.mapVersion();
       silence = Duration.ZERO;
       if (nodes.containsKey(id)) {
-        context.reports().putReports(id, report.replicas());
+        context.reports().putReports(id, report.replicas(), report.lostLogs());
       }
       return true;
     }

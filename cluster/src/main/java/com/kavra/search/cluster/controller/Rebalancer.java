@@ -67,7 +67,9 @@ final class Rebalancer {
   void reconcile(ClusterMap map) {
     lastAssessment = null;
     trackNodeChanges(map);
-    context.commitIfNeeded("start voter changes", VoterPlanner::startVoterChanges);
+    context.commitIfNeeded(
+        "start voter changes",
+        current -> VoterPlanner.startVoterChanges(current, context.reports()::hasLostLog));
     context.commitIfNeeded("remove empty shards", this::planShardRemovals);
     if (isWaitingForNodes()) {
       return;

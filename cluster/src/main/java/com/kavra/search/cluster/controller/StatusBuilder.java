@@ -56,7 +56,10 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
     } else if (leader == null || activeReplicas.size() <= shard.getVoters().size() / 2) {
       health = holdsPartitions ? Health.RED : Health.YELLOW;
     } else {
-      health = activeReplicas.size() < copyCount ? Health.YELLOW : Health.GREEN;
+      health =
+          activeReplicas.size() < copyCount || context.reports().hasStalledReplica(shard)
+              ? Health.YELLOW
+              : Health.GREEN;
     }
     List<GenerationLoad> loads = context.reports().getShardLoads(shard);
     return new ShardStatus(

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.controller;
 
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -7,6 +9,7 @@ import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.replication.GroupId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -35,7 +38,7 @@ final class VoterChangeCoordinator {
     GroupMembership metadataGroup = map.getMetadataGroup();
     if (metadataGroup.isChanging()) {
       startChange(
-          "the metadata group",
+          MetadataReplica.GROUP_ID,
           metadataGroup,
           context.metadataGroup()::changeVoters,
           (current, voters) ->
@@ -47,7 +50,7 @@ final class VoterChangeCoordinator {
     for (ShardInfo shard : map.getShards()) {
       if (shard.membership().isChanging()) {
         startChange(
-            "shard " + shard.id(),
+            ShardService.toGroupId(shard.id()),
             shard.membership(),
             (number, voters) -> context.shardClient().changeVoters(shard, number, voters),
             (current, voters) -> planShardVoters(current, shard, voters));
@@ -56,7 +59,7 @@ final class VoterChangeCoordinator {
   }
 
   private void startChange(
-      String groupName,
+      GroupId groupId,
       GroupMembership membership,
       BiFunction<Long, List<NodeId>, CompletableFuture<List<NodeId>>> changeVoters,
       BiFunction<ClusterMap, List<NodeId>, List<MapChange>> planCompletion) {
@@ -64,18 +67,20 @@ final class VoterChangeCoordinator {
     List<NodeId> newVoters = membership.nextVoters();
 
     boolean isAbandoned =
-        newVoters.stream().anyMatch(voter -> !oldVoters.contains(voter) && isGone(voter));
+        newVoters.stream()
+            .filter(voter -> !oldVoters.contains(voter))
+            .anyMatch(voter -> isGone(voter) || context.reports().hasLostLog(voter, groupId));
     context
         .tasks()
         .startTask(
-            "%s voters of %s".formatted(isAbandoned ? "restore" : "change", groupName),
+            "%s voters of %s".formatted(isAbandoned ? "restore" : "change", groupId),
             () -> {
               CompletableFuture<List<NodeId>> finalVoters =
                   changeVoters.apply(
                       membership.changeNumber(), isAbandoned ? oldVoters : newVoters);
               return finalVoters.thenComposeAsync(
                   voters -> {
-                    LOGGER.info("The voters of {} are now {}", groupName, voters);
+                    LOGGER.info("The voters of {} are now {}", groupId, voters);
                     return context
                         .committer()
                         .commitChanges(map -> planCompletion.apply(map, voters));

@@ -9,6 +9,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,11 +60,6 @@ public final class DataDirectory {
     }
     initialMembership = getMembershipFile(member).read();
     initialEpochs = readNewestEpochs(member);
-    for (GroupId groupId : initialMembership.createdGroups()) {
-      if (listEntries(getGroupDirectory(groupId)).isEmpty()) {
-        throw new CorruptStateException(getGroupDirectory(groupId) + " is missing or empty");
-      }
-    }
   }
 
   /**
@@ -137,6 +134,24 @@ public final class DataDirectory {
 
   Path getGroupDirectory(GroupId groupId) {
     return root.resolve(MEMBER).resolve(GROUPS).resolve(groupId.name());
+  }
+
+  /**
+   * Creates the directory of a new replica, or checks that of an existing one.
+   *
+   * @throws CorruptLogException if an existing replica has no log file, and so would start as a new
+   *     one
+   */
+  void prepareGroupDirectory(GroupId groupId, boolean isNew) throws IOException {
+    Path directory = getGroupDirectory(groupId);
+    DurableFiles.createDirectories(directory);
+    try (Stream<Path> paths = Files.walk(directory)) {
+      if (!isNew
+          && paths.noneMatch(
+              path -> path.startsWith(directory.resolve("log")) && Files.isRegularFile(path))) {
+        throw new CorruptLogException("the log in " + directory + " is missing");
+      }
+    }
   }
 
   /** Returns the groups that have a directory, including any whose creation was interrupted. */

@@ -59,9 +59,6 @@ final class DiskEpochMonitor {
   /** The peers that have answered or failed since this start, and whether they confirmed it. */
   private final Map<NodeId, Boolean> confirmations = new HashMap<>();
 
-  /** The peers that answered the last announcement, and then ran all their replicas. */
-  private final Set<NodeId> intactPeers = new HashSet<>();
-
   private final Set<NodeId> peersInFlight = new HashSet<>();
   private Set<NodeId> peers = Set.of();
   private DiskHistory history;
@@ -74,9 +71,6 @@ final class DiskEpochMonitor {
     void onConfirmationChanged();
 
     void onRollbackDetected(String reason);
-
-    /** Returns whether every replica that this node should host is open and has not failed. */
-    boolean isRunningAllReplicas();
   }
 
   /**
@@ -85,7 +79,7 @@ final class DiskEpochMonitor {
    */
   record Announcement(DiskEpoch epoch, @Nullable DiskEpoch checkedEpoch, long mapVersion) {}
 
-  record Acknowledgement(DiskEpoch rememberedEpoch, long mapVersion, boolean runsAllReplicas) {}
+  record Acknowledgement(DiskEpoch rememberedEpoch, long mapVersion) {}
 
   DiskEpochMonitor(
       NodeEnvironment environment,
@@ -137,12 +131,6 @@ final class DiskEpochMonitor {
         && group.getHosts().stream()
             .allMatch(host -> host.equals(localNodeId) || confirmations.containsKey(host))
         && (hasConfirmedMajority(group.voters()) || hasConfirmedMajority(group.nextVoters()));
-  }
-
-  /** Returns whether a group could rebuild this node's replica from a majority of intact peers. */
-  boolean hasIntactMajorityElsewhere(GroupMembership group) {
-    return group.voters().stream().filter(intactPeers::contains).count()
-        > group.voters().size() / 2;
   }
 
   private boolean hasConfirmedMajority(List<NodeId> voters) {
@@ -213,7 +201,6 @@ final class DiskEpochMonitor {
         .send(peer, ANNOUNCE_EPOCH, announcement, ANNOUNCEMENT_TIMEOUT)
         .handleAsync(
             (acknowledgement, failure) -> {
-              intactPeers.remove(peer);
               if (failure == null) {
                 return handleAcknowledgement(peer, acknowledgement);
               }
@@ -235,9 +222,6 @@ final class DiskEpochMonitor {
     }
     if (!remembered.isSameBoot(history.getCurrentEpoch())) {
       return announceEpoch(peer, remembered);
-    }
-    if (acknowledgement.runsAllReplicas()) {
-      intactPeers.add(peer);
     }
     recordConfirmation(peer, true);
     return acknowledgement.mapVersion() > mapExchange.getMap().getVersion()
@@ -267,7 +251,6 @@ final class DiskEpochMonitor {
     if (peers.contains(sender) && !confirmations.getOrDefault(sender, false)) {
       announceUnlessInFlight(sender);
     }
-    return new Acknowledgement(
-        remembered.epoch(), mapExchange.getMap().getVersion(), listener.isRunningAllReplicas());
+    return new Acknowledgement(remembered.epoch(), mapExchange.getMap().getVersion());
   }
 }

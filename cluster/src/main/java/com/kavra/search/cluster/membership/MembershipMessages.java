@@ -3,6 +3,7 @@ package com.kavra.search.cluster.membership;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.GroupId;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
 
@@ -25,8 +26,13 @@ public final class MembershipMessages {
   /** Carries the updates that the node is believed to lack. */
   public record Poll(List<MapUpdate> updates) {}
 
-  /** {@code mapVersion} is the node's version after the poll's updates. */
-  public record NodeReport(long mapVersion, List<ReplicaReport> replicas) {}
+  /**
+   * The answer to a poll.
+   *
+   * @param mapVersion the node's version after the poll's updates
+   * @param lostLogs the groups whose log is damaged or missing on the node
+   */
+  public record NodeReport(long mapVersion, List<ReplicaReport> replicas, List<GroupId> lostLogs) {}
 
   /** {@code clusterId} is that of the node's stored map, or 0 if it has none. */
   public record JoinRequest(NodeInfo node, long clusterId) {}

@@ -67,14 +67,7 @@ public final class MembershipService {
             Stream.concat(seeds.stream(), directory.readFormerPeerAddresses().stream()).toList());
     epochMonitor = new DiskEpochMonitor(environment, directory, mapExchange, new EpochListener());
     reconciler =
-        new ReplicaReconciler(
-            environment,
-            directory,
-            localMap,
-            mapExchange,
-            host,
-            epochMonitor,
-            this::discardIdentity);
+        new ReplicaReconciler(environment, directory, localMap, mapExchange, host, epochMonitor);
   }
 
   /** Starts taking part in the cluster. {@code getReports} describes the open shard replicas. */
@@ -122,7 +115,8 @@ public final class MembershipService {
   private NodeReport handlePoll(Poll poll, Supplier<List<ReplicaReport>> getReports) {
     checksWithoutPoll = 0;
     localMap.applyUpdates(poll.updates());
-    return new NodeReport(localMap.getMap().getVersion(), getReports.get());
+    return new NodeReport(
+        localMap.getMap().getVersion(), getReports.get(), reconciler.getLostLogs());
   }
 
   private void checkPeriodically() {
@@ -214,11 +208,6 @@ public final class MembershipService {
     @Override
     public void onRollbackDetected(String reason) {
       discardIdentity("its disk was rolled back: " + reason);
-    }
-
-    @Override
-    public boolean isRunningAllReplicas() {
-      return reconciler.isRunningAllReplicas();
     }
   }
 }

@@ -4,19 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
-import com.kavra.search.cluster.metadata.CorruptStateException;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
-import com.kavra.search.cluster.shard.state.CorruptCheckpointException;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
-import com.kavra.search.replication.files.DurableFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +25,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +36,9 @@ import org.slf4j.LoggerFactory;
  * <p>It acts only on a map that it has made durable. Otherwise a restart could bring back an older
  * map, and with it a reason to delete a replica that votes or to re-create one that has voted. A
  * replica opens only when its group has vouched for the disk (I11).
+ *
+ * <p>A replica whose log is damaged or missing may have voted, so it is neither opened nor deleted.
+ * The controller removes it from its group, and adds it again once it has been deleted.
  *
  * <p>Confined to the control executor.
  */
@@ -55,7 +55,6 @@ final class ReplicaReconciler {
   private final ClusterMapSource mapSource;
   private final ReplicaHost host;
   private final DiskEpochMonitor epochMonitor;
-  private final Consumer<String> corruptionListener;
   private final CoalescedOperation<Void> store;
   private final SortedMap<GroupId, Replica> replicas = new TreeMap<>();
   private final SortedSet<GroupId> createdGroups;
@@ -67,6 +66,7 @@ final class ReplicaReconciler {
   /** A replica that has a directory or should have one. */
   private static final class Replica {
     boolean open;
+    boolean hasLostLog;
     CompletableFuture<Void> transition = completedFuture(null);
     long notBeforeNanos;
 
@@ -81,15 +81,13 @@ final class ReplicaReconciler {
       LocalClusterMap localMap,
       ClusterMapSource mapSource,
       ReplicaHost host,
-      DiskEpochMonitor epochMonitor,
-      Consumer<String> corruptionListener) {
+      DiskEpochMonitor epochMonitor) {
     this.environment = environment;
     this.directory = directory;
     this.localMap = localMap;
     this.mapSource = mapSource;
     this.host = host;
     this.epochMonitor = epochMonitor;
-    this.corruptionListener = corruptionListener;
     store = new CoalescedOperation<>(environment.executor(), this::storeMap);
     createdGroups = new TreeSet<>(directory.getInitiallyCreatedGroups());
     directory.listGroups().forEach(groupId -> replicas.put(groupId, new Replica(getNanos())));
@@ -106,13 +104,8 @@ final class ReplicaReconciler {
     reconcileReplicas();
   }
 
-  boolean isRunningAllReplicas() {
-    return expectedGroups.keySet().stream()
-        .allMatch(
-            groupId -> {
-              Replica replica = replicas.get(groupId);
-              return replica != null && replica.open && host.findFailure(groupId) == null;
-            });
+  List<GroupId> getLostLogs() {
+    return List.copyOf(Maps.filterValues(replicas, replica -> replica.hasLostLog).keySet());
   }
 
   /** Closes every replica and opens no more. */
@@ -169,7 +162,7 @@ final class ReplicaReconciler {
                 (_, failure) -> {
                   if (failure != null) {
                     replica.notBeforeNanos = getNanos() + RETRY_DELAY.toNanos();
-                    handleFailure(groupId, KavraException.unwrap(failure));
+                    handleFailure(groupId, replica, KavraException.unwrap(failure));
                   }
                   environment.executor().execute(this::reconcileReplicas);
                   return null;
@@ -183,12 +176,14 @@ final class ReplicaReconciler {
     }
     ClusterMap map = storedMap;
     Path groupDirectory = directory.getGroupDirectory(groupId);
-    return FileTask.submitTask(environment, () -> DurableFiles.createDirectories(groupDirectory))
+    boolean isNew = !createdGroups.contains(groupId);
+    return FileTask.submitTask(environment, () -> directory.prepareGroupDirectory(groupId, isNew))
         .thenCompose(_ -> host.openReplica(groupId, map, groupDirectory))
         .thenRunAsync(
             () -> {
               LOGGER.info("Opened the replica of {}", groupId);
               replica.open = true;
+              replica.hasLostLog = false;
               if (createdGroups.add(groupId)) {
                 requestStore();
               }
@@ -231,27 +226,11 @@ final class ReplicaReconciler {
             });
   }
 
-  /**
-   * Gives up the disk for corruption, but only while every group has an intact majority elsewhere.
-   * A cause that all nodes share, such as a faulty release, must not make them all discard their
-   * data.
-   */
-  private void handleFailure(GroupId groupId, Throwable failure) {
-    boolean isCorruption =
-        Throwables.getCausalChain(failure).stream()
-            .anyMatch(
-                cause ->
-                    cause instanceof CorruptLogException
-                        || cause instanceof CorruptStateException
-                        || cause instanceof CorruptCheckpointException);
-    boolean isReplaceable =
-        expectedGroups.values().stream().allMatch(epochMonitor::hasIntactMajorityElsewhere);
-    if (isCorruption && isReplaceable) {
-      corruptionListener.accept("the replica of %s is corrupt: %s".formatted(groupId, failure));
-    } else {
-      LOGGER.error(
-          "The replica of {} failed; retrying in {} s", groupId, RETRY_DELAY.toSeconds(), failure);
-    }
+  private void handleFailure(GroupId groupId, Replica replica, Throwable failure) {
+    replica.hasLostLog |=
+        Throwables.getCausalChain(failure).stream().anyMatch(CorruptLogException.class::isInstance);
+    LOGGER.error(
+        "The replica of {} failed; retrying in {} s", groupId, RETRY_DELAY.toSeconds(), failure);
   }
 
   private void storeMapIfNeeded() {

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
  * What the controller needs to know about one shard replica.
  *
  * @param serving whether the replica runs and has caught up since it was opened
+ * @param stalled whether its disk or its writer thread makes no progress
  * @param documentCount as of {@code appliedIndex} or later, unlike {@code generations}, which lag
  * @param generations the sizes of its partitions, summed by generation to keep reports small
  */
@@ -16,6 +17,7 @@ public record ReplicaReport(
     long term,
     boolean leader,
     boolean serving,
+    boolean stalled,
     long appliedIndex,
     long documentCount,
     List<GenerationLoad> generations) {

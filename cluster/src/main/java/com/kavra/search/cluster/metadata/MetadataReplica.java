@@ -1,10 +1,13 @@
 package com.kavra.search.cluster.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.GroupStatus;
@@ -13,6 +16,7 @@ import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -54,13 +58,25 @@ public final class MetadataReplica {
             environment.fileExecutor(),
             _ -> executor.execute(statusListener));
     List<NodeId> founders = membership.getFoundingVotersFor(environment.getLocalNodeId());
+    Path groupDirectory = directory.resolve("log");
     return stateMachine
         .recoverState()
+        .exceptionallyCompose(
+            failure ->
+                KavraException.unwrap(failure) instanceof CorruptCheckpointException
+                    ? replication
+                        .restoreCheckpoint(
+                            GROUP_ID,
+                            groupDirectory,
+                            membership.getHostsLeaderFirst(),
+                            stateMachine,
+                            executor)
+                        .thenApply(Optional::of)
+                    : failedFuture(failure))
         .thenCompose(
             groupState ->
                 replication.openGroup(
-                    new GroupConfig(
-                        GROUP_ID, directory.resolve("log"), founders, groupState.orElse(null)),
+                    new GroupConfig(GROUP_ID, groupDirectory, founders, groupState.orElse(null)),
                     stateMachine,
                     executor))
         .thenAcceptAsync(

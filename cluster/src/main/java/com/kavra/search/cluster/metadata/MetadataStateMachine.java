@@ -3,6 +3,7 @@ package com.kavra.search.cluster.metadata;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.files.DurableFiles;
@@ -113,7 +114,7 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
   public CompletableFuture<byte[]> installCheckpoint(Path sourceDirectory) {
     return CompletableFuture.supplyAsync(
             () -> {
-              Checkpoint checkpoint = getCheckpointFile(sourceDirectory).read();
+              Checkpoint checkpoint = readCheckpoint(sourceDirectory);
               getCheckpointFile(directory).replace(checkpoint);
               return checkpoint;
             },
@@ -121,10 +122,24 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
         .thenApplyAsync(this::restoreCheckpoint, executor);
   }
 
+  @Override
+  public CompletableFuture<Void> verifyCheckpoint(FileSet files) {
+    return CompletableFuture.runAsync(() -> readCheckpoint(files.directory()), fileExecutor);
+  }
+
   private Optional<Checkpoint> readStoredCheckpoint() {
     deleteDirectory(getPinsDirectory());
-    StateFile<Checkpoint> file = getCheckpointFile(directory);
-    return Files.exists(file.path()) ? Optional.of(file.read()) : Optional.empty();
+    return Files.exists(getCheckpointFile(directory).path())
+        ? Optional.of(readCheckpoint(directory))
+        : Optional.empty();
+  }
+
+  private static Checkpoint readCheckpoint(Path parent) {
+    try {
+      return getCheckpointFile(parent).read();
+    } catch (CorruptStateException e) {
+      throw new CorruptCheckpointException(parent, e);
+    }
   }
 
   private byte[] restoreCheckpoint(Checkpoint checkpoint) {

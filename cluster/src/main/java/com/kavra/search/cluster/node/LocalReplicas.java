@@ -86,12 +86,12 @@ final class LocalReplicas implements ReplicaHost {
       return metadataReplica.open(map.getMetadataGroup(), directory);
     }
     ShardId shardId = ShardService.toShardId(groupId);
-    List<NodeId> founders =
-        map.getShard(shardId).membership().getFoundingVotersFor(environment.getLocalNodeId());
+    GroupMembership membership = map.getShard(shardId).membership();
+    List<NodeId> founders = membership.getFoundingVotersFor(environment.getLocalNodeId());
     SerialExecutor writerExecutor = executors.createExecutor(groupId.name());
     writerExecutors.put(shardId, writerExecutor);
     return shardService
-        .openReplica(shardId, directory, founders, writerExecutor)
+        .openReplica(shardId, directory, founders, membership.getHostsLeaderFirst(), writerExecutor)
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -171,6 +171,7 @@ final class LocalReplicas implements ReplicaHost {
         status.term(),
         status.isLeader(),
         status.isRecovered() && status.failure() == null,
+        report.isStalled(),
         report.appliedIndex(),
         report.documentCount(),
         partitionsByGeneration.values().stream()

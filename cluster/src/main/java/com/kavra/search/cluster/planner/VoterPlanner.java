@@ -1,18 +1,22 @@
 package com.kavra.search.cluster.planner;
 
 import com.google.common.collect.Iterables;
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** Plans voter changes for shards and for the metadata group, one voter at a time. */
@@ -24,10 +28,21 @@ public final class VoterPlanner {
 
   private VoterPlanner() {}
 
-  /** Returns the changes that start the next voter change of each group that needs one. */
-  public static List<MapChange> startVoterChanges(ClusterMap map) {
+  /**
+   * Returns the changes that start the next voter change of each group that needs one.
+   *
+   * @param hasLostLog whether a node's log of a group is unusable. The node is removed from the
+   *     group, and added again when it has deleted the replica.
+   */
+  public static List<MapChange> startVoterChanges(
+      ClusterMap map, BiPredicate<NodeId, GroupId> hasLostLog) {
     List<MapChange> changes = new ArrayList<>();
-    planNextVoters(map, map.getMetadataGroup(), planMetadataVoters(map), _ -> true)
+    planNextVoters(
+            map,
+            map.getMetadataGroup(),
+            planMetadataVoters(map),
+            nodeId -> hasLostLog.test(nodeId, MetadataReplica.GROUP_ID),
+            _ -> true)
         .ifPresent(membership -> changes.add(new MapChange.PutMetadataGroup(membership)));
     Map<NodeId, Integer> incomingCopyCounts = new HashMap<>();
     map.getShards().forEach(shard -> countIncomingCopies(shard.membership(), incomingCopyCounts));
@@ -36,6 +51,7 @@ public final class VoterPlanner {
               map,
               shard.membership(),
               shard.plannedVoters(),
+              nodeId -> hasLostLog.test(nodeId, ShardService.toGroupId(shard.id())),
               nodeId -> incomingCopyCounts.getOrDefault(nodeId, 0) < MAX_INCOMING_COPIES_PER_NODE)
           .ifPresent(
               membership -> {
@@ -69,19 +85,24 @@ public final class VoterPlanner {
   }
 
   public static boolean hasReachableMajority(ClusterMap map, List<NodeId> voters) {
-    return voters.stream().filter(map::isReachable).count() > voters.size() / 2;
+    return isMajority(voters, map::isReachable);
+  }
+
+  private static boolean isMajority(List<NodeId> voters, Predicate<NodeId> isCounted) {
+    return voters.stream().filter(isCounted).count() > voters.size() / 2;
   }
 
   /** Adds one planned voter, removes one unplanned voter, or swaps the two. */
   private static Optional<GroupMembership> planNextVoters(
       ClusterMap map,
       GroupMembership membership,
-      List<NodeId> plannedVoters,
+      List<NodeId> plannedHosts,
+      Predicate<NodeId> hasLostLog,
       Predicate<NodeId> canReceiveCopy) {
     List<NodeId> voters = membership.voters();
-    if (membership.isChanging()
-        || voters.equals(plannedVoters)
-        || !hasReachableMajority(map, voters)) {
+    List<NodeId> plannedVoters = plannedHosts.stream().filter(hasLostLog.negate()).toList();
+    Predicate<NodeId> canVote = hasLostLog.negate().and(map::isReachable);
+    if (membership.isChanging() || voters.equals(plannedVoters) || !isMajority(voters, canVote)) {
       return Optional.empty();
     }
     List<NodeId> nextVoters = new ArrayList<>(voters);
@@ -95,11 +116,11 @@ public final class VoterPlanner {
       voters.stream()
           .filter(nodeId -> !plannedVoters.contains(nodeId))
           .min(
-              Comparator.comparing(map::isReachable)
+              Comparator.comparing(canVote::test)
                   .thenComparing(nodeId -> nodeId.equals(membership.leader())))
           .ifPresent(nextVoters::remove);
     }
-    return !nextVoters.equals(voters) && hasReachableMajority(map, nextVoters)
+    return !nextVoters.equals(voters) && isMajority(nextVoters, canVote)
         ? Optional.of(membership.withNextVoters(nextVoters))
         : Optional.empty();
   }

@@ -105,6 +105,7 @@ public final class ShardReplica implements ReadableReplica {
     return new ShardReport(
         shardId,
         group.getStatus(),
+        group.isStalled(),
         group.getAppliedIndex(),
         documentCount,
         sizes.statistics(),

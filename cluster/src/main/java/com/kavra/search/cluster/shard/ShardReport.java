@@ -19,6 +19,7 @@ import java.util.SortedSet;
 public record ShardReport(
     ShardId shardId,
     GroupStatus group,
+    boolean isStalled,
     long appliedIndex,
     long documentCount,
     SortedMap<PartitionId, PartitionStatistics> partitions,

@@ -2,14 +2,12 @@ package com.kavra.search.cluster.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.cluster.shard.protocol.ShardMessages.LeaderView;
 import com.kavra.search.cluster.shard.state.ShardDirectory;
-import com.kavra.search.cluster.shard.state.ShardStateMachine;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -90,44 +88,32 @@ public final class ShardService {
   }
 
   /**
-   * Opens or creates a replica. Fails with {@link CorruptCheckpointException} or {@link
-   * CorruptLogException} if its files are damaged.
+   * Opens or creates a replica. Replaces a damaged checkpoint with a peer's, and fails with {@link
+   * CorruptLogException} if the log is damaged.
    *
    * @param directory exists durably, and is empty for a new replica
    * @param foundingVoters as in {@link GroupConfig}
+   * @param hosts the nodes that can supply a checkpoint, in order of preference
    * @param writerExecutor the replica's writer thread; the caller shuts it down once the replica
    *     has closed or has failed to open
    */
   public CompletableFuture<ShardReplica> openReplica(
-      ShardId shardId, Path directory, List<NodeId> foundingVoters, SerialExecutor writerExecutor) {
+      ShardId shardId,
+      Path directory,
+      List<NodeId> foundingVoters,
+      List<NodeId> hosts,
+      SerialExecutor writerExecutor) {
     checkState(!replicas.containsKey(shardId), "the replica of shard %s is already open", shardId);
-    ShardDirectory shardDirectory = new ShardDirectory(directory);
-    return ShardStateMachine.open(shardDirectory, engineFactory, writerExecutor, fileExecutor)
-        .thenCompose(
-            machine -> {
-              GroupConfig config =
-                  new GroupConfig(
-                      toGroupId(shardId),
-                      shardDirectory.getLogDirectory(),
-                      foundingVoters,
-                      machine.getRecoveredGroupState());
-              return replicationService
-                  .openGroup(config, machine, writerExecutor)
-                  .exceptionallyComposeAsync(
-                      failure -> machine.close().thenCompose(_ -> failedFuture(failure)),
-                      writerExecutor)
-                  .thenApplyAsync(
-                      group ->
-                          addReplica(
-                              new ShardReplica(
-                                  shardId,
-                                  shardDirectory,
-                                  machine,
-                                  group,
-                                  writerExecutor,
-                                  settings)),
-                      writerExecutor);
-            });
+    return new ReplicaOpener(
+            shardId,
+            new ShardDirectory(directory),
+            replicationService,
+            engineFactory,
+            writerExecutor,
+            fileExecutor,
+            settings)
+        .openReplica(foundingVoters, hosts)
+        .thenApplyAsync(this::addReplica, writerExecutor);
   }
 
   /** Closes the replica of {@code shardId}, if it is open. Its files stay. */

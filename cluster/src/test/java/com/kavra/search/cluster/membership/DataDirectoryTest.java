@@ -1,7 +1,9 @@
 package com.kavra.search.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -63,15 +65,15 @@ class DataDirectoryTest {
   }
 
   @Test
-  void missingReplicaCostsTheIdentity() throws IOException {
+  void missingReplicaIsNotCreatedAgainAndKeepsTheIdentity() throws IOException {
     DataDirectory directory = open(true);
-    Files.createDirectories(directory.getGroupDirectory(GROUP_ID).resolve("log"));
     directory.writeMembership(directory.getInitialMap(), List.of(GROUP_ID));
-    assertThat(open(false).getNodeId()).isEqualTo(directory.getNodeId());
 
-    directory.deleteGroup(GROUP_ID);
+    DataDirectory reopened = open(false);
 
-    assertThat(open(false).getNodeId()).isNotEqualTo(directory.getNodeId());
+    assertThat(reopened.getNodeId()).isEqualTo(directory.getNodeId());
+    assertThatThrownBy(() -> reopened.prepareGroupDirectory(GROUP_ID, /* isNew= */ false))
+        .isInstanceOf(CorruptLogException.class);
   }
 
   @Test

@@ -139,7 +139,7 @@ final class PlacementModel {
   boolean runStep() {
     List<MapChange> layout = LayoutPlanner.planLayout(map, getIndex(), EQUAL_SIZES);
     apply(layout);
-    apply(VoterPlanner.startVoterChanges(map));
+    apply(VoterPlanner.startVoterChanges(map, (_, _) -> false));
     apply(planMoveStarts(new MoveScheduler.Limits(2, Integer.MAX_VALUE)));
     List<MapChange> completions = new ArrayList<>();
     completeVoterChanges(completions);

@@ -3,6 +3,7 @@ package com.kavra.search.engine.storage;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.column.UndoLog;
+import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.storage.checkpoint.CheckpointReader;
 import com.kavra.search.engine.storage.checkpoint.CheckpointReader.LoadedContent;
@@ -18,6 +19,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.NIOFSDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a node's engines, which share its executors and its buffer limit. Thread-safe. */
@@ -64,6 +67,13 @@ public final class LeafEngineFactory implements EngineFactory {
   @Override
   public byte[] readCheckpointState(Path checkpointDirectory) throws IOException {
     return CheckpointReader.readManifest(checkpointDirectory).state();
+  }
+
+  @Override
+  public void verifyCheckpointFile(Path checkpointDirectory, String fileName) throws IOException {
+    try (Directory directory = new NIOFSDirectory(checkpointDirectory)) {
+      FileFormat.verifyChecksum(directory, fileName);
+    }
   }
 
   /** {@code writerExecutor} must queue a task, not run it inside the call that submits it. */

@@ -52,6 +52,11 @@ public record GroupMembership(
     return Stream.concat(voters.stream(), nextVoters.stream()).distinct().toList();
   }
 
+  /** Returns the hosts, with the last reported leader first. */
+  public List<NodeId> getHostsLeaderFirst() {
+    return Stream.concat(Stream.ofNullable(leader), getHosts().stream()).distinct().toList();
+  }
+
   /** Returns the founding voters if {@code nodeId} has been a voter from the start, else none. */
   public List<NodeId> getFoundingVotersFor(NodeId nodeId) {
     return foundingVoters.contains(nodeId) && !removedFounders.contains(nodeId)

@@ -1,10 +1,13 @@
 package com.kavra.search.replication.group;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.files.FileDownload;
 import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
 import com.kavra.search.replication.group.GroupMessages.CheckpointRequest;
+import com.kavra.search.scheduler.SerialExecutor.ScheduledTask;
+import com.kavra.search.transport.TransportException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,11 +26,13 @@ final class CheckpointDownloader {
   /** The peer may have to write a checkpoint first. If it takes longer, a retry finds it. */
   private static final Duration LEASE_REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
   /** A complete and durable copy of the checkpoint at {@code index}. */
   record DownloadedCheckpoint(Path directory, long index) {}
 
   private final GroupContext context;
-  private @Nullable NodeId source;
+  private @Nullable ScheduledTask leaseRenewal;
   private @Nullable FileDownload download;
   private CompletableFuture<Void> lastFileWork = CompletableFuture.completedFuture(null);
   private boolean isClosed;
@@ -38,7 +43,7 @@ final class CheckpointDownloader {
 
   CompletableFuture<DownloadedCheckpoint> downloadCheckpoint(NodeId peer, long minimumIndex) {
     CheckpointRequest request = new CheckpointRequest(context.groupId(), minimumIndex);
-    source = peer;
+    scheduleLeaseRenewal(peer);
     return context
         .transport()
         .send(peer, GroupMessages.LEASE_CHECKPOINT, request, LEASE_REQUEST_TIMEOUT)
@@ -49,28 +54,54 @@ final class CheckpointDownloader {
 
   /** Deletes what is left of the last copy, and stops renewing its lease. */
   void finishInstall() {
-    source = null;
+    stopLeaseRenewal();
     if (!isClosed) {
       lastFileWork =
           CompletableFuture.runAsync(this::deleteInstallDirectory, context.fileExecutor());
     }
   }
 
-  void onTick() {
-    if (source != null) {
-      context
-          .transport()
-          .sendOneWay(source, GroupMessages.RENEW_CHECKPOINT_LEASE, context.groupId());
+  static boolean isNetworkFailure(Throwable failure) {
+    return failure instanceof TransportException error
+        && error.getReason() != TransportException.Reason.HANDLER_FAILED;
+  }
+
+  /** Asks {@code peer} to verify its checkpoint, if {@code failure} may come from its files. */
+  void reportFailure(NodeId peer, Throwable failure) {
+    boolean isRemoteError = failure instanceof TransportException && !isNetworkFailure(failure);
+    if (isRemoteError || failure instanceof CorruptCheckpointException) {
+      context.transport().sendOneWay(peer, GroupMessages.VERIFY_CHECKPOINT, context.groupId());
     }
   }
 
   /** Cancels a running copy. The future completes when the directory is no longer written. */
   CompletableFuture<Void> close() {
     isClosed = true;
+    stopLeaseRenewal();
     if (download != null) {
       download.cancel();
     }
     return lastFileWork.handle((_, _) -> null);
+  }
+
+  private void scheduleLeaseRenewal(NodeId peer) {
+    leaseRenewal =
+        context
+            .executor()
+            .schedule(
+                LEASE_RENEWAL_INTERVAL,
+                () -> {
+                  context
+                      .transport()
+                      .sendOneWay(peer, GroupMessages.RENEW_CHECKPOINT_LEASE, context.groupId());
+                  scheduleLeaseRenewal(peer);
+                });
+  }
+
+  private void stopLeaseRenewal() {
+    if (leaseRenewal != null) {
+      leaseRenewal.cancel();
+    }
   }
 
   private CompletableFuture<DownloadedCheckpoint> copyFiles(NodeId peer, CheckpointOffer offer) {

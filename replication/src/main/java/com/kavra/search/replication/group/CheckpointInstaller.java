@@ -2,10 +2,12 @@ package com.kavra.search.replication.group;
 
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.group.CheckpointDownloader.DownloadedCheckpoint;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.ReplicatedLog;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,16 +22,21 @@ import org.slf4j.LoggerFactory;
  *              \-> IDLE, after a failure; the next attempt starts at the next tick
  * </pre>
  *
+ * <p>A source is kept after a network failure, so that the copy can resume. The next peer is tried
+ * after several, or at once if the files are unreadable or damaged.
+ *
  * <p>Confined to the group's executor.
  */
 final class CheckpointInstaller {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointInstaller.class);
 
+  private static final int MAX_ATTEMPTS_PER_SOURCE = 3;
+
   /** The replica whose state is replaced. */
   interface Target {
     GroupCheckpoint getAppliedState();
 
-    /** Returns the other nodes that may have a checkpoint. */
+    /** Returns the other nodes that may have a checkpoint, the leader first. */
     List<NodeId> getPeers();
 
     void onCheckpointInstalled(GroupCheckpoint checkpoint);
@@ -46,8 +53,7 @@ final class CheckpointInstaller {
     INSTALLING
   }
 
-  private record LogRequest(
-      NodeId leader, long minimumIndex, CompletableFuture<LogCheckpoint> future) {}
+  private record LogRequest(long minimumIndex, CompletableFuture<LogCheckpoint> future) {}
 
   private final GroupContext context;
   private final ReplicatedLog log;
@@ -61,7 +67,8 @@ final class CheckpointInstaller {
   /** The entry that the state machine cannot apply, or 0. */
   private long blockedIndex;
 
-  private int attemptCount;
+  private @Nullable NodeId source;
+  private int remainingSourceAttempts;
 
   CheckpointInstaller(
       GroupContext context, ReplicatedLog log, CheckpointWriter writer, Target target) {
@@ -82,20 +89,19 @@ final class CheckpointInstaller {
     startDownload();
   }
 
-  CompletableFuture<LogCheckpoint> requestForLog(NodeId leader, long minimumIndex) {
+  CompletableFuture<LogCheckpoint> requestForLog(long minimumIndex) {
     if (target.getAppliedState().getIndex() >= minimumIndex) {
       return writer.ensureCheckpoint(minimumIndex).thenApply(GroupCheckpoint::log);
     }
     CompletableFuture<LogCheckpoint> future = new CompletableFuture<>();
     failLogRequest(new IllegalStateException("replaced by a request for index " + minimumIndex));
-    logRequest = new LogRequest(leader, minimumIndex, future);
+    logRequest = new LogRequest(minimumIndex, future);
     startDownload();
     installIfReady();
     return future;
   }
 
   void onTick() {
-    downloader.onTick();
     startDownload();
   }
 
@@ -109,7 +115,7 @@ final class CheckpointInstaller {
       return;
     }
     if (checkpoint.index() <= target.getAppliedState().getIndex()) {
-      finishAttempt(new IllegalStateException("the replica has passed the checkpoint"));
+      finishAttempt(new CancellationException("the replica has passed the checkpoint"));
       return;
     }
     if (logRequest == null && log.readCommitted(checkpoint.index(), 1).isEmpty()) {
@@ -131,7 +137,10 @@ final class CheckpointInstaller {
     if (phase != Phase.IDLE || (logRequest == null && blockedIndex == 0)) {
       return;
     }
-    NodeId source = logRequest == null ? selectPeer() : logRequest.leader;
+    if (remainingSourceAttempts == 0) {
+      selectNextSource();
+    }
+    remainingSourceAttempts--;
     if (source == null) {
       return;
     }
@@ -153,18 +162,30 @@ final class CheckpointInstaller {
   }
 
   /** Returns the peers in turn, since any of them may be down or blocked at the same entry. */
-  private @Nullable NodeId selectPeer() {
+  private void selectNextSource() {
     List<NodeId> peers = target.getPeers();
-    return peers.isEmpty() ? null : peers.get(Math.floorMod(attemptCount++, peers.size()));
+    source =
+        peers.isEmpty()
+            ? null
+            : peers.get(((source == null ? -1 : peers.indexOf(source)) + 1) % peers.size());
+    remainingSourceAttempts = source == null ? 1 : MAX_ATTEMPTS_PER_SOURCE;
   }
 
   private void finishInstall(GroupCheckpoint checkpoint, @Nullable Throwable failure) {
+    if (failure != null
+        && KavraException.unwrap(failure) instanceof CorruptCheckpointException damage) {
+      finishAttempt(damage);
+      target.applyCommittedEntries();
+      return;
+    }
     if (failure != null) {
       // Whether the state machine holds the old state or the new one is unknown.
       target.stopAfterFailure(KavraException.unwrap(failure));
       return;
     }
     LOGGER.info("Installed checkpoint {} of {}", checkpoint.getIndex(), context.groupId());
+    source = null;
+    remainingSourceAttempts = 0;
     if (checkpoint.getIndex() >= blockedIndex) {
       blockedIndex = 0;
     }
@@ -178,6 +199,12 @@ final class CheckpointInstaller {
 
   private void finishAttempt(Throwable failure) {
     LOGGER.info("The copy of a checkpoint of {} failed: {}", context.groupId(), failure.toString());
+    if (source != null
+        && !(CheckpointDownloader.isNetworkFailure(failure)
+            || failure instanceof CancellationException)) {
+      downloader.reportFailure(source, failure);
+      remainingSourceAttempts = 0;
+    }
     failLogRequest(failure);
     resetPhase();
   }

@@ -151,6 +151,20 @@ final class CheckpointWriter {
                 .thenApply(checkpoint -> createLease(peer, checkpoint)));
   }
 
+  /** Ends the lease of a peer that could not use it, and checks the newest checkpoint's files. */
+  CompletableFuture<Void> verifyCheckpoint(NodeId peer) {
+    if (!leases.containsKey(peer)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    releaseLease(peer);
+    return enqueueOperation(() -> CompletableFuture.completedFuture(stateMachine.pinCheckpoint()))
+        .thenCompose(
+            files ->
+                stateMachine
+                    .verifyCheckpoint(files)
+                    .whenComplete((_, _) -> files.releaseAction().run()));
+  }
+
   void renewLease(NodeId peer) {
     long expiryNanos = context.getMonotonicNanos() + LEASE_NANOS;
     leases.computeIfPresent(

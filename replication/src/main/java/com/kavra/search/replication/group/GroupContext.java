@@ -23,6 +23,10 @@ record GroupContext(
     return transport.getLocalNodeId();
   }
 
+  Path getLogDirectory() {
+    return directory.resolve("log");
+  }
+
   long getMonotonicNanos() {
     return executor.getMonotonicNanos();
   }

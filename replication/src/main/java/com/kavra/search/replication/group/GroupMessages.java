@@ -51,6 +51,10 @@ final class GroupMessages {
   static final OneWayMessageType<GroupId> RENEW_CHECKPOINT_LEASE =
       new OneWayMessageType<>("group.renew_checkpoint_lease", GroupId.CODEC);
 
+  /** Tells a source that its leased checkpoint could not be read, or arrived damaged. */
+  static final OneWayMessageType<GroupId> VERIFY_CHECKPOINT =
+      new OneWayMessageType<>("group.verify_checkpoint", GroupId.CODEC);
+
   private GroupMessages() {}
 
   private static void writeIndexes(BinaryWriter writer, long[] indexes) {

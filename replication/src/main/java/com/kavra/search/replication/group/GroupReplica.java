@@ -4,6 +4,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CheckpointRequiredException;
+import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.OutcomeUnknownException;
@@ -128,6 +129,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public boolean isStalled() {
+    return log.isStalled();
+  }
+
+  @Override
   public long getAppliedIndex() {
     return appliedLog.getPublishedState().appliedIndex();
   }
@@ -173,6 +179,21 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     context.executor().execute(() -> checkpointWriter.renewLease(peer));
   }
 
+  /**
+   * Stops this replica if {@code peer} is right that its files are damaged. Called on any thread.
+   */
+  void verifyCheckpoint(NodeId peer) {
+    callRunning(() -> checkpointWriter.verifyCheckpoint(peer))
+        .whenCompleteAsync(
+            (_, cause) -> {
+              if (cause != null
+                  && KavraException.unwrap(cause) instanceof CorruptCheckpointException damage) {
+                stopAfterFailure(damage);
+              }
+            },
+            context.executor());
+  }
+
   void start() {
     if (isRunning()) {
       // The checkpoint may cover the whole log, in which case no entry follows to publish it.
@@ -200,9 +221,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     announceState();
   }
 
-  CompletableFuture<LogCheckpoint> installCheckpointForLog(NodeId source, long minimumIndex) {
+  CompletableFuture<LogCheckpoint> installCheckpointForLog(long minimumIndex) {
     checkRunning();
-    return checkpointInstaller.requestForLog(source, minimumIndex);
+    return checkpointInstaller.requestForLog(minimumIndex);
   }
 
   @Override
@@ -212,7 +233,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     try {
       checkpointInstaller.installIfReady();
-      if (checkpointInstaller.isApplyBlocked() || !applyRun()) {
+      if (checkpointInstaller.isApplyBlocked() || isBacklogStalled() || !applyRun()) {
         return;
       }
       stateMachine.publish(appliedLog.getIndex());
@@ -320,10 +341,19 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   private void reportProgress() {
     if (leaderNode != null && leader == null) {
+      long backlogBytes = isBacklogStalled() ? 0 : stateMachine.getBacklogBytes();
       ProgressReport report =
-          new ProgressReport(context.groupId(), getAppliedIndex(), stateMachine.getBacklogBytes());
+          new ProgressReport(context.groupId(), getAppliedIndex(), backlogBytes);
       context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
     }
+  }
+
+  /**
+   * Returns whether the backlog waits for a stalled disk. The replica then stops applying and does
+   * not report the backlog, for which the leader would refuse writes.
+   */
+  private boolean isBacklogStalled() {
+    return stateMachine.getBacklogBytes() > 0 && log.isStalled();
   }
 
   private void recordProgress(FollowerProgress progress) {
@@ -347,6 +377,10 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     context.executor().schedule(TICK_INTERVAL, this::runTick);
     reportProgress();
+    if (stateMachine.getBacklogBytes() > 0) {
+      log.probeDisk();
+    }
+    context.executor().execute(this::applyCommittedEntries);
     tracker.expireReports(context.getMonotonicNanos());
     followerProgress = tracker.getFollowerProgress();
     checkpointWriter.onTick();

@@ -52,12 +52,17 @@ final class LogEvents implements LogListener {
   }
 
   @Override
-  public CompletableFuture<LogCheckpoint> installCheckpoint(NodeId leader, long minimumIndex) {
+  public CompletableFuture<LogCheckpoint> installCheckpoint(long minimumIndex) {
     CompletableFuture<GroupReplica<?>> delivery = new CompletableFuture<>();
     CompletableFuture<LogCheckpoint> result =
-        delivery.thenCompose(target -> target.installCheckpointForLog(leader, minimumIndex));
+        delivery.thenCompose(target -> target.installCheckpointForLog(minimumIndex));
     deliverEvent(delivery::complete);
     return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitEventsHandled() {
+    return CompletableFuture.runAsync(() -> {}, executor);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.kavra.search.replication.group;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
@@ -11,11 +12,14 @@ import com.kavra.search.replication.files.FileTransfer;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -80,7 +84,7 @@ public final class ReplicationService {
           logFactory
               .openLog(
                   groupId,
-                  config.directory().resolve("log"),
+                  context.getLogDirectory(),
                   config.foundingVoters(),
                   checkpoint.log(),
                   events)
@@ -103,18 +107,47 @@ public final class ReplicationService {
         });
   }
 
+  /**
+   * Installs a peer's checkpoint in an empty state machine whose own checkpoint is damaged, and
+   * returns the state to pass to {@link #openGroup}. The damaged files stay unless that succeeds.
+   *
+   * @param directory as in {@link GroupConfig}
+   * @param hosts the nodes with a replica of the group, in order of preference
+   */
+  public CompletableFuture<byte[]> restoreCheckpoint(
+      GroupId groupId,
+      Path directory,
+      List<NodeId> hosts,
+      StateMachine<?> stateMachine,
+      SerialExecutor executor) {
+    GroupContext context =
+        new GroupContext(
+            groupId, directory, transport, executor, fileExecutor, fileTransfer, settings);
+    List<NodeId> peers =
+        hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
+    return CompletableFuture.supplyAsync(
+            () -> readMinimumCheckpointIndex(context.getLogDirectory()), fileExecutor)
+        .thenComposeAsync(
+            index -> new CheckpointRestorer(context, stateMachine, index).restoreFromPeers(peers),
+            executor);
+  }
+
+  private long readMinimumCheckpointIndex(Path logDirectory) {
+    try {
+      return logFactory.readMinimumCheckpointIndex(logDirectory);
+    } catch (IOException e) {
+      throw new CorruptLogException("cannot list the log in " + logDirectory, e);
+    }
+  }
+
   private void registerHandlers() {
     transport.register(
         GroupMessages.APPLIED_INDEXES,
         (_, groupIds) -> CompletableFuture.completedFuture(getBarrierIndexes(groupIds)));
     transport.registerOneWay(
         GroupMessages.PROGRESS,
-        (sender, report) -> {
-          GroupReplica<?> replica = replicas.get(report.groupId());
-          if (replica != null) {
-            replica.receiveProgress(sender, report);
-          }
-        });
+        (sender, report) ->
+            runIfOpen(report.groupId(), replica -> replica.receiveProgress(sender, report)));
     transport.register(
         GroupMessages.LEASE_CHECKPOINT,
         (sender, request) -> {
@@ -126,12 +159,17 @@ public final class ReplicationService {
         });
     transport.registerOneWay(
         GroupMessages.RENEW_CHECKPOINT_LEASE,
-        (sender, groupId) -> {
-          GroupReplica<?> replica = replicas.get(groupId);
-          if (replica != null) {
-            replica.renewCheckpointLease(sender);
-          }
-        });
+        (sender, groupId) -> runIfOpen(groupId, replica -> replica.renewCheckpointLease(sender)));
+    transport.registerOneWay(
+        GroupMessages.VERIFY_CHECKPOINT,
+        (sender, groupId) -> runIfOpen(groupId, replica -> replica.verifyCheckpoint(sender)));
+  }
+
+  private void runIfOpen(GroupId groupId, Consumer<GroupReplica<?>> action) {
+    GroupReplica<?> replica = replicas.get(groupId);
+    if (replica != null) {
+      action.accept(replica);
+    }
   }
 
   private long[] getBarrierIndexes(List<GroupId> groupIds) {

@@ -3,6 +3,7 @@ package com.kavra.search.replication.log;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,4 +23,7 @@ public interface LogFactory {
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
       LogListener listener);
+
+  /** Returns the lowest checkpoint index from which the stored log can continue. Blocks. */
+  long readMinimumCheckpointIndex(Path directory) throws IOException;
 }

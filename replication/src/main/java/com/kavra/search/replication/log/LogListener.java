@@ -22,7 +22,10 @@ public interface LogListener {
    * @return a durable local checkpoint at or past {@code minimumIndex}; after a failure the log
    *     asks again
    */
-  CompletableFuture<LogCheckpoint> installCheckpoint(NodeId leader, long minimumIndex);
+  CompletableFuture<LogCheckpoint> installCheckpoint(long minimumIndex);
+
+  /** Completes when every earlier event has been handled. */
+  CompletableFuture<Void> awaitEventsHandled();
 
   /** The log has stopped for good, for example after a failed write or fsync. */
   void onFailure(Throwable cause);

@@ -50,5 +50,14 @@ public interface ReplicatedLog {
    */
   void truncate(LogCheckpoint checkpoint, long firstRetainedIndex);
 
+  /**
+   * Returns whether the disk or the listener has made no progress for about two seconds. A stalled
+   * leader hands over its leadership. May be called on any thread.
+   */
+  boolean isStalled();
+
+  /** Writes to the disk, so that {@link #isStalled} covers it even if nothing is appended. */
+  void probeDisk();
+
   CompletableFuture<Void> close();
 }

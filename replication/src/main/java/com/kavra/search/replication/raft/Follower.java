@@ -49,7 +49,7 @@ final class Follower implements Role {
   public void receiveMessage(NodeId sender, RaftMessage message) {
     switch (message) {
       case Append append -> receiveAppend(append);
-      case CheckpointNotice notice -> receiveCheckpointNotice(sender, notice);
+      case CheckpointNotice notice -> receiveCheckpointNotice(notice);
       case TakeOver _ when canLead() -> member.changeRole(Candidate.forTakeOver(member), null);
       default -> {}
     }
@@ -80,7 +80,9 @@ final class Follower implements Role {
   }
 
   private boolean canLead() {
-    return store.getVote().isAdmitted() && member.getVoters().contains(context.getLocalNode());
+    return store.getVote().isAdmitted()
+        && !member.isStalled()
+        && member.getVoters().contains(context.getLocalNode());
   }
 
   private void receiveAppend(Append append) {
@@ -126,12 +128,12 @@ final class Follower implements Role {
     return admissionIndex > 0 && verifiedIndex >= admissionIndex;
   }
 
-  private void receiveCheckpointNotice(NodeId sender, CheckpointNotice notice) {
+  private void receiveCheckpointNotice(CheckpointNotice notice) {
     recordContact(notice.header());
     if (isMatch(notice.baseIndex(), notice.baseTerm())) {
       verifiedIndex = Math.max(verifiedIndex, notice.baseIndex());
     } else {
-      member.requestCheckpoint(sender, notice.baseIndex());
+      member.requestCheckpoint(notice.baseIndex());
     }
     sendResponse(AppendResponse.NONE, AppendResponse.NONE);
   }
@@ -178,7 +180,7 @@ final class Follower implements Role {
               rejectedIndex,
               retryIndex,
               isAdmitted,
-              store.isDiskAlmostFull()));
+              member.isFitToLead()));
     }
   }
 }

@@ -191,15 +191,13 @@ final class Leader implements Role {
     }
     sendHeartbeats();
     expireOperations(nowNanos, 2 * contactTimeoutNanos);
-    if (store.isDiskAlmostFull()) {
+    if (store.isDiskAlmostFull() || member.isStalled()) {
       replicators.values().stream()
           .filter(replicator -> canHandOverTo(replicator, nowNanos))
           .max(Comparator.comparingLong(Replicator::getMatchIndex))
           .ifPresent(replicator -> transferLeadership(replicator.getFollower()));
     }
-    // All groups of a node use the same instants, so their heartbeats share wake-ups and writes.
-    long intervalNanos = context.settings().heartbeatInterval().toNanos();
-    return intervalNanos - Math.floorMod(nowNanos, intervalNanos);
+    return context.getNanosUntilNextMultiple(context.settings().heartbeatInterval());
   }
 
   @Override
@@ -291,7 +289,7 @@ final class Leader implements Role {
   private boolean canHandOverTo(Replicator replicator, long nowNanos) {
     return voterChange == null
         && transfer == null
-        && !replicator.isDiskAlmostFull()
+        && replicator.isFitToLead()
         && nowNanos - replicator.getLastContactNanos() < context.getElectionTimeoutNanos() / 2;
   }
 

@@ -4,6 +4,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -26,6 +27,11 @@ record RaftContext(
 
   long getElectionTimeoutNanos() {
     return settings.electionTimeout().toNanos();
+  }
+
+  /** All groups of a node use the same instants, so their timers share wake-ups and writes. */
+  long getNanosUntilNextMultiple(Duration interval) {
+    return interval.toNanos() - Math.floorMod(getMonotonicNanos(), interval.toNanos());
   }
 
   void sendMessage(NodeId node, RaftMessage message) {

@@ -102,6 +102,18 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isStalled() {
+    synchronized (store) {
+      return member.isStalled();
+    }
+  }
+
+  @Override
+  public void probeDisk() {
+    member.runIfActive(store::probeDisk);
+  }
+
+  @Override
   public CompletableFuture<Void> close() {
     synchronized (store) {
       member.stop();

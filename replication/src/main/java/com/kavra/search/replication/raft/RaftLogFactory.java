@@ -97,6 +97,11 @@ public final class RaftLogFactory implements LogFactory {
         diskExecutor);
   }
 
+  @Override
+  public long readMinimumCheckpointIndex(Path directory) throws IOException {
+    return LogStore.readBaseIndex(directory);
+  }
+
   private LogStore openStore(
       Path directory, List<NodeId> foundingVoters, LogCheckpoint checkpoint) {
     try {

@@ -33,11 +33,10 @@ import org.slf4j.LoggerFactory;
 final class RaftMember implements LogStore.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
 
-  private static final long FREE_SPACE_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
-
   private final RaftContext context;
   private final LogStore store;
   private final LogListener listener;
+  private final StallDetector stallDetector;
   private final long startNanos;
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
 
@@ -45,7 +44,7 @@ final class RaftMember implements LogStore.Listener {
   private long commitIndex;
   private @Nullable NodeId leaderNode;
   private long announcedTerm;
-  private long nextFreeSpaceCheckNanos;
+
   private @Nullable ScheduledTask timer;
   private boolean isVoteResponsePending;
   private boolean isInstallingCheckpoint;
@@ -55,13 +54,14 @@ final class RaftMember implements LogStore.Listener {
     this.store = store;
     this.listener = listener;
     this.startNanos = context.getMonotonicNanos();
-    this.nextFreeSpaceCheckNanos = startNanos;
+    this.stallDetector = new StallDetector(store, listener);
     this.commitIndex = checkpointIndex;
     this.role = new Follower(this, null);
   }
 
   CompletableFuture<Void> start() {
     store.setListener(this);
+    checkHealthPeriodically();
     boolean isSoleVoter = getVoters().equals(List.of(context.getLocalNode()));
     changeRole(isSoleVoter || isFoundingLeader() ? Candidate.forPreVote(this) : role, null);
     return stopCompletion;
@@ -109,6 +109,15 @@ final class RaftMember implements LogStore.Listener {
 
   @Nullable NodeId getLeaderNode() {
     return leaderNode;
+  }
+
+  boolean isStalled() {
+    return stallDetector.isStalled();
+  }
+
+  /** Returns whether a leader may hand over to this member. */
+  boolean isFitToLead() {
+    return !store.isDiskAlmostFull() && !stallDetector.hasStalledRecently();
   }
 
   Leader requireLeader() {
@@ -185,11 +194,11 @@ final class RaftMember implements LogStore.Listener {
   }
 
   /** Has the state machine install a checkpoint, unless it is doing so already. */
-  void requestCheckpoint(NodeId leader, long minimumIndex) {
+  void requestCheckpoint(long minimumIndex) {
     if (!isInstallingCheckpoint) {
       isInstallingCheckpoint = true;
       listener
-          .installCheckpoint(leader, minimumIndex)
+          .installCheckpoint(minimumIndex)
           .whenComplete((checkpoint, _) -> runIfActive(() -> finishInstall(checkpoint)));
     }
   }
@@ -294,14 +303,19 @@ final class RaftMember implements LogStore.Listener {
     advanceCommitIndex(checkpoint.index());
   }
 
+  private void checkHealthPeriodically() {
+    stallDetector.checkProgress();
+    store.checkFreeSpace();
+    context
+        .timerExecutor()
+        .schedule(
+            Duration.ofNanos(context.getNanosUntilNextMultiple(StallDetector.CHECK_INTERVAL)),
+            () -> runIfActive(this::checkHealthPeriodically));
+  }
+
   private void runTimer() {
-    long nowNanos = context.getMonotonicNanos();
-    if (nowNanos - nextFreeSpaceCheckNanos >= 0) {
-      nextFreeSpaceCheckNanos = nowNanos + FREE_SPACE_CHECK_NANOS;
-      store.checkFreeSpace();
-    }
     Role timedRole = role;
-    long delayNanos = timedRole.onTimer(nowNanos);
+    long delayNanos = timedRole.onTimer(context.getMonotonicNanos());
     if (role == timedRole) { // Otherwise the new role has set its own timer.
       if (timer != null) {
         timer.cancel();

@@ -76,7 +76,7 @@ sealed interface RaftMessage {
       long rejectedIndex,
       long retryIndex,
       boolean isAdmitted,
-      boolean isDiskAlmostFull)
+      boolean isFitToLead)
       implements RaftMessage {
     static final long NONE = -1;
   }
@@ -121,7 +121,7 @@ sealed interface RaftMessage {
               .writeSignedVarLong(response.rejectedIndex)
               .writeSignedVarLong(response.retryIndex)
               .writeBoolean(response.isAdmitted)
-              .writeBoolean(response.isDiskAlmostFull);
+              .writeBoolean(response.isFitToLead);
       case VoteRequest request ->
           writer
               .writeByte(VOTE_REQUEST)

@@ -17,8 +17,9 @@ import java.util.List;
  *
  * <p>While <em>probing</em>, it sends only heartbeats, to find where the two logs agree. Then it
  * streams entries, up to a window of unacknowledged bytes. A lost message shows as the rejection of
- * a later one, which starts probing again. At all times {@code matchIndex < nextIndex}, and {@code
- * matchIndex} never decreases.
+ * a later one, which starts probing again. At all times {@code matchIndex < nextIndex}. {@code
+ * matchIndex} decreases only if the follower rejects that entry, as it does after a restart that
+ * found its last write damaged.
  *
  * <p>Guarded by the member's lock.
  */
@@ -48,9 +49,9 @@ final class Replicator {
   private boolean isAdmitted;
 
   /**
-   * Assumed until the first response, so that leaders with full disks do not hand over in a cycle.
+   * False until the first response, so that leaders with full disks do not hand over in a cycle.
    */
-  private boolean isDiskAlmostFull = true;
+  private boolean isFitToLead;
 
   private boolean isStopped;
 
@@ -86,8 +87,8 @@ final class Replicator {
     return isAdmitted && !isProbing && nextIndex > outline.getLastIndex();
   }
 
-  boolean isDiskAlmostFull() {
-    return isDiskAlmostFull;
+  boolean isFitToLead() {
+    return isFitToLead;
   }
 
   void stop() {
@@ -131,7 +132,7 @@ final class Replicator {
     lastContactNanos = context.getMonotonicNanos();
     acknowledgedRound = Math.max(acknowledgedRound, response.round());
     isAdmitted |= response.isAdmitted();
-    isDiskAlmostFull = response.isDiskAlmostFull();
+    isFitToLead = response.isFitToLead();
     if (response.matchIndex() < outline.getBaseIndex()
         || response.matchTerm() == outline.getTerm(response.matchIndex())) {
       matchIndex = Math.max(matchIndex, response.matchIndex());
@@ -140,6 +141,9 @@ final class Replicator {
       windowBytes -= window.remove().sizeBytes;
     }
     long rejectedIndex = response.rejectedIndex();
+    if (rejectedIndex == matchIndex) {
+      matchIndex = 0;
+    }
     if (rejectedIndex > matchIndex && rejectedIndex < nextIndex) {
       isProbing = true;
       window.clear();

@@ -1,6 +1,5 @@
 package com.kavra.search.replication.ratis;
 
-import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogListener;
 import java.io.IOException;
@@ -153,10 +152,10 @@ final class ListenerStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(
       RoleInfoProto role, TermIndex firstIndexInLeaderLog) {
-    NodeId leader = RatisIds.toNodeId(role.getFollowerInfo().getLeaderInfo().getId().getId());
+
     // One past the base index, because the leader needs the term of the entry before the next.
     return listener
-        .installCheckpoint(leader, firstIndexInLeaderLog.getIndex() + 1)
+        .installCheckpoint(firstIndexInLeaderLog.getIndex() + 1)
         .thenApply(
             checkpoint -> {
               installedSnapshot = new Snapshot(RatisIds.toTermIndex(checkpoint));

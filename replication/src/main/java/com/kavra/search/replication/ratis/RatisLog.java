@@ -231,6 +231,15 @@ final class RatisLog implements ReplicatedLog {
     }
   }
 
+  /** Ratis does not report the progress of its disk. */
+  @Override
+  public boolean isStalled() {
+    return false;
+  }
+
+  @Override
+  public void probeDisk() {}
+
   @Override
   public CompletableFuture<Void> close() {
     if (closeStart.complete(null)) {

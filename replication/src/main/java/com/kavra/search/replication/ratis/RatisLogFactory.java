@@ -19,12 +19,16 @@ import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -44,6 +48,9 @@ public final class RatisLogFactory implements LogFactory {
       new MessageType<>("ratis.read_index", GroupId.CODEC, NUMBER);
   static final MessageType<GroupId, Long> TERM =
       new MessageType<>("ratis.term", GroupId.CODEC, NUMBER);
+
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("log_(inprogress_)?(?<firstIndex>[0-9]+)");
 
   private final Transport transport;
   private final Map<GroupId, RatisLog> logs = new ConcurrentHashMap<>();
@@ -88,6 +95,18 @@ public final class RatisLogFactory implements LogFactory {
           }
         },
         Thread.ofPlatform().name("ratis-open").daemon()::start);
+  }
+
+  @Override
+  public long readMinimumCheckpointIndex(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths
+          .map(path -> SEGMENT_NAME.matcher(String.valueOf(path.getFileName())))
+          .filter(Matcher::lookingAt)
+          .mapToLong(name -> Long.parseLong(name.group("firstIndex")))
+          .min()
+          .orElse(0);
+    }
   }
 
   private RatisLog startServer(

@@ -135,7 +135,7 @@ final class GroupFaultTest {
 
     private void injectFault(Node node) {
       Node other = group.nodes.get(random.nextInt(NODE_COUNT));
-      switch (random.nextInt(9)) {
+      switch (random.nextInt(10)) {
         case 0 -> node.process.crash();
         case 1 -> {
           node.process.crash();
@@ -147,6 +147,7 @@ final class GroupFaultTest {
         case 5 -> node.process.setMaxDiskDelay(Duration.ofMillis(1L << random.nextInt(10)));
         case 6 -> node.process.setMaxTaskDelay(Duration.ofMillis(1L << random.nextInt(7)));
         case 7 -> group.findLeader().ifPresent(it -> it.getGroup().transferLeadership(other.id));
+        case 8 -> node.process.blockDisk();
         default -> group.findLeader().ifPresent(this::changeVoters);
       }
     }

@@ -3,6 +3,7 @@ package com.kavra.search.replication.group;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.replication.CheckpointRequiredException;
+import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.files.DurableFiles;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -37,7 +39,7 @@ public final class ListStateMachine implements StateMachine<Integer> {
         () -> {
           DurableFiles.createDirectories(directory);
           if (Files.exists(directory.resolve(FILE_NAME))) {
-            recoveredGroupState = loadState(Files.readAllBytes(directory.resolve(FILE_NAME)));
+            recoveredGroupState = loadState(readCheckpoint(directory));
           }
         });
   }
@@ -88,11 +90,9 @@ public final class ListStateMachine implements StateMachine<Integer> {
 
   @Override
   public CompletableFuture<Void> writeCheckpoint(byte[] groupState) {
-    byte[] content =
-        new BinaryWriter()
-            .writeByteArray(groupState)
-            .writeList(values, BinaryWriter::writeLong)
-            .toByteArray();
+    BinaryWriter writer =
+        new BinaryWriter().writeByteArray(groupState).writeList(values, BinaryWriter::writeLong);
+    byte[] content = writer.writeInt(Arrays.hashCode(writer.toByteArray())).toByteArray();
     return CompletableFuture.runAsync(
         () ->
             runFileOperation(
@@ -120,7 +120,7 @@ public final class ListStateMachine implements StateMachine<Integer> {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            byte[] content = Files.readAllBytes(source.resolve(FILE_NAME));
+            byte[] content = readCheckpoint(source);
             DurableFiles.writeAtomically(directory.resolve(FILE_NAME), content);
             return loadInstalledState(content);
           } catch (IOException e) {
@@ -128,6 +128,22 @@ public final class ListStateMachine implements StateMachine<Integer> {
           }
         },
         fileExecutor);
+  }
+
+  @Override
+  public CompletableFuture<Void> verifyCheckpoint(FileSet files) {
+    return CompletableFuture.runAsync(
+        () -> runFileOperation(() -> readCheckpoint(files.directory())), fileExecutor);
+  }
+
+  private static byte[] readCheckpoint(Path parent) throws IOException {
+    byte[] content = Files.readAllBytes(parent.resolve(FILE_NAME));
+    int length = content.length - Integer.BYTES;
+    if (new BinaryReader(content, length, Integer.BYTES).readInt()
+        != Arrays.hashCode(Arrays.copyOf(content, length))) {
+      throw new CorruptCheckpointException(parent, new IOException("checksum mismatch"));
+    }
+    return content;
   }
 
   private synchronized byte[] loadInstalledState(byte[] content) {

@@ -2,6 +2,7 @@ package com.kavra.search.replication.simulated;
 
 import com.kavra.search.replication.simulated.Simulator.Event;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.SerialExecutor.ScheduledTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,10 +23,12 @@ public final class SimulatedProcess {
 
   private final List<Event> heldEvents = new ArrayList<>();
   private final List<Runnable> crashListeners = new ArrayList<>();
+  private final List<Runnable> blockedFileTasks = new ArrayList<>();
   private Duration maxTaskDelay = Duration.ofNanos(200_000);
   private Duration maxDiskDelay = Duration.ofMillis(3);
   private long wallClockOffsetMillis;
   private boolean isPaused;
+  private boolean isDiskBlocked;
   private boolean isCrashed;
 
   SimulatedProcess(Simulator simulator, String name) {
@@ -41,7 +44,18 @@ public final class SimulatedProcess {
 
   /** Returns an executor that stands for a pool of threads doing file I/O, in any order. */
   public Executor getFileExecutor() {
-    return task -> scheduleTask(simulator.drawSkewedNanos(maxDiskDelay), task);
+    return task -> {
+      if (isDiskBlocked) {
+        blockedFileTasks.add(task);
+      } else {
+        scheduleTask(simulator.drawSkewedNanos(maxDiskDelay), task);
+      }
+    };
+  }
+
+  /** Holds back every later file operation until {@link #resume}. */
+  public void blockDisk() {
+    isDiskBlocked = true;
   }
 
   /** Returns an executor that stands for a pool of threads doing computation, in any order. */
@@ -73,6 +87,9 @@ public final class SimulatedProcess {
 
   public void resume() {
     isPaused = false;
+    isDiskBlocked = false;
+    blockedFileTasks.forEach(getFileExecutor()::execute);
+    blockedFileTasks.clear();
     heldEvents.forEach(simulator::resumeEvent);
     heldEvents.clear();
   }

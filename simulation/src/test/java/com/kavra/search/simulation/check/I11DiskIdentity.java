@@ -15,14 +15,19 @@ import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /**
  * I11: a node with an emptied, rolled-back or damaged disk opens no affected log under its old id,
- * and founds no cluster. No replica stops unless its disk has been full.
+ * and founds no cluster. No replica stops unless its disk has been full or damaged.
+ *
+ * <p>After damage, a group is exempt once its log has committed voters without the node, which then
+ * joins as a new member of that group.
  *
  * <p>After a rollback, a group is exempt once its log has committed a voter that it lacked at the
  * loss. That voter remembers nothing of the disk and may confirm it, which is safe: the group
@@ -33,6 +38,9 @@ final class I11DiskIdentity extends Checker {
 
   /** The newest committed configuration of each group's log. */
   private final Map<GroupId, LogEntry.Configuration> configurations = new HashMap<>();
+
+  /** For each damaged node, the groups that have not removed it since. */
+  private final Map<NodeId, Set<GroupId>> unchangedGroupsByNode = new HashMap<>();
 
   private final long clusterId;
 
@@ -45,6 +53,7 @@ final class I11DiskIdentity extends Checker {
   public void onConfigurationCommitted(GroupId group, LogEntry.Configuration configuration) {
     configurations.merge(
         group, configuration, BinaryOperator.maxBy(comparingLong(LogEntry::index)));
+    unchangedGroupsByNode.forEach((node, groups) -> groups.removeIf(it -> !isVoter(node, it)));
   }
 
   @Override
@@ -54,8 +63,20 @@ final class I11DiskIdentity extends Checker {
         group ->
             !configurations.containsKey(group)
                 || getHosts(mapAtLoss, group).containsAll(configurations.get(group).voters());
+    Set<GroupId> votingGroups = new HashSet<>(configurations.keySet());
+    votingGroups.removeIf(group -> !isVoter(node.getId(), group));
+    unchangedGroupsByNode.put(node.getId(), votingGroups);
     lostGroupsByNode.put(
-        node.getId(), loss == DiskLoss.ROLLED_BACK ? isLost.and(hasNoNewVoter) : isLost);
+        node.getId(),
+        switch (loss) {
+          case EMPTIED -> isLost;
+          case ROLLED_BACK -> isLost.and(hasNoNewVoter);
+          case DAMAGED -> isLost.and(votingGroups::contains);
+        });
+  }
+
+  private boolean isVoter(NodeId node, GroupId group) {
+    return configurations.get(group).voters().contains(node);
   }
 
   @Override
@@ -75,13 +96,17 @@ final class I11DiskIdentity extends Checker {
       for (ShardReplica replica : node.getReplicas()) {
         Throwable failure = replica.getGroup().getStatus().failure();
         check(
-            failure == null || (node.getMachine().hasDiskBeenFull() && isCausedByIo(failure)),
+            failure == null || (hasHadDiskFault(node) && isCausedByIo(failure)),
             "shard %s on %s has stopped: %s",
             replica.getShardId(),
             node,
             failure);
       }
     }
+  }
+
+  private boolean hasHadDiskFault(SimulatedNode node) {
+    return node.getMachine().hasDiskBeenFull() || unchangedGroupsByNode.containsKey(node.getId());
   }
 
   private static boolean isCausedByIo(Throwable failure) {

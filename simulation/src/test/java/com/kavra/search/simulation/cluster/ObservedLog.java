@@ -48,6 +48,16 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public boolean isStalled() {
+    return log.isStalled();
+  }
+
+  @Override
+  public void probeDisk() {
+    log.probeDisk();
+  }
+
+  @Override
   public CompletableFuture<Void> close() {
     return log.close();
   }

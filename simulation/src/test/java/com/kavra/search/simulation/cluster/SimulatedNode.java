@@ -10,8 +10,6 @@ import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
-import com.kavra.search.replication.GroupId;
-import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.simulated.SimulatedMachine;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
@@ -172,10 +170,6 @@ public final class SimulatedNode {
             });
   }
 
-  private void reportConfiguration(GroupId group, LogEntry.Configuration configuration) {
-    cluster.getObservers().forEach(it -> it.onConfigurationCommitted(group, configuration));
-  }
-
   private NodeResources createResources(SimulatedMachine.Boot boot, SplittableRandom random) {
     SerialExecutorFactory executors =
         new SerialExecutorFactory() {
@@ -189,15 +183,7 @@ public final class SimulatedNode {
             boot.process().shutDownExecutor(executor);
           }
         };
-    LogFactory observedLogs =
-        (group, directory, founders, checkpoint, listener) ->
-            boot.logFactory()
-                .openLog(group, directory, founders, checkpoint, listener)
-                .thenApply(
-                    log -> {
-                      cluster.getObservers().forEach(it -> it.onLogOpened(this, group));
-                      return new ObservedLog(log, entry -> reportConfiguration(group, entry));
-                    });
+    LogFactory observedLogs = new ObservedLogFactory(boot.logFactory(), this, cluster);
     MemoryEngineFactory engines =
         new MemoryEngineFactory(
             boot.process().getFileExecutor(),

@@ -61,6 +61,11 @@ public final class MemoryEngineFactory implements EngineFactory {
   }
 
   @Override
+  public void verifyCheckpointFile(Path checkpointDirectory, String fileName) throws IOException {
+    Content.read(checkpointDirectory);
+  }
+
+  @Override
   public ShardEngine open(
       Path workingDirectory,
       Path checkpointDirectory,

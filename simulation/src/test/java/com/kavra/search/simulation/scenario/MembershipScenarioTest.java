@@ -77,19 +77,6 @@ final class MembershipScenarioTest {
   }
 
   @Test
-  void corruptNodeRejoinsAsANewMember() {
-    SimulatedNode node = scenario.getFollower(scenario.source);
-    NodeId oldId = node.getId();
-    scenario.startClients();
-    node.crash();
-
-    restartWithDisk(
-        node, DiskLoss.DAMAGED, DiskImage.capture(node.getDataDirectory()).damageFiles(".log"));
-
-    assertReplaced(node, oldId);
-  }
-
-  @Test
   void damageThatEveryNodeSharesCostsNoNodeItsIdentity() {
     List<NodeId> ids = getNodeIds();
     cluster.getNodes().forEach(SimulatedNode::crash);

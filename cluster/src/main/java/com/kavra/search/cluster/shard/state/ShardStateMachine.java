@@ -10,6 +10,8 @@ import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.io.DamagedFileException;
+import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.files.FileSet;
@@ -65,7 +67,8 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       ShardDirectory directory,
       EngineFactory engineFactory,
       Executor writerExecutor,
-      Executor fileExecutor) {
+      Executor fileExecutor,
+      boolean recoversCheckpoint) {
     this.directory = directory;
     this.engineFactory = engineFactory;
     this.writerExecutor = writerExecutor;
@@ -73,7 +76,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     directory.prepareForOpen();
     checkpoints =
         new CheckpointStore(directory.getCheckpointsDirectory(), writerExecutor, fileExecutor);
-    Path checkpoint = checkpoints.findNewestDirectory();
+    Path checkpoint = recoversCheckpoint ? checkpoints.findNewestDirectory() : null;
     CheckpointState state =
         checkpoint == null
             ? new CheckpointState(null, new ShardMetadata())
@@ -95,10 +98,33 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       Executor writerExecutor,
       Executor fileExecutor) {
     return CompletableFuture.supplyAsync(
-            () -> new ShardStateMachine(directory, engineFactory, writerExecutor, fileExecutor),
+            () ->
+                new ShardStateMachine(
+                    directory,
+                    engineFactory,
+                    writerExecutor,
+                    fileExecutor,
+                    /* recoversCheckpoint= */ true),
             fileExecutor)
         .thenComposeAsync(
             machine -> machine.reloadImports().thenApply(_ -> machine), writerExecutor);
+  }
+
+  /** Starts empty, so that {@link #installCheckpoint} can replace a damaged checkpoint. */
+  public static CompletableFuture<ShardStateMachine> openForRestore(
+      ShardDirectory directory,
+      EngineFactory engineFactory,
+      Executor writerExecutor,
+      Executor fileExecutor) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            new ShardStateMachine(
+                directory,
+                engineFactory,
+                writerExecutor,
+                fileExecutor,
+                /* recoversCheckpoint= */ false),
+        fileExecutor);
   }
 
   /** Returns the group's part of the checkpoint that was recovered, or null if there was none. */
@@ -199,6 +225,21 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return checkpoints.pinNewest();
   }
 
+  @Override
+  public CompletableFuture<Void> verifyCheckpoint(FileSet files) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            for (String fileName : files.fileNames()) {
+              engineFactory.verifyCheckpointFile(files.directory(), fileName);
+            }
+          } catch (IOException e) {
+            throw new CorruptCheckpointException(files.directory(), e);
+          }
+        },
+        fileExecutor);
+  }
+
   /** Opens the peer's checkpoint before adopting it, so that a damaged one replaces nothing. */
   @Override
   public CompletableFuture<byte[]> installCheckpoint(Path download) {
@@ -288,6 +329,8 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       throw checkpoint == null
           ? new UncheckedIOException(e)
           : new CorruptCheckpointException(checkpoint, e);
+    } catch (DamagedFileException e) {
+      throw new CorruptCheckpointException(requireNonNull(checkpoint), e);
     }
   }
 

@@ -1,6 +1,7 @@
 package com.kavra.search.replication.raft.storage;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import java.io.IOException;
@@ -58,8 +59,10 @@ public final class LogStore {
   private long syncingIndex;
 
   private boolean isWriting;
+  private long finishedBatchCount;
   private boolean isClosed;
   private boolean isDiskAlmostFull;
+  private boolean isCheckingFreeSpace;
 
   private LogStore(
       LogFiles files,
@@ -106,6 +109,15 @@ public final class LogStore {
     }
   }
 
+  /** Returns the index before the first stored entry, without opening the log. Blocks. */
+  public static long readBaseIndex(Path directory) throws IOException {
+    return DurableFiles.listDirectory(directory).stream()
+        .filter(file -> file.toString().endsWith(Segment.FILE_SUFFIX))
+        .mapToLong(file -> Segment.parseFirstIndex(file) - 1)
+        .min()
+        .orElse(0);
+  }
+
   /** Called once, before any change. */
   public void setListener(Listener storageListener) {
     listener = storageListener;
@@ -130,6 +142,11 @@ public final class LogStore {
   /** Returns whether the disk is so far behind that no more entries should be accepted (I12). */
   public boolean isBacklogged() {
     return cache.getSizeBytes() > MAX_UNSYNCED_BYTES + settings.cacheBytes();
+  }
+
+  /** Returns a number that identifies the batch that is being written, or -1 if there is none. */
+  public long getRunningBatchNumber() {
+    return isWriting ? finishedBatchCount : -1;
   }
 
   /** Returns the result of the last {@link #checkFreeSpace}. */
@@ -206,13 +223,25 @@ public final class LogStore {
 
   /** Updates {@link #isDiskAlmostFull} soon. */
   public void checkFreeSpace() {
+    if (isCheckingFreeSpace) {
+      return;
+    }
+    isCheckingFreeSpace = true;
     enqueueOperation(
         () -> {
           boolean isAlmostFull = files.getFreeBytes() < settings.minFreeDiskBytes();
           synchronized (this) {
             isDiskAlmostFull = isAlmostFull;
+            isCheckingFreeSpace = false;
           }
         });
+  }
+
+  /** Starts a write and an fsync that change nothing, unless a batch is running. */
+  public void probeDisk() {
+    if (!isWriting) {
+      enqueueOperation(files::sealLastSegment);
+    }
   }
 
   /** Writes what is queued and closes the files. The listener is not called again. */
@@ -276,6 +305,7 @@ public final class LogStore {
 
   /** Returns whether the files are to be closed now. */
   private synchronized boolean finishBatch(Vote batchVote) {
+    finishedBatchCount++;
     if (!isClosed) {
       durableIndex = Math.max(durableIndex, syncingIndex);
       durableVote = batchVote;

@@ -3,6 +3,7 @@ package com.kavra.search.replication.raft.storage;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.replication.CorruptLogException;
@@ -75,6 +76,10 @@ final class Segment implements Closeable {
     Path file = directory.resolve("0".repeat(20 - digits.length()) + digits + FILE_SUFFIX);
     DurableFiles.writeAtomically(file, encodeHeader(firstIndex, previousTerm, HEADER_BYTES, false));
     return new Segment(file, firstIndex, previousTerm);
+  }
+
+  static long parseFirstIndex(Path file) {
+    return Long.parseLong(MoreFiles.getNameWithoutExtension(file));
   }
 
   /** Opens a segment, drops a torn tail, makes the rest durable, and passes on each entry. */

@@ -1,0 +1,57 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.StateMachine;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the damaged checkpoint of a closed replica with a peer's. The log and the vote stay, so
+ * the replica remains a voter, and no leader or majority is needed.
+ *
+ * <p>Used once, and confined to the group's executor.
+ */
+final class CheckpointRestorer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointRestorer.class);
+
+  private final GroupContext context;
+  private final StateMachine<?> stateMachine;
+  private final long minimumIndex;
+  private final CheckpointDownloader downloader;
+
+  /** {@code minimumIndex} is the lowest checkpoint index from which the local log can continue. */
+  CheckpointRestorer(GroupContext context, StateMachine<?> stateMachine, long minimumIndex) {
+    this.context = context;
+    this.stateMachine = stateMachine;
+    this.minimumIndex = Math.max(1, minimumIndex);
+    this.downloader = new CheckpointDownloader(context);
+  }
+
+  /** Tries {@code peers} in order, and returns the group state of the first intact checkpoint. */
+  CompletableFuture<byte[]> restoreFromPeers(List<NodeId> peers) {
+    if (peers.isEmpty()) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "the checkpoint of %s is damaged, and no peer supplied an intact one", context.groupId());
+    }
+    NodeId peer = peers.getFirst();
+    LOGGER.info("Restoring the checkpoint of {} from node {}", context.groupId(), peer);
+    return downloader
+        .downloadCheckpoint(peer, minimumIndex)
+        .thenCompose(checkpoint -> stateMachine.installCheckpoint(checkpoint.directory()))
+        .whenCompleteAsync((_, _) -> downloader.finishInstall(), context.executor())
+        .thenCompose(groupState -> downloader.close().thenApply(_ -> groupState))
+        .exceptionallyComposeAsync(
+            failure -> {
+              Throwable cause = KavraException.unwrap(failure);
+              LOGGER.info(
+                  "Cannot restore {} from node {}: {}", context.groupId(), peer, cause.toString());
+              downloader.reportFailure(peer, cause);
+              return restoreFromPeers(peers.subList(1, peers.size()));
+            },
+            context.executor());
+  }
+}

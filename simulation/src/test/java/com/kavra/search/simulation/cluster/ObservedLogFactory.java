@@ -1,0 +1,42 @@
+package com.kavra.search.simulation.cluster;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogFactory;
+import com.kavra.search.replication.log.LogListener;
+import com.kavra.search.replication.log.ReplicatedLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens the logs of {@code node}, and reports them and their configurations to the observers. */
+record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedCluster cluster)
+    implements LogFactory {
+  @Override
+  public CompletableFuture<ReplicatedLog> openLog(
+      GroupId groupId,
+      Path directory,
+      List<NodeId> foundingVoters,
+      LogCheckpoint checkpoint,
+      LogListener listener) {
+    return factory
+        .openLog(groupId, directory, foundingVoters, checkpoint, listener)
+        .thenApply(
+            log -> {
+              cluster.getObservers().forEach(it -> it.onLogOpened(node, groupId));
+              return new ObservedLog(
+                  log,
+                  entry ->
+                      cluster
+                          .getObservers()
+                          .forEach(it -> it.onConfigurationCommitted(groupId, entry)));
+            });
+  }
+
+  @Override
+  public long readMinimumCheckpointIndex(Path directory) throws IOException {
+    return factory.readMinimumCheckpointIndex(directory);
+  }
+}
