@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * One replica's documents, versions, tombstones and {@code _seq_no} counters, by partition.
  *
  * <p>Confined to the shard's writer thread unless a method says otherwise, and no method blocks on
- * file I/O. Outcomes depend only on the sequence of calls, never on when flushes and merges ran, so
- * replicas agree. Futures complete on a background thread.
+ * file I/O unless the write buffer is far past its limit. Outcomes depend only on the sequence of
+ * calls, never on when flushes and merges ran, so replicas agree. Futures complete on a background
+ * thread.
  */
 public interface ShardEngine extends AutoCloseable {
 
@@ -25,7 +26,8 @@ public interface ShardEngine extends AutoCloseable {
    *
    * @param timestampMillis the log entry's time, which a tombstone keeps
    */
-  WriteSequence startWrites(List<WriteOperation> operations, long timestampMillis);
+  WriteSequence startWrites(
+      List<WriteOperation> operations, long timestampMillis, WriteBudget budget);
 
   /** Removes the tombstones of {@code partitions} that were written before {@code limitMillis}. */
   void expireTombstones(Predicate<PartitionId> partitions, long limitMillis);

@@ -15,6 +15,12 @@ public interface WriteSequence extends AutoCloseable {
    */
   @Nullable PartitionId findPartition(int index, Predicate<PartitionId> partitions);
 
+  /**
+   * Returns whether the {@link WriteBudget} admits a write. If not, the caller leaves it for a
+   * later entry, and no later write of this sequence to the same id is admitted.
+   */
+  boolean tryAdmit(int index, PartitionId partition);
+
   /** Applies one write. A conflict or an invalid document is an outcome, not an exception. */
   OperationOutcome apply(int index, PartitionId partition);
 

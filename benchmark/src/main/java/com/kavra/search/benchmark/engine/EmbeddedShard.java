@@ -10,6 +10,7 @@ import com.kavra.search.benchmark.workload.Update;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.storage.LeafEngineFactory;
@@ -170,7 +171,7 @@ final class EmbeddedShard implements AutoCloseable {
 
   private void applyBatch(List<byte[]> batch) {
     List<WriteOperation> operations = batch.stream().map(WriteOperation.CODEC::decode).toList();
-    try (WriteSequence sequence = engine.startWrites(operations, 0)) {
+    try (WriteSequence sequence = engine.startWrites(operations, 0, WriteBudget.UNLIMITED)) {
       for (int index = 0; index < operations.size(); index++) {
         if (sequence.apply(index, PARTITION) instanceof OperationOutcome.Failure failure) {
           throw failure.error();

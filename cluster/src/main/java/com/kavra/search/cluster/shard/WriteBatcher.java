@@ -7,6 +7,7 @@ import com.kavra.search.cluster.shard.protocol.EntryResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteBatcher {
   /** Enough for sending, syncing and applying full entries to overlap in a bulk load. */
   private static final int MAX_FULL_ENTRIES_IN_FLIGHT = 6;
+
+  private static final WriteBudget BUDGET =
+      WriteBudget.createForHeap(Runtime.getRuntime().maxMemory());
 
   private final ReplicatedGroup<EntryResult> group;
   private final BooleanSupplier isLocalBufferFull;
@@ -90,10 +94,12 @@ final class WriteBatcher {
   private void appendEntries() {
     while (!queue.isEmpty() && entriesInFlight < getPipelineDepth()) {
       List<QueuedBatch> members = pollEntryMembers();
+      boolean isBufferFull = isBufferFull();
       ShardEntry entry =
           new ShardEntry.Writes(
               Math.max(0, writerExecutor.getEpochMillis()),
-              isBufferFull(),
+              isBufferFull,
+              isBufferFull ? BUDGET.withFullBuffer() : BUDGET,
               members.stream().map(QueuedBatch::batch).toList());
       entriesInFlight++;
       lastEntryNanos = writerExecutor.getMonotonicNanos();

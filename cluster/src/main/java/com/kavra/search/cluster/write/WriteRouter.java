@@ -4,6 +4,7 @@ import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ItemResult;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -30,6 +31,9 @@ final class WriteRouter implements ShardChannel.Listener {
   private static final int MAX_REDIRECT_DELAY_MILLIS = 50;
   private static final int REDIRECT_COUNT_BEFORE_REFRESH = 4;
   private static final Duration SCHEMA_RETRY_DELAY = Duration.ofMillis(100);
+
+  /** A write whose timeout ended in flight would have an unknown outcome. */
+  private static final long MIN_RESEND_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final ChannelContext context;
   private final SchemaResolver schemaResolver;
@@ -60,6 +64,7 @@ final class WriteRouter implements ShardChannel.Listener {
         case ItemResult.Finished(OperationOutcome outcome) ->
             write.outcome = outcome.toWriteOutcome(validated.index().name(), validated.id());
         case ItemResult.Redirected redirect -> recordRedirect(write, shardId, redirect);
+        case ItemResult.Deferred _ -> refuseNearDeadline(write, group.bulk());
       }
     }
     group.continueUnfinished(this::routeAfterRedirect);
@@ -151,6 +156,16 @@ final class WriteRouter implements ShardChannel.Listener {
       write.redirectCount++;
     }
     write.generation = redirect.generation();
+  }
+
+  /** Leaves a deferred write unfinished, so that it is sent again, if there is time for that. */
+  private void refuseNearDeadline(PendingWrite write, PendingBulk bulk) {
+    if (bulk.isExpired(context.executor().getMonotonicNanos() + MIN_RESEND_TIMEOUT_NANOS)) {
+      write.setFailure(
+          new KavraException(
+              ErrorType.BUSY,
+              "the request rewrites more document bytes than the shard can index within the timeout"));
+    }
   }
 
   /** Between fence and activation both shards decline, so repeated redirects back off. */

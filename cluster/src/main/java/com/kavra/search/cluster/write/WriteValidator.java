@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.write;
 
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.ErrorType;
@@ -20,8 +21,6 @@ import org.slf4j.LoggerFactory;
 
 /** Checks writes against a mapping and encodes them for the log. Thread-safe. */
 final class WriteValidator {
-  /** Leaves room for the headers within {@link ReplicatedGroup#MAX_COMMAND_BYTES}. */
-  private static final int MAX_OPERATION_BYTES = 15 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteValidator.class);
 
@@ -99,9 +98,10 @@ final class WriteValidator {
     }
     buffer.clear();
     WriteOperation.CODEC.write(buffer, operation);
-    if (buffer.getSize() > MAX_OPERATION_BYTES) {
+    if (buffer.getSize() > WriteBudget.MAX_DOCUMENT_BYTES) {
       throw ErrorType.TOO_LARGE.createException(
-          "a document must be at most %d bytes, got %d", MAX_OPERATION_BYTES, buffer.getSize());
+          "a document must be at most %d bytes, got %d",
+          WriteBudget.MAX_DOCUMENT_BYTES, buffer.getSize());
     }
     write.validated =
         new PendingWrite.Validated(

@@ -63,6 +63,9 @@ public final class BufferField implements FieldLengths {
       int document, DocumentTokens tokens, DocumentTokens.Field range, Executor inversionExecutor) {
     terms.addRange(tokens.getTerms(), range.start(), range.end());
     UnindexedTail currentTail = newestTail;
+    int tokenCount = range.end() - range.start();
+    currentTail.reserveTokens(
+        tokenCount > Occurrences.ESCAPED_POSITION ? 2 * tokenCount : tokenCount);
     for (int i = range.start(); i < range.end(); i++) {
       int termId = tokens.getTerms().getId(i);
       int position = hasPositions ? tokens.getPosition(i) : 0;

@@ -1,7 +1,7 @@
 package com.kavra.search.engine.buffer;
 
-import com.kavra.search.engine.analysis.TokenSink;
 import com.kavra.search.engine.leaf.ByteStringBatch;
+import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.postings.FieldLengths;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +12,7 @@ import org.apache.lucene.index.IndexWriter;
  * The analysed text and keywords of one document, which belong to no chunk yet. One thread fills it
  * field by field, and then hands it to the one that calls {@link BufferChunk#addTokens}.
  */
-public final class DocumentTokens implements TokenSink {
+public final class DocumentTokens implements FieldTokenSink {
   /** The tokens from index {@code start} to {@code end}. {@code length} leaves synonyms out. */
   record Field(int ordinal, boolean hasPositions, int start, int end, int length) {}
 
@@ -22,9 +22,20 @@ public final class DocumentTokens implements TokenSink {
   private int position = -1;
   private int fieldLength;
 
-  public DocumentTokens(int expectedTokenCount) {
+  private final int maxTokenCount;
+  private long remainingTextBytes;
+
+  /** Creates a sink that throws {@link TokenLimitException} past either maximum. */
+  public DocumentTokens(int expectedTokenCount, int maxTokenCount, long maxTextBytes) {
+    this.maxTokenCount = maxTokenCount;
+    remainingTextBytes = maxTextBytes;
     terms = new ByteStringBatch(expectedTokenCount);
     positions = new int[expectedTokenCount];
+  }
+
+  /** Returns the heap that a token of {@code length} bytes takes beyond its fixed size. */
+  public static int estimateTextBytes(int length) {
+    return length > ByteStringTable.MAX_INLINE_LENGTH ? 2 * length : 0;
   }
 
   @Override
@@ -32,6 +43,10 @@ public final class DocumentTokens implements TokenSink {
     position += positionIncrement;
     if (length > IndexWriter.MAX_TERM_LENGTH) {
       return;
+    }
+    remainingTextBytes -= estimateTextBytes(length);
+    if (remainingTextBytes < 0 || terms.getCount() == maxTokenCount) {
+      throw new TokenLimitException();
     }
     int index = terms.add(utf8, offset, length);
     if (index == positions.length) {
@@ -41,18 +56,34 @@ public final class DocumentTokens implements TokenSink {
     fieldLength += positionIncrement > 0 ? 1 : 0;
   }
 
-  /** Leaves {@code count} positions unused before the next value of the field. */
+  @Override
   public void skipPositions(int count) {
     position += count;
   }
 
-  /** Assigns the tokens since the last call to a field, which must have none yet. */
+  @Override
   public void finishField(int fieldOrdinal, boolean hasPositions) {
     int start = fields.isEmpty() ? 0 : fields.getLast().end();
     int length = Math.min(fieldLength, FieldLengths.MAX_LENGTH);
     fields.add(new Field(fieldOrdinal, hasPositions, start, terms.getCount(), length));
     position = -1;
     fieldLength = 0;
+  }
+
+  public int getTokenCount() {
+    return terms.getCount();
+  }
+
+  public int getFieldCount() {
+    return fields.size();
+  }
+
+  /**
+   * Returns a measure of the work of indexing these tokens: 8 bytes each, and the text of long
+   * ones.
+   */
+  public long getIndexingBytes() {
+    return (long) terms.getCount() * Long.BYTES + terms.getLongStringBytes();
   }
 
   List<Field> getFields() {

@@ -30,6 +30,16 @@ final class UnindexedTail {
     return length / 2;
   }
 
+  /**
+   * Makes room for {@code tokenCount} more tokens at once, which spares a long text the doublings.
+   */
+  void reserveTokens(int tokenCount) {
+    int[] current = tokens;
+    if (length + 2 * tokenCount > current.length) {
+      tokens = Arrays.copyOf(current, Math.max(length + 2 * tokenCount, 2 * length));
+    }
+  }
+
   void append(int termId, int entry) {
     int[] current = tokens;
     if (length == current.length) {

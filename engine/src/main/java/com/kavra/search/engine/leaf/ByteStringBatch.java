@@ -56,6 +56,11 @@ public final class ByteStringBatch {
     return count;
   }
 
+  /** Returns the total length of the strings that do not fit a slot. */
+  public int getLongStringBytes() {
+    return longBytes.length();
+  }
+
   /** Returns whether a larger batch would make a lookup no faster. */
   public boolean isFull() {
     return count >= CAPACITY;

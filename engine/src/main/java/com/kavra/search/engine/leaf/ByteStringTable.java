@@ -22,7 +22,8 @@ public final class ByteStringTable {
   /** The id of a string that was not added. */
   public static final int NOT_FOUND = -1;
 
-  static final int MAX_INLINE_LENGTH = 12;
+  /** The length of the longest string that fits a slot. */
+  public static final int MAX_INLINE_LENGTH = 12;
 
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
   private static final VarHandle WORD =

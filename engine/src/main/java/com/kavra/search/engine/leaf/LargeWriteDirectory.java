@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
@@ -22,6 +23,9 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
  *
  * <p>It also syncs every 8 MiB. One sync of a whole segment would hold up the log's syncs, and so
  * every write's acknowledgement, for up to half a second. See journal/storage-speed.md.
+ *
+ * <p>A file is durable once its output has closed without an exception. After a failed sync the
+ * kernel may drop the pages and report success for the next one, so such a file must be deleted.
  */
 final class LargeWriteDirectory extends MMapDirectory {
   private static final int BLOCK_BYTES = 2 << 20;
@@ -31,6 +35,14 @@ final class LargeWriteDirectory extends MMapDirectory {
   LargeWriteDirectory(Path path) throws IOException {
     super(path, NoLockFactory.INSTANCE);
     setGroupingFunction(NO_GROUPING);
+  }
+
+  /** Unlike Lucene's, this sync reports a failure. */
+  @Override
+  public void syncMetaData() throws IOException {
+    try (FileChannel channel = FileChannel.open(getDirectory(), StandardOpenOption.READ)) {
+      channel.force(/* metaData= */ true);
+    }
   }
 
   @Override
@@ -81,6 +93,7 @@ final class LargeWriteDirectory extends MMapDirectory {
       try (channel;
           arena) {
         writeBlock();
+        channel.force(/* metaData= */ true);
       }
     }
 

@@ -5,6 +5,7 @@ import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.leaf.DocumentKey;
@@ -22,6 +23,8 @@ import com.kavra.search.engine.storage.state.LeafView;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.engine.storage.state.PartitionTotals;
+import com.kavra.search.engine.storage.write.BoundedWriteSequence;
+import com.kavra.search.engine.storage.write.BudgetMeter;
 import com.kavra.search.engine.storage.write.DocumentStore;
 import com.kavra.search.engine.storage.write.PreparedWriteSequence;
 import com.kavra.search.engine.storage.write.WritePreparer;
@@ -101,7 +104,19 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
-  public WriteSequence startWrites(List<WriteOperation> operations, long timestampMillis) {
+  public WriteSequence startWrites(
+      List<WriteOperation> operations, long timestampMillis, WriteBudget budget) {
+    BudgetMeter budgetMeter = new BudgetMeter(budget);
+    return new BoundedWriteSequence(
+        firstIndex ->
+            prepareWrites(
+                operations.subList(firstIndex, operations.size()), timestampMillis, budgetMeter),
+        this::isFlushRequired,
+        this::flushExcess);
+  }
+
+  private WriteSequence prepareWrites(
+      List<WriteOperation> operations, long timestampMillis, BudgetMeter budgetMeter) {
     List<OpenLeaf> retainedLeaves = List.copyOf(leaves.getLeaves());
     retainedLeaves.forEach(OpenLeaf::retain);
     ReferenceCount references = new ReferenceCount(() -> retainedLeaves.forEach(OpenLeaf::release));
@@ -109,7 +124,7 @@ final class LeafShardEngine implements ShardEngine {
     keepVersion(version, references);
     WritePreparer preparer = new WritePreparer(retainedLeaves, version, store.getPreparer());
     return new PreparedWriteSequence(
-        context, store, preparer, references, operations, timestampMillis);
+        context, store, preparer, references, operations, timestampMillis, budgetMeter);
   }
 
   @Override
@@ -241,6 +256,7 @@ final class LeafShardEngine implements ShardEngine {
   public void putDocumentState(PartitionId partition, DocumentState state) {
     store.putState(partition.toOrdinal(), state);
     advanceSequenceNumber(partition, state.sequenceNumber() + 1);
+    flushExcess();
   }
 
   @Override
@@ -271,6 +287,17 @@ final class LeafShardEngine implements ShardEngine {
       openVersions.removeFirst();
     }
     context.undoLog().truncate(openVersions.getFirst().version);
+  }
+
+  /** The leader's refusals cannot bound the buffer of a replica that replays or catches up. */
+  private boolean isFlushRequired() {
+    return meter.isBufferOverfull() && mergeScheduler.hasUnfinishedFlush();
+  }
+
+  private void flushExcess() {
+    while (isFlushRequired()) {
+      mergeScheduler.finishOldestFlush();
+    }
   }
 
   private void onLayoutChange() {

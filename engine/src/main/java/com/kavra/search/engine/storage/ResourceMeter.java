@@ -3,6 +3,7 @@ package com.kavra.search.engine.storage;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import java.util.HashMap;
@@ -35,6 +36,17 @@ final class ResourceMeter {
 
   boolean isBufferFull() {
     return nodeBacklogBytes.get() >= context.settings().bufferLimitBytes();
+  }
+
+  /** Returns whether this engine can flush, and the backlog is more than a chunk past its limit. */
+  boolean isBufferOverfull() {
+    EngineSettings settings = context.settings();
+    return leaves.hasFrozenChunk()
+        && nodeBacklogBytes.get()
+                - countedBacklogBytes
+                + leaves.getBacklogBytes()
+                - settings.chunkBytes()
+            > settings.bufferLimitBytes();
   }
 
   EngineStatistics getStatistics() {

@@ -97,7 +97,8 @@ final class ConcurrentSnapshotTest {
   }
 
   private EngineSnapshot applyPendingOperations(ShardEngine engine) {
-    try (WriteSequence sequence = engine.startWrites(List.copyOf(pendingOperations), 0)) {
+    try (WriteSequence sequence =
+        engine.startWrites(List.copyOf(pendingOperations), 0, EngineHarness.BUDGET)) {
       for (int index = 0; index < pendingOperations.size(); index++) {
         sequence.apply(index, EngineHarness.PARTITION);
       }

@@ -6,6 +6,7 @@ import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.storage.state.EngineSettings;
@@ -16,6 +17,7 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 /** An engine whose background and writer tasks run only when the test says so. */
 public final class EngineHarness implements AutoCloseable {
   static final PartitionId PARTITION = new PartitionId(0, 0);
+  static final WriteBudget BUDGET = WriteBudget.createForHeap(256 << 20);
   static final IndexSchema SCHEMA =
       parseSchema(
           """
@@ -101,11 +104,16 @@ public final class EngineHarness implements AutoCloseable {
     engine.setSchema(newSchema);
   }
 
+  void extendMapping(String mappingJson) {
+    Mapping mapping = schema.mapping().merge(parseSchema(mappingJson).mapping(), 1_000);
+    setSchema(new IndexSchema(schema.epoch() + 1, mapping, schema.analysis()));
+  }
+
   /** Applies {@code operation} after a round trip through its codec. */
   public OperationOutcome apply(
       PartitionId partition, WriteOperation operation, long timestampMillis) {
     WriteOperation decoded = WriteOperation.CODEC.decode(WriteOperation.CODEC.encode(operation));
-    try (WriteSequence sequence = engine.startWrites(List.of(decoded), timestampMillis)) {
+    try (WriteSequence sequence = engine.startWrites(List.of(decoded), timestampMillis, BUDGET)) {
       return sequence.apply(0, partition);
     }
   }

@@ -77,7 +77,7 @@ final class WriteSequenceTest {
   private void applyEntry(ShardEngine engine, EngineHarness reference) {
     List<WriteOperation> operations =
         Stream.generate(this::drawOperation).limit(random.nextInt(2_000)).toList();
-    try (WriteSequence sequence = engine.startWrites(operations, 1)) {
+    try (WriteSequence sequence = engine.startWrites(operations, 1, EngineHarness.BUDGET)) {
       int index = 0;
       while (index < operations.size()) {
         PartitionId partition = new PartitionId(0, random.nextInt(10) == 0 ? 1 : 0);

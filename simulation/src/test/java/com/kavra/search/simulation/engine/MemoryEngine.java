@@ -7,6 +7,7 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.model.ErrorType;
@@ -58,8 +59,17 @@ final class MemoryEngine implements ShardEngine {
   public void setSchema(IndexSchema schema) {}
 
   @Override
-  public WriteSequence startWrites(List<WriteOperation> operations, long timestampMillis) {
+  public WriteSequence startWrites(
+      List<WriteOperation> operations, long timestampMillis, WriteBudget budget) {
     return new WriteSequence() {
+      private int admittedCount;
+
+      // Defers writes in some entries, as the real engine does when they have large documents.
+      @Override
+      public boolean tryAdmit(int index, PartitionId partition) {
+        return timestampMillis % 4 != 0 || admittedCount++ == 0;
+      }
+
       @Override
       public PartitionId findPartition(int index, Predicate<PartitionId> isSelected) {
         return findHolder(operations.get(index).id(), isSelected);

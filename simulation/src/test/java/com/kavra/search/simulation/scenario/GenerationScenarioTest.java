@@ -4,6 +4,7 @@ import static com.kavra.search.simulation.scenario.Scenario.PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.model.PartitionId;
@@ -146,7 +147,8 @@ final class GenerationScenarioTest {
         scenario.cluster.findNewestReplica(shard).orElseThrow().getStateMachine().getEngine();
     WriteOperation unapplied =
         WriteOperation.create(id, new WriteAction.Delete(), WriteCondition.NONE);
-    try (WriteSequence sequence = engine.startWrites(List.of(unapplied), 0)) {
+    try (WriteSequence sequence =
+        engine.startWrites(List.of(unapplied), 0, WriteBudget.UNLIMITED)) {
       return sequence.findPartition(0, _ -> true);
     }
   }

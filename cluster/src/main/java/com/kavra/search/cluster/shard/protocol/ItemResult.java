@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a shard did with one write of an applied batch. */
 public sealed interface ItemResult {
+  // The tags are part of the stored format.
+  int REDIRECTED_TAG = 0;
+  int FINISHED_TAG = 1;
+  int DEFERRED_TAG = 2;
+
   Codec<ItemResult> CODEC = Codec.of(ItemResult::write, ItemResult::read);
 
   /** The write reached the partition that owns its id. A conflict or a 429 is an outcome too. */
@@ -22,20 +27,32 @@ public sealed interface ItemResult {
    */
   record Redirected(int generation, @Nullable ShardLocation location) implements ItemResult {}
 
+  /**
+   * The write was not applied, because earlier ones used up the entry's budget. It is sent again.
+   */
+  record Deferred() implements ItemResult {}
+
   private static void write(BinaryWriter writer, ItemResult result) {
-    writer.writeBoolean(result instanceof Finished);
     switch (result) {
-      case Finished(OperationOutcome outcome) -> OperationOutcome.CODEC.write(writer, outcome);
+      case Finished(OperationOutcome outcome) ->
+          OperationOutcome.CODEC.write(writer.writeByte(FINISHED_TAG), outcome);
       case Redirected redirect ->
           writer
+              .writeByte(REDIRECTED_TAG)
               .writeVarInt(redirect.generation())
               .writeNullable(redirect.location(), ShardLocation.CODEC::write);
+      case Deferred _ -> writer.writeByte(DEFERRED_TAG);
     }
   }
 
   private static ItemResult read(BinaryReader reader) {
-    return reader.readBoolean()
-        ? new Finished(OperationOutcome.CODEC.read(reader))
-        : new Redirected(reader.readVarInt(), reader.readNullable(ShardLocation.CODEC::read));
+    int tag = reader.readByte();
+    return switch (tag) {
+      case FINISHED_TAG -> new Finished(OperationOutcome.CODEC.read(reader));
+      case REDIRECTED_TAG ->
+          new Redirected(reader.readVarInt(), reader.readNullable(ShardLocation.CODEC::read));
+      case DEFERRED_TAG -> new Deferred();
+      default -> throw new IllegalArgumentException("unknown item result tag " + tag);
+    };
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.replication.files.FileSet;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,6 +21,10 @@ final class CheckpointStore {
   private final Path directory;
   private final Executor writerExecutor;
   private final Executor fileExecutor;
+
+  /** Complete directories whose rename may not be durable. Only a newer checkpoint frees them. */
+  private final List<Path> unconfirmedPaths = new ArrayList<>();
+
   private long lastNumber;
   private @Nullable Checkpoint newest;
 
@@ -45,6 +50,8 @@ final class CheckpointStore {
     this.directory = directory;
     this.writerExecutor = writerExecutor;
     this.fileExecutor = fileExecutor;
+    // The process may have ended between the newest checkpoint's rename and its sync.
+    ShardDirectory.syncDirectory(directory);
     List<String> names = ShardDirectory.listNames(directory);
     lastNumber =
         names.stream()
@@ -82,12 +89,14 @@ final class CheckpointStore {
             },
             fileExecutor)
         .thenAcceptAsync(this::replaceNewest, writerExecutor)
-        .whenComplete(
+        .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
                 ShardDirectory.deleteInBackground(partial, fileExecutor);
+                unconfirmedPaths.add(path);
               }
-            });
+            },
+            writerExecutor);
   }
 
   FileSet pinNewest() {
@@ -102,5 +111,7 @@ final class CheckpointStore {
       newest.release();
     }
     newest = checkpoint;
+    unconfirmedPaths.forEach(path -> ShardDirectory.deleteInBackground(path, fileExecutor));
+    unconfirmedPaths.clear();
   }
 }

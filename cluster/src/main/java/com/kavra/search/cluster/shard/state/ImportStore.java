@@ -47,6 +47,8 @@ public final class ImportStore {
     this.engine = engine;
     this.writerExecutor = writerExecutor;
     this.fileExecutor = fileExecutor;
+    // The process may have ended between a download's rename and its sync.
+    ShardDirectory.syncDirectory(directory);
     for (String name : ShardDirectory.listNames(directory)) {
       (ShardDirectory.isPartial(name) ? partialExports : completeExports)
           .add(ExportId.parse(ShardDirectory.removePartialSuffix(name)));
@@ -72,7 +74,11 @@ public final class ImportStore {
     return downloader
         .apply(getPartialPath(export))
         .thenRunAsync(
-            () -> ShardDirectory.renameDurably(getPartialPath(export), getPath(export)),
+            () -> {
+              // An earlier attempt leaves the directory behind if the sync of its rename failed.
+              ShardDirectory.deleteRecursively(getPath(export));
+              ShardDirectory.renameDurably(getPartialPath(export), getPath(export));
+            },
             fileExecutor)
         .thenComposeAsync(
             _ -> {

@@ -94,7 +94,15 @@ public record ShardDirectory(Path root) {
   static void renameDurably(Path source, Path target) {
     try {
       Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-      DurableFiles.syncDirectory(requireNonNull(target.getParent()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    syncDirectory(requireNonNull(target.getParent()));
+  }
+
+  static void syncDirectory(Path directory) {
+    try {
+      DurableFiles.syncDirectory(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

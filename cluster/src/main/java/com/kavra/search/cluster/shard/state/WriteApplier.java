@@ -57,7 +57,8 @@ final class WriteApplier {
       }
     }
     List<BatchResult> results = new ArrayList<>(entry.batches().size());
-    try (WriteSequence sequence = engine.startWrites(operations, entry.timestampMillis())) {
+    try (WriteSequence sequence =
+        engine.startWrites(operations, entry.timestampMillis(), entry.budget())) {
       DecodedWrites writes =
           new DecodedWrites(firstPartitions, operations, sequence, entry.isBufferFull());
       int nextIndex = 0;
@@ -117,6 +118,9 @@ final class WriteApplier {
       return new ItemResult.Finished(
           new OperationOutcome.Failure(
               new KavraException(ErrorType.BUSY, ShardEntry.Writes.BUFFER_FULL_MESSAGE)));
+    }
+    if (!writes.sequence.tryAdmit(index, partition)) {
+      return new ItemResult.Deferred();
     }
     if (state.phase() == PartitionPhase.ACTIVE) {
       return new ItemResult.Finished(writes.sequence.apply(index, partition));

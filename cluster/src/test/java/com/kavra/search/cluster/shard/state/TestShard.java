@@ -19,6 +19,7 @@ import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.storage.LeafEngineFactory;
 import com.kavra.search.engine.storage.state.EngineSettings;
@@ -53,6 +54,8 @@ final class TestShard implements AutoCloseable {
               Json.MAPPER.readTree(
                   "{\"properties\":{\"title\":{\"type\":\"text\"},\"price\":{\"type\":\"long\"}}}")),
           AnalysisSettings.EMPTY);
+
+  private static final WriteBudget BUDGET = WriteBudget.createForHeap(512 << 20);
 
   private final ShardId id;
   private final ShardDirectory directory;
@@ -94,7 +97,12 @@ final class TestShard implements AutoCloseable {
 
   BatchResult applyBatch(WriteBatch batch, boolean isBufferFull) {
     return ((EntryResult.Writes)
-            applyEntry(new ShardEntry.Writes(1000, isBufferFull, List.of(batch))))
+            applyEntry(
+                new ShardEntry.Writes(
+                    1000,
+                    isBufferFull,
+                    isBufferFull ? BUDGET.withFullBuffer() : BUDGET,
+                    List.of(batch))))
         .results()
         .getFirst();
   }
@@ -198,7 +206,7 @@ final class TestShard implements AutoCloseable {
     return new ItemResult.Finished(new OperationOutcome.Success(result, version, sequenceNumber));
   }
 
-  private EntryResult applyEntry(ShardEntry entry) {
+  EntryResult applyEntry(ShardEntry entry) {
     log.add(entry.encode());
     EntryResult result = machine.apply(log.size(), log.getLast());
     machine.publish(log.size());

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.checkpoint;
 
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
+import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.LeafContent;
@@ -24,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +91,7 @@ public final class CheckpointWriter {
         context, snapshot, List.of(counters), new byte[0], new Extraction(partition, dictionary));
   }
 
-  /** Writes and fsyncs everything. */
+  /** Writes the directory durably. Each linked file was synced when it was written. */
   public void write(Path path) throws IOException {
     List<OpenLeaf> usedLeaves = new ArrayList<>();
     linkedViews.forEach(view -> usedLeaves.add(view.getOpenLeaf()));
@@ -151,12 +151,13 @@ public final class CheckpointWriter {
               writeSegment(path, selection, extraction.dictionary),
               new int[] {extraction.partition.toOrdinal()}));
     }
-    try (Directory directory = WorkingDirectory.openDirectory(path)) {
+    try (Directory directory = WorkingDirectory.openDirectory(path);
+        Directory parent =
+            WorkingDirectory.openDirectory(requireNonNull(path.toAbsolutePath().getParent()))) {
       new Manifest(entries, partitions, snapshot.getTextChangeCount(), state).write(directory);
-      directory.sync(List.of(directory.listAll()));
       directory.syncMetaData();
+      parent.syncMetaData();
     }
-    IOUtils.fsync(path.toAbsolutePath().getParent(), /* isDir= */ true);
   }
 
   private LeafFiles writeSegment(

@@ -22,7 +22,7 @@ public record Manifest(
     byte[] state) {
   static final FileFormat COLUMNS_FORMAT = new FileFormat("KavraLeafColumns", 2);
 
-  private static final FileFormat FORMAT = new FileFormat("KavraManifest", 1);
+  private static final FileFormat FORMAT = new FileFormat("KavraManifest", 1, 2);
   private static final String FILE_NAME = "manifest";
 
   /** The content files of one leaf, and the partitions that may have a document in it. */
@@ -34,7 +34,7 @@ public record Manifest(
   }
 
   static Manifest read(Directory directory) throws IOException {
-    return FORMAT.read(directory, FILE_NAME, Manifest::readFrom);
+    return FORMAT.readVersioned(directory, FILE_NAME, Manifest::readFrom);
   }
 
   public void write(Directory directory) throws IOException {
@@ -63,14 +63,14 @@ public record Manifest(
     output.writeBytes(state, state.length);
   }
 
-  private static Manifest readFrom(DataInput input) throws IOException {
+  private static Manifest readFrom(DataInput input, int version) throws IOException {
     List<LeafEntry> leaves = new ArrayList<>();
     for (int remaining = input.readVInt(); remaining > 0; remaining--) {
       leaves.add(readLeaf(input));
     }
     List<PartitionCounters> partitions = new ArrayList<>();
     for (int remaining = input.readVInt(); remaining > 0; remaining--) {
-      partitions.add(PartitionCounters.readFrom(input));
+      partitions.add(PartitionCounters.readFrom(input, version));
     }
     long textChangeCount = input.readVLong();
     byte[] state = new byte[input.readVInt()];

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.merge;
 
+import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.clustering.DocumentClusterer;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceDictionary;
@@ -10,10 +11,14 @@ import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +46,13 @@ public final class MergeScheduler {
   private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /**
+   * A task that the first thread to reach it builds. Whoever ends it takes it out of {@code task},
+   * so that a queued callback does not keep its inputs in memory.
+   */
+  private record StartedTask(
+      AtomicReference<@Nullable MergeTask> task, FutureTask<@Nullable Exception> build) {}
+
   private final EngineContext context;
   private final LeafSet leaves;
   private final Supplier<Mapping> mappingSupplier;
@@ -48,7 +60,7 @@ public final class MergeScheduler {
   private final DocumentClusterer clusterer = new DocumentClusterer();
   private final MergePolicy policy;
   private final Runnable installListener;
-  private int flushCount;
+  private final Deque<StartedTask> unfinishedFlushes = new ArrayDeque<>();
   private int mergeCount;
   private boolean isRetryPending;
   private long failureNanos;
@@ -77,7 +89,6 @@ public final class MergeScheduler {
     }
     isRetryPending = false;
     for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
-      flushCount++;
       start(flush, /* reservedHeapBytes= */ 0);
     }
     while (mayStartMerge() && tryStartMerge()) {
@@ -102,6 +113,17 @@ public final class MergeScheduler {
     workloadDetector.recordImport();
   }
 
+  public boolean hasUnfinishedFlush() {
+    return !unfinishedFlushes.isEmpty();
+  }
+
+  /** Blocks until the oldest flush has ended. If indexing is paused, this thread does the work. */
+  public void finishOldestFlush() {
+    StartedTask flush = unfinishedFlushes.element();
+    flush.build.run();
+    finish(flush);
+  }
+
   /** Returns the dictionary of the largest segment, so that merges copy records undecoded. */
   public @Nullable SourceDictionary findSharedDictionary() {
     List<OpenLeaf> current = leaves.getLeaves();
@@ -120,7 +142,7 @@ public final class MergeScheduler {
         chunks.add(leaf);
       }
     }
-    return flushCount == MAX_FLUSH_COUNT ? List.of() : chunks;
+    return unfinishedFlushes.size() == MAX_FLUSH_COUNT ? List.of() : chunks;
   }
 
   private boolean mayStartMerge() {
@@ -128,7 +150,7 @@ public final class MergeScheduler {
     // of many segments afterwards is also less work than several tiers of merges meanwhile.
     boolean isDeferred =
         2 * leaves.getBacklogBytes() > 3 * context.settings().chunkBytes()
-            && flushCount > 0
+            && hasUnfinishedFlush()
             && leaves.getLeaves().stream()
                     .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
                     .count()
@@ -182,7 +204,14 @@ public final class MergeScheduler {
                 clusterer.createOrder(contents, mapping, cancellationCheck),
             findSharedDictionary());
     boolean isUrgent = task.isFlush() && isBufferFilling();
-    context.indexingExecutor().execute(() -> runInBackground(task, isUrgent));
+    StartedTask started =
+        new StartedTask(
+            new AtomicReference<>(task),
+            new FutureTask<@Nullable Exception>(() -> tryBuildSegment(task, isUrgent)));
+    if (task.isFlush()) {
+      unfinishedFlushes.add(started);
+    }
+    context.indexingExecutor().execute(() -> runInBackground(started));
   }
 
   /** If not, the chunks that wait are a backlog that only shrinks, and its flushes can wait. */
@@ -193,16 +222,31 @@ public final class MergeScheduler {
         .anyMatch(chunk -> nowNanos - chunk.getFrozenNanos() < RECENT_FREEZE_NANOS);
   }
 
-  private void runInBackground(MergeTask task, boolean isUrgent) {
-    Exception failure = tryBuildSegment(task, isUrgent);
+  private void runInBackground(StartedTask started) {
+    started.build.run();
     if (context.closed().get()) {
-      task.release();
+      abandon(started);
       return;
     }
     try {
-      context.writerExecutor().execute(() -> finish(task, failure));
+      context.writerExecutor().execute(() -> finish(started));
     } catch (RejectedExecutionException _) {
+      abandon(started);
+    }
+  }
+
+  private static void abandon(StartedTask started) {
+    MergeTask task = started.task.getAndSet(null);
+    if (task != null) {
       task.release();
+    }
+  }
+
+  private void finish(StartedTask started) {
+    MergeTask task = started.task.getAndSet(null);
+    if (task != null) {
+      unfinishedFlushes.remove(started);
+      applyResult(task, Futures.getUnchecked(started.build));
     }
   }
 
@@ -219,7 +263,7 @@ public final class MergeScheduler {
     }
   }
 
-  private void finish(MergeTask task, @Nullable Exception failure) {
+  private void applyResult(MergeTask task, @Nullable Exception failure) {
     if (context.closed().get()) {
       task.release();
       return;
@@ -229,9 +273,7 @@ public final class MergeScheduler {
       task.release();
       return;
     }
-    if (task.isFlush()) {
-      flushCount--;
-    } else {
+    if (!task.isFlush()) {
       mergeCount--;
     }
     if (task.isObsolete()) {

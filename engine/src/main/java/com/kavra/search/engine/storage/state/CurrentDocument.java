@@ -3,7 +3,10 @@ package com.kavra.search.engine.storage.state;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.kavra.search.engine.column.DocumentStatus;
+import com.kavra.search.engine.column.MutableColumn;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.source.SourceRecords;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 
 /** The live document or the tombstone of an id. The next write may make it dead. */
@@ -26,6 +29,20 @@ public record CurrentDocument(OpenLeaf leaf, int document) {
 
   public int getPartitionOrdinal() {
     return leaf.getContent().getPartitionOrdinal(document);
+  }
+
+  /** Returns whether the leaf's postings or columns have {@code field} for this document. */
+  public boolean hasField(FieldMapping field) {
+    if (field.type().isNumeric()) {
+      MutableColumn column = leaf.getColumns().getColumn(field.ordinal());
+      return column != null && column.openReader(LATEST, document + 1).hasValue(document);
+    }
+    FieldLengths lengths = leaf.getContent().getFieldLengths(field.ordinal());
+    return lengths != null && lengths.get(document) != FieldLengths.MISSING;
+  }
+
+  public int getSourceRecordLength() {
+    return leaf.getContent().getSourceRecordLength(document);
   }
 
   public byte[] readSource(Mapping mapping) {

@@ -19,6 +19,12 @@ public final class LeafSet {
   /** Adding up a chunk's memory visits every field, so it is done once per this many bytes. */
   private static final int MEMORY_CHECK_INTERVAL_BYTES = 16 << 10;
 
+  /** The least that a document counts toward that interval, since it may add a dense column. */
+  private static final int MIN_DOCUMENT_BYTES = 1 << 10;
+
+  /** What a field takes for each document of a chunk, while its array doubles. */
+  private static final int DENSE_FIELD_BYTES = 2 * Long.BYTES;
+
   private static final int MAX_CHUNK_SCALE = 4;
 
   private static final Comparator<OpenLeaf> ORDER =
@@ -79,8 +85,8 @@ public final class LeafSet {
   /**
    * Freezes the growing chunk if a document just added has filled it, and returns whether it did.
    */
-  public boolean recordAddedDocument(int addedBytes) {
-    uncheckedBytes += addedBytes;
+  public boolean recordAddedDocument(long addedBytes) {
+    uncheckedBytes += Math.max(MIN_DOCUMENT_BYTES, addedBytes);
     if (growingLeaf != null && uncheckedBytes >= MEMORY_CHECK_INTERVAL_BYTES) {
       uncheckedBytes = 0;
       growingBytes = growingLeaf.getMemoryBytes();
@@ -102,12 +108,30 @@ public final class LeafSet {
         || ((hasFrozenChunk() || isChunkYoung()) && !isFull(chunk, MAX_CHUNK_SCALE))) {
       return false;
     }
+    freezeChunk(growingLeaf);
+    return true;
+  }
+
+  /**
+   * Freezes the growing chunk if a document with {@code fieldCount} fields could overfill it, and
+   * returns whether it did. Each field has an entry for every document of a chunk.
+   */
+  public boolean freezeBeforeDocument(int fieldCount) {
+    if (growingLeaf == null
+        || (long) fieldCount * growingLeaf.getContent().getDocumentCount() * DENSE_FIELD_BYTES
+            <= MAX_CHUNK_SCALE * context.settings().chunkBytes()) {
+      return false;
+    }
+    freezeChunk(growingLeaf);
+    return true;
+  }
+
+  private void freezeChunk(OpenLeaf leaf) {
     context.tokenPipeline().finishTasks();
-    chunk.freeze();
-    growingLeaf.markFrozen();
+    ((BufferChunk) leaf.getContent()).freeze();
+    leaf.markFrozen();
     growingLeaf = null;
     updateFrozenBytes();
-    return true;
   }
 
   private boolean isFull(BufferChunk chunk, int scale) {
@@ -122,7 +146,7 @@ public final class LeafSet {
     return System.nanoTime() - growingSinceNanos < context.settings().minChunkAge().toNanos();
   }
 
-  private boolean hasFrozenChunk() {
+  public boolean hasFrozenChunk() {
     return frozenBytes > 0;
   }
 

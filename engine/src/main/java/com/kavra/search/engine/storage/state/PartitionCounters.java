@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
 import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -13,6 +14,7 @@ public final class PartitionCounters {
   private long documentCount;
   private long tombstoneCount;
   private long sourceBytes;
+  private LateFields lateFields = LateFields.NONE;
 
   PartitionCounters(int partitionOrdinal, FieldTotals fieldTotals) {
     this.partitionOrdinal = partitionOrdinal;
@@ -25,6 +27,21 @@ public final class PartitionCounters {
 
   FieldTotals getFieldTotals() {
     return fieldTotals;
+  }
+
+  public LateFields getLateFields() {
+    return lateFields;
+  }
+
+  void setMapping(Mapping mapping) {
+    lateFields = lateFields.withMapping(mapping, nextSequenceNumber);
+  }
+
+  /**
+   * Records that any document written so far may have a field that was mapped after its analysis.
+   */
+  public void extendLateFields() {
+    lateFields = lateFields.withSequenceNumberLimit(nextSequenceNumber);
   }
 
   public long getNextSequenceNumber() {
@@ -60,6 +77,7 @@ public final class PartitionCounters {
     copy.documentCount = documentCount;
     copy.tombstoneCount = tombstoneCount;
     copy.sourceBytes = sourceBytes;
+    copy.lateFields = lateFields;
     return copy;
   }
 
@@ -70,15 +88,18 @@ public final class PartitionCounters {
     output.writeVLong(documentCount);
     output.writeVLong(tombstoneCount);
     output.writeVLong(sourceBytes);
+    lateFields.writeTo(output);
   }
 
-  public static PartitionCounters readFrom(DataInput input) throws IOException {
+  public static PartitionCounters readFrom(DataInput input, int manifestVersion)
+      throws IOException {
     PartitionCounters counters =
         new PartitionCounters(input.readVInt(), FieldTotals.readFrom(input));
     counters.nextSequenceNumber = input.readVLong();
     counters.documentCount = input.readVLong();
     counters.tombstoneCount = input.readVLong();
     counters.sourceBytes = input.readVLong();
+    counters.lateFields = manifestVersion == 1 ? LateFields.UNKNOWN : LateFields.readFrom(input);
     return counters;
   }
 }

@@ -2,6 +2,7 @@ package com.kavra.search.engine.storage.state;
 
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.postings.FieldLengths;
+import com.kavra.search.model.mapping.Mapping;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
@@ -16,9 +17,16 @@ public final class PartitionTotals {
   private final FieldTotals shardTotals = new FieldTotals();
   private final TokenPipeline tokenPipeline;
   private @Nullable FieldTotals publishedTotals;
+  private Mapping mapping = Mapping.EMPTY;
 
   public PartitionTotals(TokenPipeline tokenPipeline) {
     this.tokenPipeline = tokenPipeline;
+  }
+
+  /** Records the mapping under which later documents are analysed. */
+  public void setMapping(Mapping newMapping) {
+    mapping = newMapping;
+    getAll().forEach(counters -> counters.setMapping(newMapping));
   }
 
   public @Nullable PartitionCounters find(int partitionOrdinal) {
@@ -29,6 +37,7 @@ public final class PartitionTotals {
     PartitionCounters counters = find(partitionOrdinal);
     if (counters == null) {
       counters = new PartitionCounters(partitionOrdinal, new FieldTotals());
+      counters.setMapping(mapping);
       countersByOrdinal.put(partitionOrdinal, counters);
     }
     return counters;
@@ -41,6 +50,7 @@ public final class PartitionTotals {
   /** Adds a partition that is not present. */
   public void add(PartitionCounters counters) {
     tokenPipeline.finishTasks();
+    counters.setMapping(mapping);
     countersByOrdinal.put(counters.getPartitionOrdinal(), counters);
     shardTotals.addAll(counters.getFieldTotals(), 1);
     publishedTotals = null;

@@ -17,10 +17,15 @@ public final class TokenPipeline {
   private static final int TERM_TASKS_PER_WAKE_UP = 48;
   private static final int POSTINGS_TASKS_PER_WAKE_UP = 24;
 
+  /** Bounds the heap of the tokens that wait for the stages, at about 8 MB. */
+  private static final long MAX_PENDING_INDEXING_BYTES = 2 << 20;
+
   private final DeferredTasks termStage;
 
   /** Gets its tasks from those of {@link #termStage}. */
   private final DeferredTasks postingsStage;
+
+  private long pendingIndexingBytes;
 
   public TokenPipeline(Executor helperExecutor) {
     termStage = new DeferredTasks(helperExecutor, TERM_TASKS_PER_WAKE_UP);
@@ -35,6 +40,10 @@ public final class TokenPipeline {
 
   public void addTokens(BufferChunk chunk, int document, DocumentTokens tokens) {
     termStage.submit(() -> chunk.addTokens(document, tokens, postingsStage::submit));
+    pendingIndexingBytes += tokens.getIndexingBytes();
+    if (pendingIndexingBytes > MAX_PENDING_INDEXING_BYTES) {
+      finishTasks();
+    }
   }
 
   /** Runs {@code task} once the documents added so far have their field lengths. */
@@ -44,6 +53,7 @@ public final class TokenPipeline {
 
   /** Returns when every document added so far is searchable. */
   public void finishTasks() {
+    pendingIndexingBytes = 0;
     termStage.finishTasks();
     postingsStage.finishTasks();
   }

@@ -3,9 +3,10 @@ package com.kavra.search.engine.storage.write;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.buffer.DocumentTokens;
+import com.kavra.search.engine.buffer.FieldTokenSink;
+import com.kavra.search.engine.buffer.TokenLimitException;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.engine.storage.write.PreparedDocument.OverflowField;
-import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** Turns JSON into a {@link PreparedDocument} under one schema. Immutable and thread-safe. */
 public final class DocumentPreparer {
@@ -28,6 +30,11 @@ public final class DocumentPreparer {
 
   /** A word and its separator. Only the initial size of an array depends on it. */
   private static final int TYPICAL_TOKEN_CHARS = 6;
+
+  // The limits of an ordinary document, which takes a few megabytes of heap at most.
+  static final int MAX_ORDINARY_JSON_BYTES = 256 << 10;
+  private static final int MAX_ORDINARY_TOKEN_COUNT = 64 << 10;
+  private static final int MAX_ORDINARY_TEXT_BYTES = 1 << 20;
 
   private final Mapping mapping;
   private final List<TextAnalyzer> analyzersByOrdinal;
@@ -42,54 +49,101 @@ public final class DocumentPreparer {
     return mapping;
   }
 
-  /** Prepares a client's document, or throws a 400. */
-  PreparedDocument prepare(byte[] json) {
-    return prepareParsed(DocumentParser.parse(mapping, json));
+  /** Prepares an ordinary document, or returns null for a larger one. */
+  @Nullable PreparedDocument prepareOrdinary(ParsedDocument parsed) {
+    if (parsed.source().length > MAX_ORDINARY_JSON_BYTES) {
+      return null;
+    }
+    List<List<FieldValue>> fields = groupByField(parsed);
+    int expectedTokenCount =
+        (int) Math.min(MAX_ORDINARY_TOKEN_COUNT, estimateTokenCount(parsed.values()));
+    DocumentTokens tokens =
+        new DocumentTokens(expectedTokenCount, MAX_ORDINARY_TOKEN_COUNT, MAX_ORDINARY_TEXT_BYTES);
+    return tryAnalyzeFields(fields, tokens)
+        ? createDocument(parsed.source(), fields, tokens)
+        : null;
   }
 
-  /** Prepares a document that was valid under an earlier mapping. */
-  PreparedDocument prepareStored(byte[] json) {
-    return prepareParsed(DocumentParser.parseStored(mapping, json));
+  /**
+   * Passes the tokens of {@code parsed} to {@code counter}, and returns whether they fit its limit.
+   */
+  boolean tryCountTokens(ParsedDocument parsed, TokenCounter counter) {
+    return !counter.isOverLimit() && tryAnalyzeFields(groupByField(parsed), counter);
   }
 
-  private PreparedDocument prepareParsed(ParsedDocument parsed) {
+  /** Prepares a document of any size, with its first {@code tokenCount} tokens. */
+  PreparedDocument prepareCounted(ParsedDocument parsed, int tokenCount) {
+    List<List<FieldValue>> fields = groupByField(parsed);
+    DocumentTokens tokens = new DocumentTokens(tokenCount, tokenCount, Long.MAX_VALUE);
+    var _ = tryAnalyzeFields(fields, tokens);
+    return createDocument(parsed.source(), fields, tokens);
+  }
+
+  private static List<List<FieldValue>> groupByField(ParsedDocument parsed) {
     List<FieldValue> values = new ArrayList<>(parsed.values());
     values.sort(BY_FIELD);
-    DocumentTokens tokens = new DocumentTokens(estimateTokenCount(values));
+    List<List<FieldValue>> fields = new ArrayList<>();
+    for (int start = 0, end; start < values.size(); start = end) {
+      int ordinal = values.get(start).field().ordinal();
+      end = start + 1;
+      while (end < values.size() && values.get(end).field().ordinal() == ordinal) {
+        end++;
+      }
+      fields.add(values.subList(start, end));
+    }
+    return fields;
+  }
+
+  private static PreparedDocument createDocument(
+      byte[] json, List<List<FieldValue>> fields, DocumentTokens tokens) {
     LongList flatValues = new LongArrayList();
     List<OverflowField> overflowFields = new ArrayList<>();
     List<FieldValue> splicedValues = new ArrayList<>();
-    for (int start = 0, end; start < values.size(); start = end) {
-      FieldMapping field = values.get(start).field();
-      end = start + 1;
-      while (end < values.size() && values.get(end).field().ordinal() == field.ordinal()) {
-        end++;
-      }
-      List<FieldValue> fieldValues = values.subList(start, end);
+    for (List<FieldValue> values : fields) {
+      FieldValue first = values.getFirst();
+      FieldMapping field = first.field();
       if (!field.type().isNumeric()) {
-        addTokens(field, fieldValues, tokens);
-      } else if (fieldValues.size() > 1 || !values.get(start).hasPlainPath()) {
+        continue;
+      }
+      if (values.size() > 1 || !first.hasPlainPath()) {
         // A patch would not replace exactly one of these values.
         overflowFields.add(
             new OverflowField(
-                field.ordinal(), fieldValues.stream().mapToLong(FieldValue::number).toArray()));
+                field.ordinal(), values.stream().mapToLong(FieldValue::number).toArray()));
       } else {
         flatValues.add(field.ordinal());
-        flatValues.add(values.get(start).number());
+        flatValues.add(first.number());
         if (field.parentName() == null) {
-          splicedValues.add(values.get(start));
+          splicedValues.add(first);
         }
       }
     }
     splicedValues.sort(BY_OFFSET);
     return new PreparedDocument(
-        SourceRecords.encode(parsed.source(), splicedValues),
+        SourceRecords.encode(json, splicedValues),
         flatValues.toLongArray(),
         List.copyOf(overflowFields),
         tokens);
   }
 
-  private void addTokens(FieldMapping field, List<FieldValue> values, DocumentTokens tokens) {
+  /** Returns false if {@code tokens} reached its limit. */
+  private boolean tryAnalyzeFields(List<List<FieldValue>> fields, FieldTokenSink tokens) {
+    for (List<FieldValue> values : fields) {
+      FieldMapping field = values.getFirst().field();
+      if (!field.type().isNumeric()) {
+        try {
+          addTokens(field, values, tokens);
+        } catch (TokenLimitException _) {
+          return false;
+        } finally {
+          tokens.finishField(field.ordinal(), /* hasPositions= */ field.type() == FieldType.TEXT);
+        }
+      }
+    }
+    return true;
+  }
+
+  private void addTokens(FieldMapping field, List<FieldValue> values, FieldTokenSink tokens) {
     boolean isText = field.type() == FieldType.TEXT;
     for (FieldValue value : values) {
       if (isText) {
@@ -101,11 +155,10 @@ public final class DocumentPreparer {
         tokens.addToken(keyword.bytes, keyword.offset, keyword.length, 1);
       }
     }
-    tokens.finishField(field.ordinal(), /* hasPositions= */ isText);
   }
 
-  private static int estimateTokenCount(List<FieldValue> values) {
-    int tokenCount = values.size();
+  private static long estimateTokenCount(List<FieldValue> values) {
+    long tokenCount = values.size();
     for (FieldValue value : values) {
       tokenCount +=
           value.field().type() == FieldType.TEXT ? value.text().length() / TYPICAL_TOKEN_CHARS : 0;

@@ -49,6 +49,7 @@ public final class DocumentStore {
   private final PartitionTotals totals;
   private final Runnable freezeListener;
   private DocumentPreparer preparer;
+  private DocumentIndexer indexer;
   private long textChangeCount;
 
   public DocumentStore(
@@ -62,12 +63,14 @@ public final class DocumentStore {
     this.leaves = leaves;
     this.totals = totals;
     this.freezeListener = freezeListener;
-    this.preparer = new DocumentPreparer(schema);
     this.textChangeCount = textChangeCount;
+    setSchema(schema);
   }
 
   public void setSchema(IndexSchema schema) {
     preparer = new DocumentPreparer(schema);
+    indexer = new DocumentIndexer(tokenPipeline, preparer);
+    totals.setMapping(schema.mapping());
   }
 
   public Mapping getMapping() {
@@ -76,6 +79,10 @@ public final class DocumentStore {
 
   public DocumentPreparer getPreparer() {
     return preparer;
+  }
+
+  DocumentIndexer getIndexer() {
+    return indexer;
   }
 
   PartitionCounters getCounters(int partitionOrdinal) {
@@ -99,6 +106,9 @@ public final class DocumentStore {
   /** Adds a document for an id that has neither a document nor a tombstone in the partition. */
   public void addDocument(
       DocumentKey key, int partitionOrdinal, PreparedDocument prepared, long version, long seqNo) {
+    if (leaves.freezeBeforeDocument(prepared.getFieldCount())) {
+      freezeListener.run();
+    }
     OpenLeaf leaf = leaves.getGrowingLeaf();
     BufferChunk chunk = (BufferChunk) leaf.getContent();
     int document = chunk.getDocumentCount();
@@ -107,6 +117,7 @@ public final class DocumentStore {
     tokenPipeline.addTokens(chunk, document, prepared.tokens());
     totals.addDocument(chunk, document, 1);
     activate(leaf, document, DocumentStatus.LIVE, version, seqNo);
+    recordAddedDocument(prepared.getIndexingBytes());
   }
 
   /** Adds a tombstone for an id that has neither a document nor a tombstone in the partition. */
@@ -119,6 +130,7 @@ public final class DocumentStore {
     leaf.getColumns().skipDocument(document);
     totals.getOrCreate(partitionOrdinal).addTombstone(1);
     activate(leaf, document, DocumentStatus.TOMBSTONE, version, seqNo);
+    recordAddedDocument(0);
   }
 
   /** Removes a document or tombstone, if {@code current} is not null. */
@@ -135,6 +147,9 @@ public final class DocumentStore {
   }
 
   ColumnComparison compareColumns(CurrentDocument current, List<ColumnValue> values) {
+    if (values.isEmpty()) {
+      return ColumnComparison.NOT_UPDATABLE;
+    }
     LeafColumns columns = current.leaf().getColumns();
     boolean hasEqualValues = true;
     boolean hasEqualFormats = true;
@@ -152,6 +167,26 @@ public final class DocumentStore {
       return ColumnComparison.DIFFERENT;
     }
     return hasEqualFormats ? ColumnComparison.EQUAL_LITERALS : ColumnComparison.EQUAL_VALUES;
+  }
+
+  /** Returns whether a live document has a value in a field that was mapped after its analysis. */
+  boolean hasUnindexedField(CurrentDocument current) {
+    if (!mayHaveUnindexedField(current)) {
+      return false;
+    }
+    if (leaves.isGrowing(current.leaf())) {
+      tokenPipeline.finishTasks();
+    }
+    return !DocumentParser.parseStored(getMapping(), current.readSource(getMapping()))
+        .values()
+        .stream()
+        .allMatch(value -> current.hasField(value.field()));
+  }
+
+  boolean mayHaveUnindexedField(CurrentDocument current) {
+    return getCounters(current.getPartitionOrdinal())
+        .getLateFields()
+        .mayAffect(current.getSequenceNumber());
   }
 
   /** Overwrites values that {@link #compareColumns} found updatable. */
@@ -175,6 +210,7 @@ public final class DocumentStore {
     if (source != null
         && current != null
         && current.isLive()
+        && !hasUnindexedField(current)
         && tryUpdateColumns(current, source, state)) {
       return;
     }
@@ -183,12 +219,13 @@ public final class DocumentStore {
       addTombstone(
           key, partitionOrdinal, state.deletedAtMillis(), state.version(), state.sequenceNumber());
     } else {
-      addDocument(
-          key,
-          partitionOrdinal,
-          preparer.prepareStored(source),
-          state.version(),
-          state.sequenceNumber());
+      indexer.indexDocument(
+          state.id(),
+          DocumentParser.parseStored(getMapping(), source),
+          Long.MAX_VALUE,
+          prepared ->
+              addDocument(
+                  key, partitionOrdinal, prepared, state.version(), state.sequenceNumber()));
     }
   }
 
@@ -214,7 +251,7 @@ public final class DocumentStore {
         patch == null
             ? List.of()
             : WriteOperation.extractColumnValues(DocumentParser.parseStored(getMapping(), patch));
-    if (values.isEmpty() || compareColumns(current, values) == ColumnComparison.NOT_UPDATABLE) {
+    if (compareColumns(current, values) == ColumnComparison.NOT_UPDATABLE) {
       return false;
     }
     updateColumns(current, values, state.version(), state.sequenceNumber());
@@ -227,7 +264,10 @@ public final class DocumentStore {
     leaf.getColumns().initializeRevision(document, version, seqNo);
     leaf.getColumns().setStatus(document, status);
     textChangeCount++;
-    if (leaves.recordAddedDocument(leaf.getContent().getSourceRecordLength(document))) {
+  }
+
+  private void recordAddedDocument(long addedBytes) {
+    if (leaves.recordAddedDocument(addedBytes)) {
       freezeListener.run();
     }
   }

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.write;
 
 import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.source.SourceMerger;
 import com.kavra.search.engine.storage.state.CurrentDocument;
@@ -8,6 +9,8 @@ import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.engine.storage.write.DocumentStore.ColumnComparison;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OperationApplier {
   private final DocumentStore store;
+  private final BudgetMeter meter;
   private final PartitionCounters partition;
   private final WriteOperation operation;
   private final PreparedWrite write;
@@ -27,10 +31,12 @@ final class OperationApplier {
 
   private OperationApplier(
       DocumentStore store,
+      BudgetMeter meter,
       int partitionOrdinal,
       PreparedWrite write,
       @Nullable CurrentDocument current) {
     this.store = store;
+    this.meter = meter;
     this.partition = store.getCounters(partitionOrdinal);
     this.operation = write.operation;
     this.write = write;
@@ -43,11 +49,12 @@ final class OperationApplier {
    */
   static OperationOutcome apply(
       DocumentStore store,
+      BudgetMeter meter,
       int partitionOrdinal,
       PreparedWrite write,
       @Nullable CurrentDocument current,
       long timestampMillis) {
-    OperationApplier applier = new OperationApplier(store, partitionOrdinal, write, current);
+    OperationApplier applier = new OperationApplier(store, meter, partitionOrdinal, write, current);
     try {
       return switch (write.operation.action()) {
         case WriteAction.Update update -> applier.applyUpdate(update);
@@ -60,10 +67,32 @@ final class OperationApplier {
     }
   }
 
+  /**
+   * Returns how much JSON applying {@code operation} to {@code current} reads, without reading it.
+   */
+  static long computeSourceBytes(
+      DocumentStore store, WriteOperation operation, @Nullable CurrentDocument current) {
+    return switch (operation.action()) {
+      case WriteAction.Index index -> index.source().length;
+      case WriteAction.Create create -> create.source().length;
+      case WriteAction.Delete _ -> 0;
+      case WriteAction.Update update -> {
+        if (current == null || !current.isLive()) {
+          yield update.upsert() == null ? 0 : update.upsert().length;
+        }
+        ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
+        boolean needsNoSource =
+            (comparison == ColumnComparison.DIFFERENT
+                    || comparison == ColumnComparison.EQUAL_LITERALS)
+                && !store.mayHaveUnindexedField(current);
+        yield needsNoSource ? 0 : (long) current.getSourceRecordLength() + update.patch().length;
+      }
+    };
+  }
+
   private OperationOutcome applyIndex(byte[] source, @Nullable PreparedDocument prepared) {
     long version = computeNextVersion();
-    return replaceDocument(
-        prepared == null ? store.getPreparer().prepare(source) : prepared, version);
+    return prepared == null ? indexSource(source, version) : replaceDocument(prepared, version);
   }
 
   private OperationOutcome applyCreate(byte[] source) {
@@ -92,10 +121,7 @@ final class OperationApplier {
       return applyIndex(update.upsert(), null);
     }
     long version = computeNextVersion();
-    ColumnComparison comparison =
-        operation.columnValues().isEmpty()
-            ? ColumnComparison.NOT_UPDATABLE
-            : store.compareColumns(current, operation.columnValues());
+    ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
     if (comparison == ColumnComparison.NOT_UPDATABLE) {
       return rewriteDocument(current, update, version);
     }
@@ -105,8 +131,21 @@ final class OperationApplier {
             || !mergePatch(current, update).isChanged())) {
       return createNoop(current);
     }
+    boolean mayHaveUnindexedField =
+        partition.getLateFields().mayAffect(current.getSequenceNumber());
+    // An entry without a budget has the effect that it had on the replicas of release 0.1.0.
+    if (mayHaveUnindexedField && !meter.getBudget().isUnlimited()) {
+      meter.addUsedBytes(current.getSourceRecordLength());
+      if (store.hasUnindexedField(current)) {
+        return indexSource(mergePatch(current, update).json(), version);
+      }
+      mayHaveUnindexedField = false;
+    }
     long seqNo = partition.takeSequenceNumber();
     store.updateColumns(current, operation.columnValues(), version, seqNo);
+    if (mayHaveUnindexedField) {
+      partition.extendLateFields();
+    }
     return new OperationOutcome.Success(WriteResult.UPDATED, version, seqNo);
   }
 
@@ -114,16 +153,44 @@ final class OperationApplier {
       CurrentDocument document, WriteAction.Update update, long version) {
     PreparedDocument patched = write.findPatchedDocument(document);
     if (patched != null) {
+      meter.addUsedBytes(document.getSourceRecordLength());
       return replaceDocument(patched, version);
     }
     SourceMerger.Result merged = mergePatch(document, update);
     return update.detectNoop() && !merged.isChanged()
         ? createNoop(document)
-        : replaceDocument(store.getPreparer().prepare(merged.json()), version);
+        : indexSource(merged.json(), version);
   }
 
   private SourceMerger.Result mergePatch(CurrentDocument document, WriteAction.Update update) {
+    meter.addUsedBytes(document.getSourceRecordLength());
     return SourceMerger.merge(document.readSource(store.getMapping()), update.patch());
+  }
+
+  private OperationOutcome indexSource(byte[] json, long version) {
+    WriteBudget budget = meter.getBudget();
+    checkBufferHasRoom();
+    if (json.length > WriteBudget.MAX_DOCUMENT_BYTES && !budget.isUnlimited()) {
+      throw ErrorType.TOO_LARGE.createException(
+          "[%s]: a document must be at most %d bytes, but the update would make it %d",
+          operation.id(), WriteBudget.MAX_DOCUMENT_BYTES, json.length);
+    }
+    ParsedDocument parsed = DocumentParser.parse(store.getMapping(), json);
+    long seqNo = partition.getNextSequenceNumber();
+    try {
+      store
+          .getIndexer()
+          .indexDocument(
+              operation.id(),
+              parsed,
+              budget.documentMemoryBytes(),
+              prepared -> storeDocument(prepared, version));
+    } catch (KavraException e) {
+      // The tokens were counted up to the limit.
+      meter.addUsedBytes(budget.documentMemoryBytes());
+      throw e;
+    }
+    return createSuccess(version, seqNo);
   }
 
   private static OperationOutcome createNoop(CurrentDocument document) {
@@ -132,9 +199,32 @@ final class OperationApplier {
   }
 
   private OperationOutcome replaceDocument(PreparedDocument document, long version) {
-    long seqNo = partition.takeSequenceNumber();
+    checkBufferHasRoom();
+    long seqNo = partition.getNextSequenceNumber();
+    storeDocument(document, version);
+    return createSuccess(version, seqNo);
+  }
+
+  private void storeDocument(PreparedDocument document, long version) {
+    meter.addUsedBytes(document.getIndexingBytes());
     store.remove(current);
-    store.addDocument(write.key, partition.getPartitionOrdinal(), document, version, seqNo);
+    store.addDocument(
+        write.key,
+        partition.getPartitionOrdinal(),
+        document,
+        version,
+        partition.takeSequenceNumber());
+  }
+
+  private void checkBufferHasRoom() {
+    if (meter.getBudget().isBufferFull()) {
+      throw ErrorType.BUSY.createException(
+          "[%s]: the shard's write buffer is full because indexing is behind, and this write cannot be applied in place",
+          operation.id());
+    }
+  }
+
+  private OperationOutcome createSuccess(long version, long seqNo) {
     return new OperationOutcome.Success(
         isLive ? WriteResult.UPDATED : WriteResult.CREATED, version, seqNo);
   }

@@ -20,6 +20,15 @@ record PreparedDocument(
   /** The values of a numeric, date or boolean field that cannot be updated in place. */
   record OverflowField(int ordinal, long[] values) {}
 
+  /** Returns what this document counts against {@code WriteBudget.indexingBytes}. */
+  long getIndexingBytes() {
+    return sourceRecord.length + tokens.getIndexingBytes();
+  }
+
+  int getFieldCount() {
+    return flatValues.length / 2 + overflowFields.size() + tokens.getFieldCount();
+  }
+
   void addColumnValues(LeafColumns columns, int document) {
     for (int i = 0; i < flatValues.length; i += 2) {
       columns.getOrCreateColumn((int) flatValues[i]).addFlatValue(document, flatValues[i + 1]);

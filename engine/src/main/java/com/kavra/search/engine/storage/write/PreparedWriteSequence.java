@@ -40,6 +40,7 @@ public final class PreparedWriteSequence implements WriteSequence {
       Math.clamp(Runtime.getRuntime().availableProcessors() - 3L, 1, 2);
 
   private final DocumentStore store;
+  private final BudgetMeter meter;
   private final long timestampMillis;
   private final ReferenceCount references;
   private final IntList sliceStarts;
@@ -63,7 +64,9 @@ public final class PreparedWriteSequence implements WriteSequence {
       WritePreparer preparer,
       ReferenceCount references,
       List<WriteOperation> operations,
-      long timestampMillis) {
+      long timestampMillis,
+      BudgetMeter meter) {
+    this.meter = meter;
     this.store = store;
     this.timestampMillis = timestampMillis;
     this.references = references;
@@ -91,11 +94,22 @@ public final class PreparedWriteSequence implements WriteSequence {
   }
 
   @Override
+  public boolean tryAdmit(int index, PartitionId partition) {
+    if (!meter.isRestricting()) {
+      return true;
+    }
+    PreparedWrite write = getWrite(index);
+    CurrentDocument current = findCurrent(write, ordinal -> ordinal == partition.toOrdinal());
+    return meter.tryAdmit(
+        write.operation.id(), OperationApplier.computeSourceBytes(store, write.operation, current));
+  }
+
+  @Override
   public OperationOutcome apply(int index, PartitionId partition) {
     PreparedWrite write = getWrite(index);
     int partitionOrdinal = partition.toOrdinal();
     CurrentDocument current = findCurrent(write, ordinal -> ordinal == partitionOrdinal);
-    return OperationApplier.apply(store, partitionOrdinal, write, current, timestampMillis);
+    return OperationApplier.apply(store, meter, partitionOrdinal, write, current, timestampMillis);
   }
 
   @Override

@@ -11,9 +11,11 @@ import com.kavra.search.engine.source.SourceMerger;
 import com.kavra.search.engine.storage.state.CurrentDocument;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.WriteAction;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +27,22 @@ import org.jspecify.annotations.Nullable;
  * the undo log keeps {@code version}.
  *
  * @param leaves the engine's leaves as of {@code version}, largest first
+ * @param preparedBytes the indexing bytes of the documents prepared so far
  */
 public record WritePreparer(
-    List<OpenLeaf> leaves, long version, DocumentPreparer documentPreparer) {
+    List<OpenLeaf> leaves,
+    long version,
+    DocumentPreparer documentPreparer,
+    AtomicLong preparedBytes) {
+  /**
+   * Bounds the heap of the documents that wait for the writer, which prepares later ones itself.
+   */
+  private static final long MAX_PREPARED_BYTES = 8 << 20;
+
+  public WritePreparer(List<OpenLeaf> leaves, long version, DocumentPreparer documentPreparer) {
+    this(leaves, version, documentPreparer, new AtomicLong());
+  }
+
   /** Returns whether {@code operation} is likely to need a document analysed. */
   static boolean needsDocument(WriteOperation operation) {
     return operation.columnValues().isEmpty()
@@ -46,7 +61,7 @@ public record WritePreparer(
     }
     Prefetch.consume(sum);
     for (PreparedWrite write : writes) {
-      if (needsDocument(write.operation)) {
+      if (needsDocument(write.operation) && preparedBytes.get() < MAX_PREPARED_BYTES) {
         write.document = tryPrepareDocument(write);
       }
     }
@@ -112,7 +127,10 @@ public record WritePreparer(
         + located.leaf().getColumns().touchRevision(located.document());
   }
 
-  /** Leaves an invalid document to the writer, which knows whether a conflict is reported first. */
+  /**
+   * Leaves a large or invalid document to the writer, which knows the budget, and whether a
+   * conflict is reported first.
+   */
   private @Nullable PreparedDocument tryPrepareDocument(PreparedWrite write) {
     try {
       byte[] json =
@@ -122,7 +140,14 @@ public record WritePreparer(
             case WriteAction.Create create -> create.source();
             case WriteAction.Delete _ -> null;
           };
-      return json == null ? null : documentPreparer.prepare(json);
+      if (json == null || json.length > DocumentPreparer.MAX_ORDINARY_JSON_BYTES) {
+        return null;
+      }
+      PreparedDocument document =
+          documentPreparer.prepareOrdinary(
+              DocumentParser.parse(documentPreparer.getMapping(), json));
+      preparedBytes.addAndGet(document == null ? MAX_PREPARED_BYTES : document.getIndexingBytes());
+      return document;
     } catch (KavraException _) {
       return null;
     }
@@ -130,7 +155,8 @@ public record WritePreparer(
 
   /** Returns null if the patch changes nothing, or an earlier write has changed the document. */
   private byte @Nullable [] patchSource(PreparedWrite write, byte[] patch) {
-    if (write.located == null) {
+    if (write.located == null
+        || write.located.getSourceRecordLength() > BudgetMeter.MAX_SMALL_SOURCE_BYTES) {
       return null;
     }
     LeafColumns columns = write.located.leaf().getColumns();

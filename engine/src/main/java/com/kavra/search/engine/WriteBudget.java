@@ -1,0 +1,38 @@
+package com.kavra.search.engine;
+
+/**
+ * What the writes of one log entry may expand to. The leader stores it in the entry, so every
+ * replica refuses and defers the same writes. See journal/write-budget.md.
+ *
+ * @param indexingBytes once the entry has processed this many bytes of sources and tokens, its
+ *     other writes that need a source are deferred
+ * @param documentMemoryBytes a document whose analysis needs more heap is refused. If 0, the write
+ *     buffer is full, and every write that would add a document to it gets 429.
+ */
+public record WriteBudget(long indexingBytes, long documentMemoryBytes) {
+  /** The budget of an entry of format version 1, any write of which may have been acknowledged. */
+  public static final WriteBudget UNLIMITED = new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  /** The size of the largest document. A log entry has room for one, with its headers. */
+  public static final int MAX_DOCUMENT_BYTES = 15 << 20;
+
+  /** About 8,000 documents of 1 KB. */
+  private static final long MAX_INDEXING_BYTES = 16 << 20;
+
+  /** Returns the budget for replicas whose maximum heap size is {@code heapBytes}. */
+  public static WriteBudget createForHeap(long heapBytes) {
+    return new WriteBudget(Math.min(MAX_INDEXING_BYTES, heapBytes / 32), heapBytes / 3);
+  }
+
+  public WriteBudget withFullBuffer() {
+    return new WriteBudget(indexingBytes, 0);
+  }
+
+  public boolean isBufferFull() {
+    return documentMemoryBytes == 0;
+  }
+
+  public boolean isUnlimited() {
+    return indexingBytes == UNLIMITED.indexingBytes;
+  }
+}

@@ -1,0 +1,51 @@
+package com.kavra.search.engine.storage.write;
+
+import com.kavra.search.engine.WriteBudget;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Counts the work of one log entry against its {@link WriteBudget}. It counts only what depends on
+ * the log, never what a helper thread prepared, so replicas agree. Confined to the writer thread.
+ */
+public final class BudgetMeter {
+  /** Larger documents stop at a part of the budget, so that they cannot starve ordinary writes. */
+  static final int MAX_SMALL_SOURCE_BYTES = 16 << 10;
+
+  private static final int LARGE_DOCUMENT_BUDGET_DIVISOR = 8;
+
+  private final WriteBudget budget;
+  private final Set<String> deferredIds = new HashSet<>();
+  private long usedBytes;
+
+  public BudgetMeter(WriteBudget budget) {
+    this.budget = budget;
+  }
+
+  WriteBudget getBudget() {
+    return budget;
+  }
+
+  void addUsedBytes(long byteCount) {
+    usedBytes += byteCount;
+  }
+
+  /** Returns false while {@link #tryAdmit} would admit any write. */
+  boolean isRestricting() {
+    return usedBytes >= budget.indexingBytes() / LARGE_DOCUMENT_BUDGET_DIVISOR;
+  }
+
+  /**
+   * Returns whether a write to {@code id} that reads {@code sourceBytes} of JSON may be applied.
+   */
+  boolean tryAdmit(String id, long sourceBytes) {
+    boolean isOverBudget =
+        sourceBytes > MAX_SMALL_SOURCE_BYTES
+            ? isRestricting()
+            : sourceBytes > 0 && usedBytes >= budget.indexingBytes();
+    if (isOverBudget) {
+      deferredIds.add(id);
+    }
+    return !deferredIds.contains(id);
+  }
+}

@@ -1,0 +1,163 @@
+package com.kavra.search.engine.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.FieldStatistics;
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteBudget;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.WriteResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A log entry is applied in bounded memory, and its budget decides what is deferred or refused. */
+final class WriteBudgetTest {
+  private static final String LARGE_SOURCE =
+      "{\"title\":\"%s\",\"stock\":1}".formatted("word ".repeat(20_000));
+
+  private EngineHarness harness;
+
+  @BeforeEach
+  void openEngine(@TempDir Path directory) throws IOException {
+    harness =
+        new EngineHarness(
+            directory, EngineHarness.createSettings(10).withBufferLimitBytes(1 << 20));
+  }
+
+  @AfterEach
+  void closeEngine() {
+    harness.close();
+  }
+
+  @Test
+  void largeDocumentsAreDeferredInOrderWhileOtherWritesContinue() {
+    harness.index("large", LARGE_SOURCE);
+    harness.index("other", LARGE_SOURCE);
+    harness.index("small", "{\"stock\":1}");
+    List<WriteOperation> operations =
+        List.of(
+            createUpdate("large", "{\"brand\":\"a\"}"),
+            createUpdate("large", "{\"brand\":\"b\"}"),
+            createUpdate("large", "{\"stock\":2}"),
+            createUpdate("other", "{\"stock\":2}"),
+            createUpdate("small", "{\"brand\":\"a\"}"));
+
+    assertThat(applyEntry(operations, new WriteBudget(1 << 20, 1 << 26)))
+        .containsExactly(true, false, false, true, true);
+  }
+
+  @Test
+  void updatesThatChangeNothingCountAgainstTheBudget() {
+    harness.index("large", LARGE_SOURCE);
+    harness.update("large", "{\"brand\":\"a\"}");
+    List<WriteOperation> operations =
+        Collections.nCopies(3, createUpdate("large", "{\"brand\":\"a\"}"));
+
+    assertThat(applyEntry(operations, new WriteBudget(1 << 20, 1 << 26)))
+        .containsExactly(true, true, false);
+  }
+
+  @Test
+  void entryWithoutBudgetFlushesWhileIndexingIsPaused() {
+    harness.index("large", LARGE_SOURCE);
+    List<WriteOperation> operations =
+        IntStream.range(0, 300)
+            .mapToObj(i -> createUpdate("large", "{\"brand\":\"b" + i + "\"}"))
+            .toList();
+
+    assertThat(applyEntry(operations, WriteBudget.UNLIMITED)).containsOnly(true);
+
+    harness.getEngine().createSnapshot().release();
+    // The limit, one chunk of the settings' size, and a growing one.
+    assertThat(harness.getEngine().getStatistics().bufferBytes()).isLessThan(20 << 20);
+    assertThat(harness.getEngine().getDocumentState(EngineHarness.PARTITION, "large").version())
+        .isEqualTo(301);
+    harness.runAllTasks();
+    assertThat(harness.getSource("large")).endsWith("\"brand\":\"b299\"}");
+  }
+
+  @Test
+  void updateCannotGrowADocumentPastTheLimit() {
+    String blob = "x".repeat(8 << 20);
+    harness.index("large", "{\"first\":\"" + blob + "\"}");
+
+    assertFailure(
+        harness.update("large", "{\"second\":\"" + blob + "\"}"),
+        ErrorType.TOO_LARGE,
+        "at most 15728640 bytes");
+    assertThat(harness.getSource("large")).doesNotContain("second");
+  }
+
+  @Test
+  void documentWhoseSubFieldsNeedTooMuchMemoryIsRefused() {
+    String subFields =
+        IntStream.range(0, 30)
+            .mapToObj(i -> "\"f" + i + "\":{\"type\":\"text\"}")
+            .collect(Collectors.joining(","));
+    harness.extendMapping(
+        "{\"properties\":{\"title\":{\"type\":\"text\",\"fields\":{" + subFields + "}}}}");
+
+    assertFailure(
+        harness.index("huge", "{\"title\":\"" + "word ".repeat(100_000) + "\"}"),
+        ErrorType.TOO_LARGE,
+        "bytes of memory");
+    assertThat(harness.index("large", LARGE_SOURCE))
+        .isEqualTo(new OperationOutcome.Success(WriteResult.CREATED, 1, 0));
+    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    assertThat(snapshot.getFieldStatistics("title.f29")).isEqualTo(new FieldStatistics(1, 20_000));
+    snapshot.release();
+  }
+
+  @Test
+  void fullBufferRefusesANumericUpdateThatAddsAField() {
+    harness.index("small", "{\"stock\":1}");
+    List<WriteOperation> operations =
+        List.of(createUpdate("small", "{\"price\":1}"), createUpdate("small", "{\"stock\":2}"));
+
+    try (WriteSequence sequence =
+        harness.getEngine().startWrites(operations, 1, EngineHarness.BUDGET.withFullBuffer())) {
+      assertFailure(sequence.apply(0, EngineHarness.PARTITION), ErrorType.BUSY, "buffer is full");
+      sequence.apply(1, EngineHarness.PARTITION);
+    }
+    assertThat(harness.getSource("small")).isEqualTo("{\"stock\":2}");
+  }
+
+  /** Returns whether each write was admitted. */
+  private List<Boolean> applyEntry(List<WriteOperation> operations, WriteBudget budget) {
+    List<Boolean> admissions = new ArrayList<>();
+    try (WriteSequence sequence = harness.getEngine().startWrites(operations, 1, budget)) {
+      for (int index = 0; index < operations.size(); index++) {
+        admissions.add(sequence.tryAdmit(index, EngineHarness.PARTITION));
+        if (admissions.getLast()) {
+          assertThat(sequence.apply(index, EngineHarness.PARTITION))
+              .isInstanceOf(OperationOutcome.Success.class);
+        }
+      }
+    }
+    return admissions;
+  }
+
+  private static WriteOperation createUpdate(String id, String patch) {
+    return EngineHarness.createUpdate(EngineHarness.SCHEMA, id, patch);
+  }
+
+  private static void assertFailure(
+      OperationOutcome outcome, ErrorType expectedType, String expectedText) {
+    KavraException error = ((OperationOutcome.Failure) outcome).error();
+    assertThat(error.getType()).isEqualTo(expectedType);
+    assertThat(error).hasMessageContaining(expectedText);
+  }
+}
