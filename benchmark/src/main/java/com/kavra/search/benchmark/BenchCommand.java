@@ -10,6 +10,7 @@ import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.engine.BacklogBenchCommand;
 import com.kavra.search.benchmark.engine.EngineBenchCommand;
+import com.kavra.search.benchmark.engine.ShardBenchCommand;
 import com.kavra.search.benchmark.engine.StorageBenchCommand;
 import com.kavra.search.benchmark.group.ProcessGroup;
 import com.kavra.search.benchmark.isolation.ScenarioKind;
@@ -53,7 +54,12 @@ import picocli.CommandLine.TypeConversionException;
 /** {@code kavra bench}: launches or finds a cluster, loads it, times it and checks its answers. */
 @Command(
     name = "bench",
-    subcommands = {EngineBenchCommand.class, StorageBenchCommand.class, BacklogBenchCommand.class},
+    subcommands = {
+      EngineBenchCommand.class,
+      ShardBenchCommand.class,
+      StorageBenchCommand.class,
+      BacklogBenchCommand.class
+    },
     sortOptions = false,
     description =
         "Measures Kavra Search or OpenSearch under marketplace traffic, and checks the answers.",

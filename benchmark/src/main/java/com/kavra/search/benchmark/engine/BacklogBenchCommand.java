@@ -94,7 +94,7 @@ public final class BacklogBenchCommand implements Callable<Integer> {
   /** Returns the search times with an empty buffer, then those during each step. */
   private List<Histogram> measureDesign(Design design) throws IOException {
     ListingGenerator listings = corpus.createListings();
-    SearchGenerator searches = new SearchGenerator(listings, corpus.seed);
+    SearchGenerator searches = corpus.createSearches();
     EngineSettings settings = EmbeddedShard.SETTINGS.withBufferLimitBytes(Long.MAX_VALUE);
     List<Histogram> steps = new ArrayList<>();
     try (EmbeddedShard shard =
@@ -103,11 +103,11 @@ public final class BacklogBenchCommand implements Callable<Integer> {
             listings,
             design == Design.SCAN ? settings.withPlainScan() : settings)) {
       EngineSnapshot initial = shard.createSnapshot();
-      EmbeddedSearcher searcher = new EmbeddedSearcher(initial);
+      EmbeddedSearcher searcher = new EmbeddedSearcher(initial, corpus.shardCount);
       initial.release();
       timeSearches(WARM_UP_SEARCH_COUNT, shard, searcher, searches, new Histogram(3));
       shard.setIndexingPaused(design != Design.INDEXED);
-      long addedCount = 0;
+      int addedCount = 0;
       for (int step = 0; step <= stepCount; step++) {
         Histogram nanos = new Histogram(3);
         if (step == 0) {

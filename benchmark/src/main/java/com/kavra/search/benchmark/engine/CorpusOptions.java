@@ -2,6 +2,7 @@ package com.kavra.search.benchmark.engine;
 
 import com.kavra.search.benchmark.workload.Corpus;
 import com.kavra.search.benchmark.workload.ListingGenerator;
+import com.kavra.search.benchmark.workload.SearchGenerator;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
@@ -22,7 +23,21 @@ final class CorpusOptions {
   @Option(names = "--description-percent", description = "The length of descriptions.")
   int descriptionPercent = 100;
 
+  @Option(names = "--shards", description = "The shards of the index, of which this is one.")
+  int shardCount = 1;
+
+  /** Returns a generator whose rows are the listings of this shard. */
   ListingGenerator createListings() {
-    return new ListingGenerator(new Corpus(seed, listingCount, descriptionPercent, 1), 0);
+    return new ListingGenerator(
+        new Corpus(seed, getIndexSize(), descriptionPercent, shardCount), 0);
+  }
+
+  /** Returns the searches of the whole index, since each goes to every shard. */
+  SearchGenerator createSearches() {
+    return new SearchGenerator(new ListingGenerator(seed, getIndexSize()), seed);
+  }
+
+  private int getIndexSize() {
+    return Math.multiplyExact(listingCount, shardCount);
   }
 }

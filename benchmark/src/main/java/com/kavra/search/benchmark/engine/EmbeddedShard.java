@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Update;
@@ -29,18 +30,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A shard engine of generated listings, confined to one thread. Flushes and merges run on that
- * thread too, between the timed calls, so one seed always gives the same leaves.
+ * thread too, between the timed calls, so every run from one checkpoint has the same leaves.
  */
 final class EmbeddedShard implements AutoCloseable {
   static final IndexSchema SCHEMA =
@@ -56,15 +59,19 @@ final class EmbeddedShard implements AutoCloseable {
   static final EngineSettings SETTINGS =
       EngineSettings.createDefault().withMinChunkAge(Duration.ZERO);
 
-  private static final PartitionId PARTITION = new PartitionId(0, 0);
+  private static final int PARTITIONS_PER_GENERATION = 256;
+
+  /** A load waits for a flush when the write buffer is larger. */
+  private static final long MAX_LOAD_BUFFER_BYTES = SETTINGS.bufferLimitBytes() / 2;
 
   /** The mean CPU time of a write in applying it, analysis included, and in flushes and merges. */
   record WriteCost(double applyMicros, double indexingMicros) {}
 
-  private final Queue<Runnable> indexingTasks = new ArrayDeque<>();
-  private final Queue<Runnable> otherTasks = new ArrayDeque<>();
+  private final Queue<Runnable> indexingTasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> otherTasks = new ConcurrentLinkedQueue<>();
   private final Path workingDirectory;
   private final ShardEngine engine;
+  private int partitionCount = 1;
   private boolean isIndexingPaused;
 
   /** Opens an engine in a temporary subdirectory, empty unless {@code checkpoint} is given. */
@@ -88,14 +95,19 @@ final class EmbeddedShard implements AutoCloseable {
                     listings.getListingCount(),
                     listings.getCorpus().descriptionPercent(),
                     listings.getSeed()));
+    int shardCount = listings.getCorpus().shareCount();
+    int partitionCount = shardCount == 1 ? 1 : Math.max(1, PARTITIONS_PER_GENERATION / shardCount);
     if (!Files.exists(checkpoint)) {
       try (EmbeddedShard shard = new EmbeddedShard(directory, null, SETTINGS)) {
-        shard.loadListings(listings, 0, listings.getListingCount());
+        shard.partitionCount = partitionCount;
+        shard.loadConcurrently(listings);
         shard.finishLoad();
         Files.move(shard.writeCheckpoint(), checkpoint);
       }
     }
-    return new EmbeddedShard(directory, checkpoint, settings);
+    EmbeddedShard shard = new EmbeddedShard(directory, checkpoint, settings);
+    shard.partitionCount = partitionCount;
+    return shard;
   }
 
   static long getThreadCpuNanos() {
@@ -110,12 +122,47 @@ final class EmbeddedShard implements AutoCloseable {
     isIndexingPaused = isPaused;
   }
 
-  /** Creates the {@code count} listings that are numbered from {@code firstNumber}. */
-  WriteCost loadListings(ListingGenerator listings, long firstNumber, int count) {
-    PrimitiveIterator.OfLong numbers =
-        LongStream.range(firstNumber, firstNumber + count).iterator();
-    return applyUpdates(
-        count, () -> new Update.Create(listings.generateListing(numbers.nextLong())));
+  /** Creates the listings of {@code count} rows, from {@code firstRow}. */
+  WriteCost loadListings(ListingGenerator listings, int firstRow, int count) {
+    PrimitiveIterator.OfInt rows = IntStream.range(firstRow, firstRow + count).iterator();
+    return applyUpdates(count, () -> createListing(listings, rows.nextInt()));
+  }
+
+  /** Loads every row, while other threads generate the listings and run the flushes and merges. */
+  private void loadConcurrently(ListingGenerator listings) {
+    List<CompletableFuture<?>> runningTasks = new ArrayList<>();
+    Queue<CompletableFuture<List<byte[]>>> batches = new ArrayDeque<>();
+    int nextRow = 0;
+    do {
+      for (; nextRow < listings.getRowCount() && batches.size() < 8; nextRow += ENTRY_WRITE_COUNT) {
+        IntStream rows = IntStream.range(nextRow, listings.getRowCount()).limit(ENTRY_WRITE_COUNT);
+        batches.add(
+            CompletableFuture.supplyAsync(
+                () -> encodeUpdates(rows.mapToObj(row -> createListing(listings, row)))));
+      }
+      if (batches.isEmpty() || engine.getStatistics().bufferBytes() > MAX_LOAD_BUFFER_BYTES) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+      } else {
+        applyBatch(batches.remove().join());
+      }
+      // A finished task has queued its successor, so the loop cannot end between the two.
+      runningTasks.removeIf(CompletableFuture::isDone);
+      while (!otherTasks.isEmpty()) {
+        otherTasks.remove().run();
+      }
+      while (!indexingTasks.isEmpty()) {
+        runningTasks.add(
+            CompletableFuture.runAsync(indexingTasks.remove(), Thread.ofPlatform()::start));
+      }
+    } while (!batches.isEmpty() || !runningTasks.isEmpty());
+  }
+
+  private static Update createListing(ListingGenerator listings, int row) {
+    return new Update.Create(listings.generateListing(listings.getNumber(row, 0)));
+  }
+
+  private static List<byte[]> encodeUpdates(Stream<Update> updates) {
+    return updates.map(update -> WriteOperation.CODEC.encode(createOperation(update))).toList();
   }
 
   /** Applies {@code count} updates as a replica does: in encoded batches, each with a snapshot. */
@@ -124,10 +171,7 @@ final class EmbeddedShard implements AutoCloseable {
     long indexingNanos = 0;
     for (int start = 0; start < count; start += ENTRY_WRITE_COUNT) {
       List<byte[]> batch =
-          Stream.generate(updates)
-              .limit(Math.min(ENTRY_WRITE_COUNT, count - start))
-              .map(update -> WriteOperation.CODEC.encode(createOperation(update)))
-              .toList();
+          encodeUpdates(Stream.generate(updates).limit(Math.min(ENTRY_WRITE_COUNT, count - start)));
       long startNanos = getThreadCpuNanos();
       applyBatch(batch);
       long appliedNanos = getThreadCpuNanos();
@@ -173,7 +217,9 @@ final class EmbeddedShard implements AutoCloseable {
     List<WriteOperation> operations = batch.stream().map(WriteOperation.CODEC::decode).toList();
     try (WriteSequence sequence = engine.startWrites(operations, 0, WriteBudget.UNLIMITED)) {
       for (int index = 0; index < operations.size(); index++) {
-        if (sequence.apply(index, PARTITION) instanceof OperationOutcome.Failure failure) {
+        int slot = Math.floorMod(operations.get(index).id().hashCode(), partitionCount);
+        if (sequence.apply(index, new PartitionId(0, slot))
+            instanceof OperationOutcome.Failure failure) {
           throw failure.error();
         }
       }

@@ -26,8 +26,8 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     description =
         "Times searches in one shard engine inside this process, with updates in between.")
-public final class EngineBenchCommand implements Callable<Integer> {
-  private static final int SEARCHES_PER_SNAPSHOT = 20;
+public sealed class EngineBenchCommand implements Callable<Integer> permits ShardBenchCommand {
+  private static final int SEARCHES_PER_SNAPSHOT = 24;
 
   /** The searches to send. */
   enum Mix {
@@ -40,7 +40,7 @@ public final class EngineBenchCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
-  @Mixin private CorpusOptions corpus = new CorpusOptions();
+  @Mixin CorpusOptions corpus = new CorpusOptions();
 
   @Option(names = "--mix", description = "The searches: ${COMPLETION-CANDIDATES}.")
   private Mix mix = Mix.MAIN;
@@ -54,24 +54,25 @@ public final class EngineBenchCommand implements Callable<Integer> {
   private int roundCount = 3;
 
   @Option(names = "--updates-per-search", description = "The updates applied before each search.")
-  private int updatesPerSearch = 2;
+  double updatesPerSearch = 2;
 
   @Override
   public Integer call() throws IOException {
     ListingGenerator listings = corpus.createListings();
-    SearchGenerator searches = new SearchGenerator(listings, corpus.seed);
+    SearchGenerator searches = corpus.createSearches();
     UpdateGenerator updates = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, corpus.seed);
     try (EmbeddedShard shard =
         EmbeddedShard.openLoaded(corpus.directory, listings, EmbeddedShard.SETTINGS)) {
       EngineSnapshot snapshot = shard.createSnapshot();
-      EmbeddedSearcher searcher = new EmbeddedSearcher(snapshot);
+      EmbeddedSearcher searcher = new EmbeddedSearcher(snapshot, corpus.shardCount);
       for (int round = 1; round <= roundCount; round++) {
         SearchTimings timings = new SearchTimings();
         SearchCache.Statistics cacheBefore = searcher.getCacheStatistics();
         for (int i = 0; i < searchCount; i++) {
           if (i % SEARCHES_PER_SNAPSHOT == 0) {
             snapshot.release();
-            shard.applyUpdates(SEARCHES_PER_SNAPSHOT * updatesPerSearch, updates::generateUpdate);
+            shard.applyUpdates(
+                (int) (SEARCHES_PER_SNAPSHOT * updatesPerSearch), updates::generateUpdate);
             snapshot = shard.createSnapshot();
           }
           searcher.timeSearch(generateSearch(searches), snapshot, timings);
