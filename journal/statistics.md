@@ -79,6 +79,19 @@ the table now holds terms in place of hashes, in a sorted array that an automato
 returns a small table of the same kind, and one function computes the value from either. The frequency of the union of
 the expansions would have been additive, but no table can give it, so every fuzzy search would have needed the round.
 
+NDCG@10 with exponential gain, over the 116 Chorus queries that have a relevant Icecat product (rated by Supahands).
+The misspelled queries lack one letter, at three seeded positions each. All use `fuzziness: AUTO`.
+
+| Queries and fields | Typed frequency | Highest expansion | OpenSearch 3.5 |
+|---|---|---|---|
+| As rated; title | 0.624 | 0.623 | 0.588 |
+| Misspelled; title | 0.568 | 0.571 | 0.557 |
+| As rated; title, description and brand | 0.698 | 0.685 | 0.667 |
+| Misspelled; the same three | 0.648 | 0.639 | 0.626 |
+
+So this set shows no gain, and a loss of 0.01 over several fields. The change stays because the old weights
+were wrong in the way that a shopper notices.
+
 ## Large indices
 
 The 10% rule made every search take the extra round during a fast load, and at 2 billion documents for the minutes of

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -112,6 +113,30 @@ final class SearchCoordinationIT {
       JsonNode total = search(1, "skewed", body).at("/hits/total");
       assertThat(total.path("value").asLong()).isEqualTo(Math.min(limit, redCount));
       assertThat(total.path("relation").asString()).isEqualTo(limit < redCount ? "gte" : "eq");
+    }
+  }
+
+  @Test
+  void returnsTheWholePageWhenOneShardHasAllBestHits() {
+    createIndex("lopsided");
+    JsonNode owners = findIndex("lopsided").at("/generations/0/shards_by_slot");
+    IntPredicate isRed =
+        id ->
+            owners
+                .get(DocumentIds.computeSlot(DocumentIds.computeHash("" + id), owners.size()))
+                .equals(owners.get(0));
+    indexDocuments("lopsided", 0, 1200, id -> isRed.test(id) ? "red" : "blue");
+
+    for (int i = 0; i < 3 * NODE_COUNT; i++) {
+      int from = i / NODE_COUNT == 1 ? 30 : 0;
+      String body =
+          "{\"from\":%d,\"size\":40,\"sort\":[\"price\"],".formatted(from) + RED_QUERY.substring(1);
+      assertThat(
+              search(i % NODE_COUNT, "lopsided", body)
+                  .at("/hits/hits")
+                  .valueStream()
+                  .map(hit -> hit.at("/_source/price").asInt()))
+          .isEqualTo(IntStream.range(0, 1200).filter(isRed).skip(from).limit(40).boxed().toList());
     }
   }
 

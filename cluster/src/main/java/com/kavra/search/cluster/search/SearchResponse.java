@@ -19,7 +19,8 @@ public record SearchResponse(
     @Nullable TotalHits totalHits,
     float maxScore,
     List<Hit> hits,
-    List<AggregationResult> aggregations) {
+    List<AggregationResult> aggregations,
+    SearchTrace trace) {
 
   /** One hit: its index's name, its score and sort values, and the document of the same version. */
   public record Hit(String index, RankedHit rank, FetchedDocument document) {}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.engine.search.result.FetchedDocument;
@@ -144,7 +145,8 @@ class RestLayerCpuTest {
             new TotalHits(1234, true),
             9.87f,
             IntStream.range(0, HIT_COUNT).mapToObj(FixedSearchCoordinator::createHit).toList(),
-            List.of());
+            List.of(),
+            SearchTrace.EMPTY);
 
     private static SearchResponse.Hit createHit(int rank) {
       byte[] source = ("{\"title\":\"" + "x".repeat(1000) + "\"}").getBytes(UTF_8);

@@ -86,7 +86,10 @@ public final class MemorySearcher implements SnapshotSearcher {
           }
           hits.sort((left, right) -> ResultMerger.compareHits(request.sort(), left, right));
           List<RankedHit> topHits =
-              hits.subList(0, Math.min(hits.size(), request.from() + request.size()));
+              hits.subList(
+                  0,
+                  Math.min(
+                      hits.size(), Math.min(scope.hitLimit(), request.from() + request.size())));
           float maxScore = topHits.isEmpty() ? Float.NaN : topHits.getFirst().score();
           return new QueryResult(hits.size(), true, maxScore, topHits, List.of());
         });

@@ -50,8 +50,7 @@ final class SubRequestCostIT {
           0,
           new long[0],
           SearchClass.SIMPLE,
-          0,
-          false,
+          QueryLimits.NONE,
           2000,
           null);
 
@@ -130,7 +129,7 @@ final class SubRequestCostIT {
             (response, failure) -> {
               if (failure != null
                   || response.body() == null
-                  || response.body().result().hits().size() != 10) {
+                  || response.body().result().result().hits().size() != 10) {
                 refusedCount.incrementAndGet();
               }
               answeredIds.add(requestId);

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.fanout;
 
 import com.kavra.search.cluster.search.protocol.PartitionSet;
+import com.kavra.search.cluster.search.protocol.ShardCover;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.model.NodeId;
@@ -9,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Partitions that a read has still to cover, and the shard that is believed to own them. Guarded by
- * the lock of its {@link FanOut}.
+ * Partitions that a read has still to cover, and the shard that is believed to own them. Confined
+ * to its {@link ReadScope}.
  *
  * <p>The open claims of a read are disjoint from each other and from everything accepted. A claim
  * is settled once, by an accepted reply or by being replaced, which is what makes the cover exact
@@ -58,6 +59,14 @@ final class Claim {
 
   ShardLocation getLocation() {
     return new ShardLocation(target.shardId(), replicas);
+  }
+
+  /** Returns the route to those of the claim's partitions that {@code cover} includes. */
+  ReadPlan.Route createRoute(ShardCover cover) {
+    return new ReadPlan.Route(
+        new ShardTarget(
+            target.shardId(), cover.selectCovered(target.partitions()), ShardTarget.NO_FENCE),
+        replicas);
   }
 
   @Nullable Fence getFence() {

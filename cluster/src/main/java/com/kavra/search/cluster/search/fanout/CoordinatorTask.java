@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.fanout;
 
 import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.concurrent.CompletableFuture;
@@ -15,16 +16,21 @@ record CoordinatorTask<T>(ReadScope scope, ResumableTask<T> task, CompletableFut
 
   @Override
   public void complete() {
-    result.completeAsync(task::getResult, Runnable::run);
+    result.completeAsync(task::getResult, scope);
   }
 
   @Override
   public void abort(Throwable cause) {
-    result.completeExceptionally(cause);
+    scope.execute(() -> result.completeExceptionally(cause));
   }
 
   @Override
   public boolean isCancelled() {
     return scope.isClosed();
+  }
+
+  @Override
+  public MemoryAccount getMemoryAccount() {
+    return scope.getMemoryAccount();
   }
 }

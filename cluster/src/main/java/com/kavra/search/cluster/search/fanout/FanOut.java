@@ -2,7 +2,6 @@ package com.kavra.search.cluster.search.fanout;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -26,11 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads every partition of a plan exactly once (I6).
  *
- * <p>Each event (a reply, a failure, a stall, the end of a backoff) updates the {@link Claim}s
- * under this object's lock and then calls {@link #advance}, which sends whatever is needed now. A
- * reply is accepted whole, and only while all its claims are open: accepting one reply abandons
- * every other request that shares a claim with it. Messages are sent outside the lock, because a
- * local handler runs on the calling thread.
+ * <p>Each event (a reply, a failure, a stall, the end of a backoff) updates the {@link Claim}s and
+ * then calls {@link #advance}, which sends whatever is needed now. A reply is accepted whole, and
+ * only while all its claims are open: accepting one reply abandons every other request that shares
+ * a claim with it. Confined to its {@link ReadScope}.
  */
 final class FanOut<Q, R> {
   /** Bounds the work of following redirects that are out of date on both sides. */
@@ -49,25 +47,21 @@ final class FanOut<Q, R> {
   private final CompletableFuture<List<NodeReply<R>>> result = new CompletableFuture<>();
 
   /** The open claims, and settled ones that have not been removed yet. */
-  @GuardedBy("this")
   private final List<Claim> claims = new ArrayList<>();
 
-  @GuardedBy("this")
   private final Map<SubRequest, List<Claim>> claimsByRequest = new LinkedHashMap<>();
 
-  @GuardedBy("this")
   private final List<NodeReply<R>> replies = new ArrayList<>();
 
-  @GuardedBy("this")
   private boolean planUnchanged = true;
 
-  @GuardedBy("this")
+  /** Whether any request has failed, been redirected or been abandoned. */
+  private boolean isDisturbed;
+
   private @Nullable Backoff backoff;
 
-  @GuardedBy("this")
   private boolean backoffPending;
 
-  @GuardedBy("this")
   private String lastFailure = "no replica responds";
 
   private record Outgoing(
@@ -95,24 +89,18 @@ final class FanOut<Q, R> {
     if (result.isDone() || scope.isClosed()) {
       return;
     }
-    List<Outgoing> outgoing;
-    List<NodeReply<R>> finalReplies;
+    claims.removeIf(Claim::isSettled);
     try {
-      synchronized (this) {
-        claims.removeIf(Claim::isSettled);
-        finalReplies = claims.isEmpty() ? replies : null;
-        outgoing = claims.isEmpty() ? List.of() : assignClaims();
-      }
-      outgoing.forEach(this::send);
+      assignClaims().forEach(this::send);
     } catch (RuntimeException e) {
       result.completeExceptionally(e);
       return;
     }
-    if (finalReplies != null) {
+    if (claims.isEmpty()) {
       // Tombstones outlive the deadline, so no id can have changed partition between the replies.
       scope.failIfExpired();
       if (!scope.isClosed()) {
-        result.complete(finalReplies);
+        result.complete(replies);
       }
     }
   }
@@ -120,7 +108,6 @@ final class FanOut<Q, R> {
   /**
    * Groups the claims that need a request by node. Starts a backoff for those that have no node.
    */
-  @GuardedBy("this")
   private List<Outgoing> assignClaims() {
     ClusterMap map = dispatcher.getMap();
     long nowNanos = dispatcher.getNowNanos();
@@ -133,7 +120,9 @@ final class FanOut<Q, R> {
       PeerState peer =
           claim.getRedirectCount() > MAX_REDIRECT_COUNT
               ? null
-              : dispatcher.getSelector().selectPeer(claim, claimsByPeer, map, nowNanos);
+              : dispatcher
+                  .getSelector()
+                  .selectPeer(claim, operation.affinityKey(), claimsByPeer, map, nowNanos);
       if (peer != null && (!peer.isOverloaded(nowNanos) || tryTolerateQueueing(claim))) {
         if (claimsByPeer.containsKey(peer) || hasHostCapacity(peer, claimsByPeer.keySet(), map)) {
           claimsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(claim);
@@ -152,7 +141,6 @@ final class FanOut<Q, R> {
   }
 
   /** If not, the claim waits for the outcome or the stall of a request to that host. */
-  @GuardedBy("this")
   private boolean hasHostCapacity(PeerState peer, Set<PeerState> chosenPeers, ClusterMap map) {
     if (!scope.isExpensive()) {
       return true;
@@ -167,7 +155,6 @@ final class FanOut<Q, R> {
         < MAX_EXPENSIVE_REQUESTS_PER_HOST;
   }
 
-  @GuardedBy("this")
   private Outgoing createRequest(PeerState peer, List<Claim> assignedClaims) {
     SubRequest request =
         scope.addRequest(
@@ -202,14 +189,17 @@ final class FanOut<Q, R> {
             plan.index().id(),
             plan.index().schema().epoch(),
             plan.newestGeneration(),
-            Math.max(0, TimeUnit.NANOSECONDS.toMillis(scope.getRemainingNanos())),
+            Math.max(
+                0, TimeUnit.NANOSECONDS.toMillis(scope.getRemainingNanos(request.getStartNanos()))),
             outgoing.toleratesQueueing(),
             outgoing.targets(),
             request.getPeer().takePendingReleases(),
             operation.bodyFactory().createBody(outgoing.coversPlan()));
-    scope
-        .send(request, operation.type(), message)
-        .whenComplete((response, failure) -> handleOutcome(request, response, failure));
+    scope.send(
+        request,
+        operation.type(),
+        message,
+        (response, failure) -> handleOutcome(request, response, failure));
   }
 
   private void handleOutcome(
@@ -218,25 +208,27 @@ final class FanOut<Q, R> {
       return;
     }
     try {
-      if (response != null && response.body() != null) {
-        operation.memoryReserver().accept(response.body());
-      }
+
       List<SubRequest> abandoned =
           response != null
               ? recordResponse(request, response)
               : recordFailure(request, KavraException.unwrap(requireNonNull(failure)));
+      isDisturbed |= response == null || !response.isComplete() || !abandoned.isEmpty();
       abandoned.forEach(scope::releaseRequest);
     } catch (RuntimeException e) {
       result.completeExceptionally(e);
     }
-    advance();
+    // The usual reply only settles its own claims, which gives the others nothing to do.
+    if (claimsByRequest.isEmpty() || isDisturbed || scope.isExpensive()) {
+      advance();
+    }
   }
 
   /** Returns the requests that the response has made useless. */
-  private synchronized List<SubRequest> recordResponse(
-      SubRequest request, ReadResponse<R> response) {
+  private List<SubRequest> recordResponse(SubRequest request, ReadResponse<R> response) {
     boolean overloaded = response.status() == ReadResponse.Status.OVERLOADED;
-    request.getPeer().recordLoad(response.queueDelayNanos(), overloaded, dispatcher.getNowNanos());
+    long nowNanos = dispatcher.getNowNanos();
+    request.getPeer().recordLoad(response.queueDelayNanos(), overloaded, nowNanos);
     List<Claim> requestClaims = removeRequest(request);
     if (requestClaims.isEmpty()) {
       return List.of(request);
@@ -250,6 +242,7 @@ final class FanOut<Q, R> {
       return List.of();
     }
     List<SubRequest> abandoned = new ArrayList<>(0);
+    List<ReadPlan.Route> routes = new ArrayList<>(requestClaims.size());
     for (int i = 0; i < requestClaims.size(); i++) {
       Claim claim = requestClaims.get(i);
       ShardCover cover = response.covers().get(i);
@@ -259,6 +252,7 @@ final class FanOut<Q, R> {
         continue;
       }
       settleClaim(claim, abandoned);
+      routes.add(claim.createRoute(cover));
       if (!cover.reports().isEmpty()) {
         dispatcher.getMetrics().redirects().increment();
         claims.addAll(ClaimRouter.followReports(claim, cover, dispatcher.getMap()));
@@ -266,7 +260,11 @@ final class FanOut<Q, R> {
     }
     R body = response.body();
     if (body != null) {
-      replies.add(new NodeReply<>(request, body));
+      scope.reserveReply(request, operation.memoryEstimator().applyAsLong(body));
+      routes.removeIf(route -> route.target().partitions().getSize() == 0);
+      replies.add(
+          new NodeReply<>(
+              request, routes, nowNanos - request.getStartNanos(), response.timing(), body));
     }
     return abandoned;
   }
@@ -286,14 +284,14 @@ final class FanOut<Q, R> {
     if (!claim.toleratesQueueing()
         && claim.getOutstandingRequests().isEmpty()
         && plan.routes().size() >= ReadMessages.MIN_WIDE_READ_SHARD_COUNT
-        && dispatcher.getRetryBudget().tryAcquire(1)) {
+        && dispatcher.getRetryBudget().tryAcquire()) {
       claim.tolerateQueueing();
     }
     return claim.toleratesQueueing();
   }
 
   /** Leaves the claims to another replica, or throws if every replica would fail alike. */
-  private synchronized List<SubRequest> recordFailure(SubRequest request, Throwable failure) {
+  private List<SubRequest> recordFailure(SubRequest request, Throwable failure) {
     List<Claim> requestClaims = removeRequest(request);
     if (!ReadScope.isRetryable(failure) && !requestClaims.isEmpty()) {
       throw KavraException.from(failure);
@@ -304,7 +302,6 @@ final class FanOut<Q, R> {
     return List.of();
   }
 
-  @GuardedBy("this")
   private void recordClaimFailure(Claim claim, SubRequest request, String failure) {
     dispatcher.getMetrics().failovers().increment();
     claim.recordFailure(request.getPeer());
@@ -312,7 +309,6 @@ final class FanOut<Q, R> {
   }
 
   /** Settles {@code claim}, and adds the requests that still carry it to {@code abandoned}. */
-  @GuardedBy("this")
   private void settleClaim(Claim claim, List<SubRequest> abandoned) {
     claim.markSettled();
     planUnchanged = false;
@@ -324,7 +320,6 @@ final class FanOut<Q, R> {
   }
 
   /** Detaches {@code request} from its claims. Returns them, or none if it was abandoned before. */
-  @GuardedBy("this")
   private List<Claim> removeRequest(SubRequest request) {
     List<Claim> requestClaims = claimsByRequest.remove(request);
     if (requestClaims == null) {
@@ -336,7 +331,6 @@ final class FanOut<Q, R> {
     return requestClaims;
   }
 
-  @GuardedBy("this")
   private void startBackoff() {
     if (backoffPending) {
       return;
@@ -365,7 +359,7 @@ final class FanOut<Q, R> {
     advance();
   }
 
-  private synchronized List<SubRequest> removeLostRequests() {
+  private List<SubRequest> removeLostRequests() {
     List<SubRequest> lost = claimsByRequest.keySet().stream().filter(SubRequest::isLost).toList();
     for (SubRequest request : lost) {
       removeRequest(request);
@@ -373,7 +367,7 @@ final class FanOut<Q, R> {
     return lost;
   }
 
-  private synchronized void rerouteClaims(ClusterMap map) {
+  private void rerouteClaims(ClusterMap map) {
     backoffPending = false;
     List<Claim> waitingClaims = claims.stream().filter(Claim::needsRequest).toList();
     if (waitingClaims.isEmpty()) {

@@ -1,8 +1,17 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.kavra.search.cluster.search.protocol.ReadTiming;
+import java.util.List;
+
 /**
  * One node's accepted result.
  *
  * @param request the sub-request that produced it, through which its snapshots are reached
+ * @param routes the partitions that it covers
  */
-public record NodeReply<R>(SubRequest request, R body) {}
+public record NodeReply<R>(
+    SubRequest request,
+    List<ReadPlan.Route> routes,
+    long roundTripNanos,
+    ReadTiming timing,
+    R body) {}

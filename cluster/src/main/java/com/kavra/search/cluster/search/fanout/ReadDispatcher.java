@@ -7,6 +7,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
@@ -41,7 +42,10 @@ public final class ReadDispatcher {
   /** A read, from the resolution of index names to its answer. It may be started several times. */
   @FunctionalInterface
   public interface Read<T> {
-    /** Starts the read with the definitions of {@code map}. May throw a {@code KavraException}. */
+    /**
+     * Starts the read with the definitions of {@code map}, in a task of {@code scope}. May throw a
+     * {@code KavraException}.
+     */
     CompletableFuture<T> start(ReadScope scope, ClusterMap map);
   }
 
@@ -68,15 +72,27 @@ public final class ReadDispatcher {
         });
   }
 
-  /** Runs {@code read}. Cancelling the returned future cancels the read on every node. */
+  /** Runs {@code read} with a memory account that ends with it. */
   public <T> CompletableFuture<T> runRead(Duration timeout, Read<T> read) {
+    MemoryAccount memoryAccount = scheduler.getMemoryBudget().openAccount();
+    CompletableFuture<T> result = runRead(timeout, memoryAccount, read);
+    result.whenComplete((_, _) -> memoryAccount.close());
+    return result;
+  }
+
+  /**
+   * Runs {@code read}, and charges its replies to {@code memoryAccount}. Cancelling the returned
+   * future cancels the read on every node.
+   */
+  public <T> CompletableFuture<T> runRead(
+      Duration timeout, MemoryAccount memoryAccount, Read<T> read) {
     if (activeReadCount.incrementAndGet() > MAX_ACTIVE_READ_COUNT) {
       activeReadCount.decrementAndGet();
       return CompletableFuture.failedFuture(
           ErrorType.BUSY.createException(
               "the node already coordinates %d reads", MAX_ACTIVE_READ_COUNT));
     }
-    Execution<T> execution = new Execution<>(read, timeout);
+    Execution<T> execution = new Execution<>(read, timeout, memoryAccount);
     execution.result.whenComplete(
         (_, _) -> {
           activeReadCount.decrementAndGet();
@@ -154,12 +170,16 @@ public final class ReadDispatcher {
     private boolean mapRefreshed;
     private @Nullable Backoff backoff;
 
-    Execution(Read<T> read, Duration timeout) {
+    Execution(Read<T> read, Duration timeout, MemoryAccount memoryAccount) {
       this.read = read;
-      scope = new ReadScope(ReadDispatcher.this, result, timeout);
+      scope = new ReadScope(ReadDispatcher.this, result, timeout, memoryAccount);
     }
 
     void start() {
+      scope.execute(this::runAttempt);
+    }
+
+    private void runAttempt() {
       if (scope.isClosed()) {
         return;
       }

@@ -3,21 +3,24 @@ package com.kavra.search.cluster.search.fanout;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.transport.MessageType;
-import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * What a fan-out asks each node to do with its partitions.
  *
- * @param memoryReserver reserves the memory of each reply as it arrives, or throws to fail the read
+ * @param affinityKey reads with equal keys prefer the same replicas, whose caches then serve them
  */
 public record ReadOperation<Q, R>(
     MessageType<ReadRequest<Q>, ReadResponse<R>> type,
-    BodyFactory<Q> bodyFactory,
-    Consumer<R> memoryReserver) {
-  /** Creates an operation whose replies have a small, fixed size limit. */
+    int affinityKey,
+    ToLongFunction<R> memoryEstimator,
+    BodyFactory<Q> bodyFactory) {
+  public static final int NO_AFFINITY = 0;
+
+  /** Creates an operation without affinity, whose results are not charged to the read's memory. */
   public ReadOperation(
       MessageType<ReadRequest<Q>, ReadResponse<R>> type, BodyFactory<Q> bodyFactory) {
-    this(type, bodyFactory, _ -> {});
+    this(type, NO_AFFINITY, _ -> 0, bodyFactory);
   }
 
   /** Creates the body of one sub-request. */

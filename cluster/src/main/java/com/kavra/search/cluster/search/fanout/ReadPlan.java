@@ -21,8 +21,7 @@ import java.util.TreeMap;
  * @param newestGeneration the newest generation among the routes; later ones are found by following
  *     sealed partitions
  */
-public record ReadPlan(
-    IndexMetadata index, int newestGeneration, int partitionCount, List<Route> routes) {
+public record ReadPlan(IndexMetadata index, int newestGeneration, List<Route> routes) {
 
   /** The partitions of one shard, and the nodes that host it. */
   public record Route(ShardTarget target, List<NodeId> replicas) {}
@@ -46,6 +45,16 @@ public record ReadPlan(
     return create(map, index, partitionsByShard);
   }
 
+  /** Returns the plan for some of this plan's routes, and the later generations of their slots. */
+  public ReadPlan selectRoutes(List<Route> selectedRoutes) {
+    return new ReadPlan(index, newestGeneration, selectedRoutes);
+  }
+
+  /** Returns the plan that reads again what {@code reply} covered, and no later generation. */
+  public ReadPlan selectCoverOf(NodeReply<?> reply) {
+    return new ReadPlan(index, Integer.MAX_VALUE, reply.routes());
+  }
+
   private static ReadPlan create(
       ClusterMap map,
       IndexMetadata index,
@@ -58,8 +67,7 @@ public record ReadPlan(
                     new ShardTarget(shardId, PartitionSet.copyOf(partitions), ShardTarget.NO_FENCE),
                     map.getShard(shardId).getVoters())));
     IndexRouting routing = map.getRouting(index.id());
-    int partitionCount = partitionsByShard.values().stream().mapToInt(List::size).sum();
-    return new ReadPlan(
-        index, routing.getNewestGeneration().number(), partitionCount, List.copyOf(routes));
+
+    return new ReadPlan(index, routing.getNewestGeneration().number(), List.copyOf(routes));
   }
 }

@@ -1,10 +1,12 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
@@ -13,14 +15,26 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The lifetime of one client read: its deadline and all its sub-requests. The scope closes when the
  * read's future completes for any reason, and that cancels what still runs and releases every
- * pinned snapshot. Thread-safe.
+ * pinned snapshot.
+ *
+ * <p>The scope is also the executor that owns the read's state. It runs one task at a time, on the
+ * thread that finds it idle, so ownership costs no hand-off. The futures that it returns complete
+ * in its tasks. {@link #readPartitions} and {@link #sendFollowUp} must be called from one; the
+ * other methods are thread-safe.
  */
-public final class ReadScope {
+public final class ReadScope implements Executor {
+  /** A node keeps the memory of a reply reserved until the read is released. */
+  private static final long MAX_DEFERRED_RELEASE_BYTES = 128 << 10;
+
+  private final Executor owner = MoreExecutors.newSequentialExecutor(Runnable::run);
+  private final MemoryAccount memoryAccount;
   private final ReadDispatcher dispatcher;
   private final CompletableFuture<?> result;
   private final Duration timeout;
@@ -30,11 +44,36 @@ public final class ReadScope {
   @GuardedBy("this")
   private final List<SubRequest> requests = new ArrayList<>(2);
 
-  ReadScope(ReadDispatcher dispatcher, CompletableFuture<?> result, Duration timeout) {
+  /** The index of the first request that was sent after the last moment with none in flight. */
+  @GuardedBy("this")
+  private int roundStartIndex;
+
+  @GuardedBy("this")
+  private int totalRequestCount;
+
+  ReadScope(
+      ReadDispatcher dispatcher,
+      CompletableFuture<?> result,
+      Duration timeout,
+      MemoryAccount memoryAccount) {
     this.dispatcher = dispatcher;
     this.result = result;
     this.timeout = timeout;
     deadlineNanos = dispatcher.getNowNanos() + timeout.toNanos();
+    this.memoryAccount = memoryAccount;
+  }
+
+  /** Runs {@code task} as the owner of the read. An exception fails the read. */
+  @Override
+  public void execute(Runnable task) {
+    owner.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            result.completeExceptionally(KavraException.from(e));
+          }
+        });
   }
 
   /**
@@ -47,19 +86,43 @@ public final class ReadScope {
   }
 
   /**
-   * Sends the last message of a read to the node that pinned snapshots for {@code pinning}. The
-   * node releases them when it has answered.
+   * Sends a message to the node that pinned snapshots for {@code pinning}. They stay pinned.
    *
    * @param stallListener called if the node stops responding or straggles; its reply may still
    *     arrive
    */
   public <Q, R> CompletableFuture<R> sendFollowUp(
       SubRequest pinning, MessageType<Q, R> type, Q message, Runnable stallListener) {
-    pinning.markEnded();
+
     SubRequest request =
         addRequest(
             pinning.getPeer(), pinning.getRequestId(), /* isFollowUp= */ true, stallListener);
-    return send(request, type, message).whenComplete((_, _) -> request.tryFinish(false));
+    CompletableFuture<R> response = new CompletableFuture<>();
+    send(
+        request,
+        type,
+        message,
+        (value, failure) -> {
+          request.tryFinish(/* pinned= */ false);
+          if (failure == null) {
+            response.complete(value);
+          } else {
+            response.completeExceptionally(failure);
+          }
+        });
+    return response;
+  }
+
+  /** Charges a reply from the snapshots of {@code request} to the read, or throws a 413 or 429. */
+  public void reserveReply(SubRequest request, long byteCount) {
+    if (byteCount > MAX_DEFERRED_RELEASE_BYTES) {
+      request.requirePromptRelease();
+    }
+    memoryAccount.reserve(byteCount);
+  }
+
+  MemoryAccount getMemoryAccount() {
+    return memoryAccount;
   }
 
   /** Returns whether a sub-request failed for a reason that another replica need not share. */
@@ -92,15 +155,15 @@ public final class ReadScope {
 
   /** Fails the read if its deadline has passed. */
   void failIfExpired() {
-    if (getRemainingNanos() <= 0) {
+    if (getRemainingNanos(dispatcher.getNowNanos()) <= 0) {
       result.completeExceptionally(
           ErrorType.UNAVAILABLE.createException(
               "the request did not finish within its timeout of %d ms", timeout.toMillis()));
     }
   }
 
-  long getRemainingNanos() {
-    return deadlineNanos - dispatcher.getNowNanos();
+  long getRemainingNanos(long nowNanos) {
+    return deadlineNanos - nowNanos;
   }
 
   boolean isExpensive() {
@@ -109,17 +172,31 @@ public final class ReadScope {
 
   synchronized SubRequest addRequest(
       PeerState peer, long requestId, boolean isFollowUp, Runnable stallListener) {
-    SubRequest request = new SubRequest(peer, requestId, isFollowUp, stallListener);
+    SubRequest request =
+        new SubRequest(
+            peer, requestId, dispatcher.getNowNanos(), isFollowUp, () -> execute(stallListener));
+    int index = requests.size() - 1;
+    while (index >= roundStartIndex && !requests.get(index).isInFlight()) {
+      index--;
+    }
+    if (index < roundStartIndex) {
+      roundStartIndex = requests.size();
+    }
+    totalRequestCount++;
     requests.add(request);
     return request;
   }
 
-  /** Sends the message of {@code request}, and records what its outcome says about the node. */
-  <Q, R> CompletableFuture<R> send(SubRequest request, MessageType<Q, R> type, Q message) {
+  /** Sends the message of {@code request}, and passes its outcome to {@code handler} in a task. */
+  <Q, R> void send(
+      SubRequest request,
+      MessageType<Q, R> type,
+      Q message,
+      BiConsumer<@Nullable R, @Nullable Throwable> handler) {
     PeerState peer = request.getPeer();
-    // The margin lets the watchdog report the deadline, so that no node is blamed for it.
     boolean isLocal = dispatcher.getSelector().isLocal(peer);
-    long sendNanos = isLocal ? 0 : dispatcher.getNowNanos();
+    long sendNanos = request.getStartNanos();
+    // The margin lets the watchdog report the deadline, so that no node is blamed for it.
     Duration sendTimeout =
         isLocal
             ? Transport.NO_LOCAL_TIMEOUT
@@ -131,12 +208,13 @@ public final class ReadScope {
       // The scope may have sent its release before the message.
       sendRelease(request);
     }
-    return response.whenComplete(
-        (_, failure) -> {
+    response.whenComplete(
+        (value, failure) -> {
           recordOutcome(peer, failure);
-          if (failure == null && !expensive && !isLocal) {
+          if (failure == null && !expensive && !isLocal && !request.isFollowUp()) {
             dispatcher.getWatchdog().recordReplyTime(dispatcher.getNowNanos() - sendNanos);
           }
+          execute(() -> handler.accept(value, failure));
         });
   }
 
@@ -148,6 +226,7 @@ public final class ReadScope {
     }
     if (previousState == SubRequest.State.PINNED
         && !expensive
+        && !request.needsPromptRelease()
         && !dispatcher.getSelector().isLocal(request.getPeer())) {
       request.getPeer().deferRelease(request.getRequestId());
     } else {
@@ -160,12 +239,19 @@ public final class ReadScope {
     synchronized (this) {
       released = List.copyOf(requests);
       requests.clear();
+      roundStartIndex = 0;
     }
     released.forEach(this::releaseRequest);
   }
 
-  synchronized int getRequestCount() {
-    return requests.size();
+  /** Returns how many sub-requests the read has sent. */
+  public synchronized int getRequestCount() {
+    return totalRequestCount;
+  }
+
+  /** Returns how many sub-requests were sent since the last moment with none in flight. */
+  synchronized int getRoundRequestCount() {
+    return requests.size() - roundStartIndex;
   }
 
   synchronized List<SubRequest> getRequestsInFlight() {

@@ -11,7 +11,7 @@ final class RepeatBudget {
   /** A sub-request earns one token and a repeated one costs this many, so 5% may be repeated. */
   private static final int TOKENS_PER_REPEAT = 20;
 
-  /** Enough for the reads in flight when a node stops, and for a few whole runs of a search. */
+  /** Enough for the reads in flight when a node stops. */
   private static final int MAX_TOKEN_COUNT = 256 * TOKENS_PER_REPEAT;
 
   private final AtomicInteger tokenCount = new AtomicInteger(MAX_TOKEN_COUNT);
@@ -23,9 +23,8 @@ final class RepeatBudget {
     }
   }
 
-  /** Pays for repeating {@code subRequestCount} sub-requests, unless the bucket is in debt. */
-  boolean tryAcquire(int subRequestCount) {
-    int cost = subRequestCount * TOKENS_PER_REPEAT;
-    return tokenCount.getAndUpdate(count -> count > 0 ? count - cost : count) > 0;
+  /** Pays for repeating a sub-request, unless the bucket is in debt. */
+  boolean tryAcquire() {
+    return tokenCount.getAndUpdate(count -> count > 0 ? count - TOKENS_PER_REPEAT : count) > 0;
   }
 }

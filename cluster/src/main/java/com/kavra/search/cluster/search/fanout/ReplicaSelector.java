@@ -16,12 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the replica that serves a claim: a node that is running, up to date and not overloaded;
- * of those, one that the read visits anyway; else the least loaded, with a bonus for this node.
- * Thread-safe.
+ * of those, one that the read visits anyway; else the least loaded, with a bonus for this node and
+ * for the one that the read's affinity key selects. Thread-safe.
  */
 final class ReplicaSelector {
   /** The queue delay that is worth enduring to save a round trip and its serialization. */
   private static final long LOCAL_BONUS_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** The queue delay that is worth enduring for a replica that may have cached the ranking. */
+  private static final long AFFINITY_BONUS_NANOS = Duration.ofMillis(2).toNanos();
 
   private static final long SHARED_NODE_BONUS_NANOS = Duration.ofMillis(16).toNanos();
   private static final long LAGGING_PENALTY_NANOS = Duration.ofMillis(16).toNanos();
@@ -48,12 +51,18 @@ final class ReplicaSelector {
    * @param chosenPeers the nodes to which other claims of the read are about to be sent
    */
   @Nullable PeerState selectPeer(
-      Claim claim, Map<PeerState, ?> chosenPeers, ClusterMap map, long nowNanos) {
+      Claim claim, int affinityKey, Map<PeerState, ?> chosenPeers, ClusterMap map, long nowNanos) {
     List<NodeId> replicas = claim.getReplicas();
     PeerState bestPeer = null;
     long bestCost = Long.MAX_VALUE;
+    boolean hasAffinity = affinityKey != ReadOperation.NO_AFFINITY;
     // Scrambled, so that ties do not fall into step with the number of shards.
-    int offset = HashCommon.mix(tieCounter.getAndIncrement()) >>> 1;
+    int offset =
+        HashCommon.mix(
+                hasAffinity
+                    ? HashCommon.murmurHash3(affinityKey + claim.getTarget().shardId().value())
+                    : tieCounter.getAndIncrement())
+            >>> 1;
     for (int i = 0; i < replicas.size(); i++) {
       NodeId nodeId = replicas.get((offset % replicas.size() + i) % replicas.size());
       PeerState peer = getPeer(nodeId, nowNanos);
@@ -63,6 +72,7 @@ final class ReplicaSelector {
       if (claim.maySendTo(peer)) {
         long cost = estimateCost(peer, map, nowNanos);
         cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
+        cost -= hasAffinity && i == 0 ? AFFINITY_BONUS_NANOS : 0;
         if (cost < bestCost) {
           bestPeer = peer;
           bestCost = cost;

@@ -19,9 +19,6 @@ final class StragglerDetector {
 
   private static final int MIN_LAG_INSPECTIONS = 2;
 
-  /** Longer, because the hedge of a follow-up repeats the whole read. */
-  private static final int MIN_FOLLOW_UP_LAG_INSPECTIONS = 4;
-
   private final RepeatBudget budget = new RepeatBudget();
 
   /** What the detector remembers about one sub-request. */
@@ -38,21 +35,19 @@ final class StragglerDetector {
 
   /** Marks the stragglers of {@code scope}, which notifies their listeners. */
   void inspectScope(ReadScope scope, long nowNanos) {
-    int requestCount = scope.getRequestCount();
-    if (requestCount < MIN_REQUEST_COUNT || scope.isExpensive()) {
+    if (scope.getRequestCount() < MIN_REQUEST_COUNT || scope.isExpensive()) {
       return;
     }
     List<SubRequest> requestsInFlight = scope.getRequestsInFlight();
-    boolean areFew = requestsInFlight.size() <= Math.ceilDiv(requestCount, STRAGGLER_DIVISOR);
+    boolean areFew =
+        requestsInFlight.size() <= Math.ceilDiv(scope.getRoundRequestCount(), STRAGGLER_DIVISOR);
     for (SubRequest request : requestsInFlight) {
       Progress progress = request.progress;
       progress.age++;
       if (areFew && progress.trailingSinceAge == 0) {
         progress.trailingSinceAge = progress.age;
       }
-      if (areFew
-          && isOverdue(request)
-          && budget.tryAcquire(request.isFollowUp() ? requestCount : 1)) {
+      if (areFew && isOverdue(request) && budget.tryAcquire()) {
         request.getPeer().markLagging(nowNanos);
         request.markStraggling();
       }
@@ -61,10 +56,10 @@ final class StragglerDetector {
 
   private static boolean isOverdue(SubRequest request) {
     Progress progress = request.progress;
-    int minLag = request.isFollowUp() ? MIN_FOLLOW_UP_LAG_INSPECTIONS : MIN_LAG_INSPECTIONS;
+
     return !request.isStalled()
         && !request.isStraggling()
         && progress.age - progress.trailingSinceAge
-            >= Math.max(minLag, progress.trailingSinceAge / 2);
+            >= Math.max(MIN_LAG_INSPECTIONS, progress.trailingSinceAge / 2);
   }
 }

@@ -22,11 +22,13 @@ public final class SubRequest {
 
   private final PeerState peer;
   private final long requestId;
+  private final long startNanos;
   private final boolean isFollowUp;
   private final Runnable stallListener;
   private final AtomicReference<State> state = new AtomicReference<>(State.IN_FLIGHT);
   private volatile boolean stalled;
   private volatile boolean lost;
+  private volatile boolean needsPromptRelease;
   private volatile boolean straggling;
 
   /** The watchdog's notes, confined to its executor. */
@@ -34,7 +36,9 @@ public final class SubRequest {
 
   final StragglerDetector.Progress progress = new StragglerDetector.Progress();
 
-  SubRequest(PeerState peer, long requestId, boolean isFollowUp, Runnable stallListener) {
+  SubRequest(
+      PeerState peer, long requestId, long startNanos, boolean isFollowUp, Runnable stallListener) {
+    this.startNanos = startNanos;
     this.isFollowUp = isFollowUp;
     this.peer = peer;
     this.requestId = requestId;
@@ -49,11 +53,27 @@ public final class SubRequest {
     return requestId;
   }
 
+  /**
+   * Makes the release of the pinned snapshots a message of its own, because they are costly to
+   * keep.
+   */
+  public void requirePromptRelease() {
+    needsPromptRelease = true;
+  }
+
+  boolean needsPromptRelease() {
+    return needsPromptRelease;
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
   PeerState getPeer() {
     return peer;
   }
 
-  /** Returns whether only this node can answer, so that a hedge repeats the whole read. */
+  /** Returns whether only this node can answer, so that a hedge repeats its first request. */
   boolean isFollowUp() {
     return isFollowUp;
   }

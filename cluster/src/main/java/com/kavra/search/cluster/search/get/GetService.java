@@ -83,7 +83,8 @@ public final class GetService {
     return dispatcher
         .<Map<GetRequest, GetResult>>runRead(
             ReadMessages.DEFAULT_TIMEOUT,
-            (scope, map) -> readSlots(scope, map, name, ids, memoryAccount))
+            memoryAccount,
+            (scope, map) -> readSlots(scope, map, name, ids))
         .exceptionally(
             failure -> {
               Map<GetRequest, GetResult> results = new HashMap<>();
@@ -96,7 +97,7 @@ public final class GetService {
   }
 
   private static CompletableFuture<Map<GetRequest, GetResult>> readSlots(
-      ReadScope scope, ClusterMap map, String name, List<String> ids, MemoryAccount memoryAccount) {
+      ReadScope scope, ClusterMap map, String name, List<String> ids) {
     IndexMetadata index = map.getNameResolver().findSingleIndex(name);
     if (index == null) {
       throw IndexNameResolver.createNotFoundException(name);
@@ -107,11 +108,12 @@ public final class GetService {
             ReadPlan.createForSlots(map, index, slots),
             new ReadOperation<>(
                 GET,
-                _ -> ids,
+                ReadOperation.NO_AFFINITY,
                 documents ->
-                    documents.forEach(
-                        document ->
-                            memoryAccount.reserve(requireNonNull(document.source()).length))))
+                    documents.stream()
+                        .mapToLong(document -> requireNonNull(document.source()).length)
+                        .sum(),
+                _ -> ids))
         .thenApply(
             replies -> {
               Map<String, DocumentState> documents = new HashMap<>();

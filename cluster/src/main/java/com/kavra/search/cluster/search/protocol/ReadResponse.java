@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record ReadResponse<R>(
     Status status,
     long queueDelayNanos,
+    ReadTiming timing,
     boolean pinned,
     List<ShardCover> covers,
     @Nullable R body) {
@@ -32,19 +33,31 @@ public record ReadResponse<R>(
     STALE_SCHEMA
   }
 
+  /** Returns whether the node read every requested partition, and none needs a follow-up. */
+  public boolean isComplete() {
+    for (ShardCover cover : covers) {
+      if (!cover.isComplete()) {
+        return false;
+      }
+    }
+    return status == Status.ANSWERED;
+  }
+
   static <R> Codec<ReadResponse<R>> createCodec(Codec<R> bodyCodec) {
     return Codec.of(
-        (writer, response) ->
-            writer
-                .writeEnum(response.status)
-                .writeVarLong(response.queueDelayNanos)
-                .writeBoolean(response.pinned)
-                .writeList(response.covers, ShardCover.CODEC::write)
-                .writeNullable(response.body, bodyCodec::write),
+        (writer, response) -> {
+          writer.writeEnum(response.status).writeVarLong(response.queueDelayNanos);
+          ReadTiming.CODEC.write(writer, response.timing);
+          writer
+              .writeBoolean(response.pinned)
+              .writeList(response.covers, ShardCover.CODEC::write)
+              .writeNullable(response.body, bodyCodec::write);
+        },
         reader ->
             new ReadResponse<>(
                 reader.readEnum(STATUSES),
                 reader.readVarLong(),
+                ReadTiming.CODEC.read(reader),
                 reader.readBoolean(),
                 reader.readList(ShardCover.CODEC::read),
                 reader.readNullable(bodyCodec::read)));

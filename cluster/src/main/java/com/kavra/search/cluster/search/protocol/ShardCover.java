@@ -4,7 +4,9 @@ import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,19 @@ public record ShardCover(@Nullable String failure, List<Report> reports) {
 
   public static ShardCover createFailed(String failure) {
     return new ShardCover(failure, List.of());
+  }
+
+  /** Returns those of the {@code requested} partitions that need not be read elsewhere. */
+  public PartitionSet selectCovered(PartitionSet requested) {
+    if (reports.isEmpty()) {
+      return requested;
+    }
+    Set<PartitionId> covered = new HashSet<>(requested.toList());
+    reports.stream()
+        .filter(report -> !report.covered())
+        .map(Report::partition)
+        .forEach(covered::remove);
+    return PartitionSet.copyOf(covered);
   }
 
   public boolean isComplete() {

@@ -1,15 +1,22 @@
 package com.kavra.search.cluster.search.query;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.cluster.search.SearchTrace;
+import com.kavra.search.cluster.search.SearchTrace.Phase;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.search.statistics.ShardProgress;
+import com.kavra.search.cluster.search.statistics.StatisticsService;
+import com.kavra.search.cluster.search.statistics.StatisticsVersion;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.search.ParsedSearch;
-import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,87 +24,125 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's search on its coordinator. It resolves and compiles the request, and holds what the
- * search's {@link SearchRun}s share: the class and the admission. Thread-safe.
+ * One client's search on its coordinator: the sequence of its {@linkplain Phase phases}. Confined
+ * to its {@link ReadScope}, except for the getters.
  */
 final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private final QueryService service;
+  private final StatisticsService statistics;
   private final String indexExpression;
   private final ParsedSearch search;
-  private final MemoryAccount memoryAccount;
   private final long nowMillis;
+  private final TraceRecorder trace;
   private volatile SearchClass searchClass = SearchClass.SIMPLE;
+  private volatile @Nullable ReadScope startedScope;
 
-  @GuardedBy("this")
-  private @Nullable CompletableFuture<Void> admissionTicket;
-
-  CoordinatedSearch(
-      QueryService service,
-      String indexExpression,
-      ParsedSearch search,
-      MemoryAccount memoryAccount) {
-    this.memoryAccount = memoryAccount;
+  CoordinatedSearch(QueryService service, String indexExpression, ParsedSearch search) {
     this.service = service;
     this.indexExpression = indexExpression;
     this.search = search;
+    statistics = service.getStatistics();
     nowMillis = service.getEnvironment().executor().getEpochMillis();
+    trace = new TraceRecorder(service.getEnvironment().executor());
   }
 
   @Override
   public CompletableFuture<SearchResponse> start(ReadScope scope, ClusterMap map) {
+    startedScope = scope;
     if (!IndexNameResolver.isPattern(indexExpression)) {
-      return startRuns(scope, map);
+      return runPhases(scope, map, /* mayUseVersion= */ true);
     }
     // No shard could tell that this map lacks an index which the pattern matches.
     return service
         .getEnvironment()
         .mapSource()
         .confirmLatestMap()
-        .thenCompose(latestMap -> startRuns(scope, latestMap));
-  }
-
-  /**
-   * Makes the search expensive, and completes when it may fan out. Later calls share the permit.
-   */
-  synchronized CompletableFuture<Void> admitAsExpensive(ReadScope scope) {
-    if (admissionTicket == null) {
-      searchClass = SearchClass.EXPENSIVE;
-      scope.markExpensive();
-      CompletableFuture<Void> ticket = service.getAdmission().acquireTicket();
-      scope.runOnClose(() -> service.getAdmission().releaseTicket(ticket));
-      admissionTicket = ticket;
-    }
-    return admissionTicket;
-  }
-
-  QueryService getService() {
-    return service;
-  }
-
-  ParsedSearch getSearch() {
-    return search;
-  }
-
-  MemoryAccount getMemoryAccount() {
-    return memoryAccount;
-  }
-
-  long getNowMillis() {
-    return nowMillis;
+        .thenComposeAsync(
+            latestMap -> runPhases(scope, latestMap, /* mayUseVersion= */ true), scope);
   }
 
   SearchClass getSearchClass() {
     return searchClass;
   }
 
-  private CompletableFuture<SearchResponse> startRuns(ReadScope scope, ClusterMap map) {
-    List<SearchedIndex> indices = new ArrayList<>(1);
+  /** Returns the trace up to now, also of a search that has failed. */
+  SearchTrace getTrace() {
+    ReadScope scope = startedScope;
+    return trace.createTrace(scope == null ? 0 : scope.getRequestCount());
+  }
+
+  private CompletableFuture<SearchResponse> runPhases(
+      ReadScope scope, ClusterMap map, boolean mayUseVersion) {
+    List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(1);
     for (IndexMetadata index : map.getNameResolver().resolveExpression(indexExpression)) {
-      indices.add(
-          new SearchedIndex(
-              service.getDispatcher().getPlan(map, index),
-              CompiledSearch.compile(search.request(), index.id(), index.schema(), nowMillis)));
+      pending.add(prepareIndex(scope, service.getDispatcher().getPlan(map, index), mayUseVersion));
     }
-    return SearchRun.startFirstRun(this, scope, indices);
+    return Futures.collectUntilFailure(pending)
+        .thenCompose(
+            indices ->
+                admitSearch(scope, indices).thenCompose(_ -> searchIndices(scope, map, indices)));
+  }
+
+  private CompletableFuture<SearchedIndex> prepareIndex(
+      ReadScope scope, ReadPlan plan, boolean mayUseVersion) {
+    IndexMetadata index = plan.index();
+    CompiledSearch compiled =
+        CompiledSearch.compile(search.request(), index.id(), index.schema(), nowMillis);
+    trace.enterPhase(Phase.STATISTICS);
+    return statistics
+        .resolveKeys(scope, plan, compiled.getStatisticsKeys(), mayUseVersion)
+        .thenApply(
+            values ->
+                new SearchedIndex(
+                    plan, compiled, values, statistics.estimateDocumentCount(index.id())));
+  }
+
+  /** Completes when the search may fan out. A search that starts again keeps its permit. */
+  private CompletableFuture<Void> admitSearch(ReadScope scope, List<SearchedIndex> indices) {
+    if (searchClass == SearchClass.EXPENSIVE
+        || indices.stream().noneMatch(SearchedIndex::isExpensive)) {
+      return completedFuture(null);
+    }
+    trace.enterPhase(Phase.ADMISSION);
+    searchClass = SearchClass.EXPENSIVE;
+    scope.markExpensive();
+    CompletableFuture<Void> ticket = service.getAdmission().acquireTicket();
+    scope.runOnClose(() -> service.getAdmission().releaseTicket(ticket));
+    return ticket.thenRunAsync(() -> {}, scope);
+  }
+
+  private CompletableFuture<SearchResponse> searchIndices(
+      ReadScope scope, ClusterMap map, List<SearchedIndex> indices) {
+    SearchContext context =
+        new SearchContext(service, scope, search, nowMillis, searchClass, trace);
+    QueryPhase query = new QueryPhase(context, indices);
+    return query
+        .searchPartitions()
+        .thenCompose(
+            results -> {
+              if (confirmStatistics(indices, results)) {
+                return new ResultPhases(context, indices, new NodeResults(context, query, results))
+                    .createResponse();
+              }
+              context.recordRepeatedRequest();
+              return runPhases(scope, map, /* mayUseVersion= */ false);
+            });
+  }
+
+  /** Returns false if scores came from a version that no longer describes its index. */
+  private boolean confirmStatistics(List<SearchedIndex> indices, List<NodeResult> results) {
+    boolean areScoresValid = true;
+    for (SearchedIndex index : indices) {
+      List<ShardProgress> shards = new ArrayList<>(index.getShardCount());
+      for (NodeResult result : results) {
+        if (result.getIndex().getIndexId().equals(index.getIndexId())) {
+          shards.addAll(result.getReply().body().shards());
+        }
+      }
+      statistics.recordDocumentCount(index.getIndexId(), shards);
+      StatisticsVersion version = index.statistics().version();
+      areScoresValid &= version == null || statistics.confirmVersion(version, shards);
+    }
+    return areScoresValid;
   }
 }

@@ -1,16 +1,17 @@
 package com.kavra.search.cluster.search.query;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.serving.ActiveRead;
+import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.SearchScope;
+import com.kavra.search.engine.search.ShardLimits;
 import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.engine.search.result.FetchedDocument;
-import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.model.ErrorType;
@@ -18,60 +19,76 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.scheduler.SearchClass;
-import com.kavra.search.scheduler.TimeSlice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One search on the node that holds some of its shards: a task for each shard, a merge of their
- * results, and the fetch of the hits that the coordinator selects. Thread-safe.
+ * results, and the follow-ups of the coordinator. A follow-up changes no state, so it may be
+ * repeated. Thread-safe.
  */
 final class NodeSearch {
-  /** A shard counts this much beyond its even share, so that chance rarely forces a second run. */
-  private static final double HIT_COUNT_SHARE_FACTOR = 1.5;
-
-  private static final int HIT_COUNT_SHARE_MARGIN = 64;
-
   private final SnapshotSearcher searcher;
   private final ActiveRead read;
   private final QueryRequest request;
-  private final long executionId;
-  private final boolean finalResult;
+  private final boolean isFinalResult;
   private volatile @Nullable CompiledSearch compiled;
 
-  NodeSearch(SnapshotSearcher searcher, ActiveRead read, QueryRequest request, long executionId) {
-    this.executionId = executionId;
+  /** The results of the query, by view. */
+  private volatile List<PartialResult> shardResults = List.of();
+
+  NodeSearch(SnapshotSearcher searcher, ActiveRead read, QueryRequest request) {
     this.searcher = searcher;
     this.read = read;
     this.request = request;
     compiled = request.compiled();
-    finalResult = request.soleRequest() && read.isCoverComplete();
+    isFinalResult =
+        request.limits().fetchMode() == QueryLimits.FetchMode.PAGE && read.isCoverComplete();
   }
 
-  /** Runs the query phase, and also the fetch phase if this node's result is the final one. */
+  /** Runs the query, and fetches the documents that its limits ask for. */
   CompletableFuture<QueryReply> runQuery() {
     read.setShapeFunction(() -> SearchShape.computeShape(request.json()));
     List<ShardView> views = read.getViews();
-    if (finalResult && views.size() == 1) {
-      return read.submitTask(views.getFirst(), request.searchClass(), QueryAndFetchTask::new);
+    if (views.size() == 1) {
+      return read.submitTask(views.getFirst(), request.searchClass(), this::startQueryAndFetch);
     }
     return read.submitTaskForEachView(request.searchClass(), this::startQuery)
-        .thenCompose(this::mergeResults);
+        .thenCompose(
+            results -> {
+              shardResults = results;
+              return mergeResults(results);
+            })
+        .thenCompose(
+            merged ->
+                fetchDocuments(selectHitsToFetch(merged))
+                    .thenApply(documents -> createReply(merged, documents)));
   }
 
-  /** Serves a fetch, unless its hits are addresses in the snapshots of another execution. */
-  CompletableFuture<List<FetchedDocument>> serveFetch(QueryMessages.FetchRequest fetch) {
-    return fetch.executionId() == executionId
-        ? fetchDocuments(fetch.hits())
-        : CompletableFuture.failedFuture(
-            new KavraException(ErrorType.UNAVAILABLE, "the query's snapshots have been replaced"));
+  /** Throws a 503 unless this is the execution whose snapshots a follow-up refers to. */
+  void checkExecution(long executionId) {
+    if (executionId != read.getArrivalNanos()) {
+      throw new KavraException(ErrorType.UNAVAILABLE, "the query's snapshots have been replaced");
+    }
+  }
+
+  /** Searches again those shards whose results lack something that {@code extension} needs. */
+  CompletableFuture<PartialResult> extendResult(QueryMessages.Extension extension) {
+    List<CompletableFuture<PartialResult>> results = new ArrayList<>();
+    for (int viewIndex = 0; viewIndex < shardResults.size(); viewIndex++) {
+      results.add(
+          extendShardResult(
+              read.getViews().get(viewIndex), shardResults.get(viewIndex), extension));
+    }
+    return Futures.collectAll(results).thenCompose(this::mergeResults);
   }
 
   /** Returns the documents of {@code hits}, whose source ordinals are indexes of views. */
-  private CompletableFuture<List<FetchedDocument>> fetchDocuments(List<RankedHit> hits) {
+  CompletableFuture<List<FetchedDocument>> fetchDocuments(List<RankedHit> hits) {
     return new HitGroups(hits, RankedHit::sourceOrdinal)
         .fetchAll(
             (viewIndex, viewHits) -> {
@@ -80,56 +97,133 @@ final class NodeSearch {
             });
   }
 
-  private ResumableTask<QueryResult> startQuery(int viewIndex) {
+  /** Both phases on the only shard in one task, which saves a hand-off between workers. */
+  private ResumableTask<QueryReply> startQueryAndFetch() {
+    return startQuery(0)
+        .thenRun(
+            result -> {
+              shardResults = List.of(result);
+              return startFetch(read.getViews().getFirst(), selectHitsToFetch(result))
+                  .mapResult(documents -> createReply(result, documents));
+            });
+  }
+
+  private ResumableTask<PartialResult> startQuery(int viewIndex) {
     ShardView view = read.getViews().get(viewIndex);
-    CompiledSearch search = getCompiledSearch();
+    SearchRequest search = getCompiledSearch().getRequest();
+    double share = computeShare(List.of(view));
+    return startSearch(
+        view,
+        new SearchScope(
+            view.getPartitionFilter(),
+            ShardLimits.computeCountLimit(search.trackTotalHitsUpTo(), share),
+            isFinalResult && read.getViews().size() == 1,
+            ShardLimits.computeHitLimit(search.from() + search.size(), share),
+            request.limits().threshold()));
+  }
+
+  private CompletableFuture<PartialResult> extendShardResult(
+      ShardView view, PartialResult result, QueryMessages.Extension extension) {
+    SearchRequest search = getCompiledSearch().getRequest();
+    boolean lacksHits = extension.needsHits() && result.endsBefore(search, extension.threshold());
+    if (!lacksHits && (!extension.needsCount() || result.result().isHitCountExact())) {
+      return completedFuture(result);
+    }
     SearchScope scope =
         new SearchScope(
             view.getPartitionFilter(),
-            computeHitCountLimit(search.getRequest(), view),
-            finalResult && read.getViews().size() == 1);
-    return searcher.startSearch(search, request.statistics(), view.snapshot().engine(), scope);
+            extension.needsCount() ? search.trackTotalHitsUpTo() : SearchRequest.TRACK_NO_HITS,
+            /* isOnlyResult= */ false,
+            extension.needsHits() ? search.from() + search.size() : 0,
+            extension.threshold());
+    return read.submitTask(view, request.searchClass(), () -> startSearch(view, scope));
+  }
+
+  private ResumableTask<PartialResult> startSearch(ShardView view, SearchScope scope) {
+    CompiledSearch search = getCompiledSearch();
+    return searcher
+        .startSearch(search, request.statistics(), view.snapshot().engine(), scope)
+        .mapResult(result -> PartialResult.fromShard(search.getRequest(), scope, result));
   }
 
   private ResumableTask<List<FetchedDocument>> startFetch(ShardView view, List<RankedHit> hits) {
     return searcher.startFetch(getCompiledSearch(), view.snapshot().engine(), hits);
   }
 
-  private int computeHitCountLimit(SearchRequest search, ShardView view) {
-    int limit = search.trackTotalHitsUpTo();
-    if (request.sharingPartitionCount() == 0
-        || limit == SearchRequest.TRACK_NO_HITS
-        || limit == SearchRequest.TRACK_ALL_HITS) {
-      return limit;
+  private double computeShare(List<ShardView> views) {
+    if (isFinalResult && views.size() == read.getViews().size()) {
+      return 1;
     }
-    double share = (double) view.partitions().getSize() / request.sharingPartitionCount();
-    return (int) Math.min(limit, HIT_COUNT_SHARE_FACTOR * share * limit + HIT_COUNT_SHARE_MARGIN);
+    long documentCount = 0;
+    for (ShardView view : views) {
+      documentCount += view.snapshot().engine().getLiveDocumentCount();
+    }
+    return request.limits().computeShare(documentCount);
   }
 
-  private CompletableFuture<QueryReply> mergeResults(List<QueryResult> shardResults) {
-    ResultMerger merger = new ResultMerger(getCompiledSearch().getRequest());
-    QueryResult merged = shardResults.getFirst();
-    for (int i = 1; i < shardResults.size(); i++) {
-      int viewIndex = i;
-      merged = merger.merge(merged, shardResults.get(i).mapSourceOrdinals(_ -> viewIndex));
+  /** Buckets are merged in a task, so that their time and memory are charged to the read. */
+  private CompletableFuture<PartialResult> mergeResults(List<PartialResult> results) {
+    SearchRequest search = getCompiledSearch().getRequest();
+    Supplier<PartialResult> merge =
+        () -> {
+          PartialResult merged = results.getFirst();
+          for (int i = 1; i < results.size(); i++) {
+            int viewIndex = i;
+            PartialResult next = results.get(i);
+            merged =
+                merged.merge(
+                    search,
+                    new PartialResult(
+                        next.result().mapSourceOrdinals(_ -> viewIndex), next.cutoff()));
+          }
+          return merged;
+        };
+    return search.aggregations().isEmpty()
+        ? completedFuture(merge.get())
+        : read.submitTask(
+            read.getViews().getFirst(), request.searchClass(), () -> ResumableTask.fromStep(merge));
+  }
+
+  private List<RankedHit> selectHitsToFetch(PartialResult merged) {
+    SearchRequest search = getCompiledSearch().getRequest();
+    if (isAnswer(merged)) {
+      return new ResultMerger(search).getPage(merged.result());
     }
-    QueryResult result = merged;
-    if (finalResult) {
-      return fetchDocuments(merger.getPage(result))
-          .thenApply(documents -> createReply(result, documents));
+    if (request.limits().fetchMode() != QueryLimits.FetchMode.CANDIDATES) {
+      return List.of();
     }
-    if (!result.hits().isEmpty()) {
+    List<RankedHit> hits = merged.result().hits();
+    int hitLimit =
+        ShardLimits.computeHitLimit(search.from() + search.size(), computeShare(read.getViews()));
+    return hits.subList(0, Math.min(hits.size(), hitLimit));
+  }
+
+  /** Returns whether {@code merged} is the result of the whole search, with nothing left out. */
+  private boolean isAnswer(PartialResult merged) {
+    SearchRequest search = getCompiledSearch().getRequest();
+    return isFinalResult
+        && !merged.mayLackHits(search, merged.result())
+        && !merged.mayLackCount(search, merged.result());
+  }
+
+  private QueryReply createReply(PartialResult merged, List<FetchedDocument> documents) {
+    SearchRequest search = getCompiledSearch().getRequest();
+    boolean isAnswer = isAnswer(merged);
+    boolean isCountFinal =
+        merged.result().isHitCountExact()
+            || search.trackTotalHitsUpTo() == SearchRequest.TRACK_NO_HITS;
+    if (!isAnswer
+        && (merged.cutoff() != null
+            || !isCountFinal
+            || documents.size() < merged.result().hits().size())) {
       read.pinSnapshots(Duration.ofMillis(request.leaseMillis()), this);
     }
-    return CompletableFuture.completedFuture(createReply(result, null));
-  }
-
-  private QueryReply createReply(QueryResult result, @Nullable List<FetchedDocument> documents) {
     List<ShardProgress> shards = new ArrayList<>(read.getViews().size());
     for (ShardView view : read.getViews()) {
       shards.add(ShardProgress.of(view));
     }
-    return new QueryReply(executionId, result, shards, documents);
+    return new QueryReply(
+        read.getArrivalNanos(), merged, shards, isAnswer ? search.from() : 0, documents);
   }
 
   /** Compiles on a worker, not on the I/O thread. Racing tasks get equivalent results. */
@@ -145,30 +239,5 @@ final class NodeSearch {
       compiled = search;
     }
     return search;
-  }
-
-  /** Both phases on one shard in one task, which saves a hand-off between workers. */
-  private final class QueryAndFetchTask implements ResumableTask<QueryReply> {
-    private final ResumableTask<QueryResult> query = startQuery(0);
-    private @Nullable QueryResult result;
-    private @Nullable ResumableTask<List<FetchedDocument>> fetch;
-
-    @Override
-    public boolean run(TimeSlice slice) {
-      if (fetch == null) {
-        if (!query.run(slice)) {
-          return false;
-        }
-        result = query.getResult();
-        List<RankedHit> page = new ResultMerger(getCompiledSearch().getRequest()).getPage(result);
-        fetch = startFetch(read.getViews().getFirst(), page);
-      }
-      return fetch.run(slice);
-    }
-
-    @Override
-    public QueryReply getResult() {
-      return createReply(requireNonNull(result), requireNonNull(fetch).getResult());
-    }
   }
 }

@@ -9,29 +9,60 @@ import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The messages of the two phases of a search. */
+/** The messages of a search: the query, and its follow-ups on the same snapshots (I5). */
 final class QueryMessages {
   static final MessageType<ReadRequest<QueryRequest>, ReadResponse<QueryReply>> QUERY =
       ReadMessages.createReadType(
           "search.query", Lane.INTERACTIVE, QueryRequest.CODEC, QueryReply.CODEC);
 
-  /** The response has one document for each hit, in order. */
-  static final MessageType<FetchRequest, List<FetchedDocument>> FETCH =
-      new MessageType<>("search.fetch", FetchRequest.CODEC, QueryReply.DOCUMENTS_CODEC);
+  /** Only the requested parts of the response are valid. */
+  static final MessageType<FollowUp<Extension>, PartialResult> EXTEND =
+      new MessageType<>(
+          "search.extend", FollowUp.createCodec(Extension.CODEC), PartialResult.CODEC);
 
-  /** Asks for the documents of {@code hits} from the snapshots that a query has pinned (I5). */
-  record FetchRequest(long queryRequestId, long executionId, List<RankedHit> hits) {
-    static final Codec<FetchRequest> CODEC =
+  /** The response has one document for each hit, in order. */
+  static final MessageType<FollowUp<List<RankedHit>>, List<FetchedDocument>> FETCH =
+      new MessageType<>(
+          "search.fetch",
+          FollowUp.createCodec(
+              Codec.of(
+                  (writer, hits) -> writer.writeList(hits, RankedHit.CODEC::write),
+                  reader -> reader.readList(RankedHit.CODEC::read))),
+          QueryReply.DOCUMENTS_CODEC);
+
+  /** Addresses {@code body} to the snapshots that one execution of a query has pinned. */
+  record FollowUp<B>(long queryRequestId, long executionId, B body) {
+    static <B> Codec<FollowUp<B>> createCodec(Codec<B> bodyCodec) {
+      return Codec.of(
+          (writer, request) ->
+              bodyCodec.write(
+                  writer.writeLong(request.queryRequestId).writeLong(request.executionId),
+                  request.body),
+          reader -> new FollowUp<>(reader.readLong(), reader.readLong(), bodyCodec.read(reader)));
+    }
+  }
+
+  /**
+   * Asks for what the {@link QueryLimits} of a query left out.
+   *
+   * @param needsHits whether to return the first {@code from + size} hits, up to {@code threshold}
+   * @param needsCount whether to count up to the request's whole limit
+   */
+  record Extension(boolean needsHits, @Nullable RankedHit threshold, boolean needsCount) {
+    static final Codec<Extension> CODEC =
         Codec.of(
-            (writer, request) ->
+            (writer, extension) ->
                 writer
-                    .writeLong(request.queryRequestId)
-                    .writeLong(request.executionId)
-                    .writeList(request.hits, RankedHit.CODEC::write),
+                    .writeBoolean(extension.needsHits)
+                    .writeNullable(extension.threshold, RankedHit.CODEC::write)
+                    .writeBoolean(extension.needsCount),
             reader ->
-                new FetchRequest(
-                    reader.readLong(), reader.readLong(), reader.readList(RankedHit.CODEC::read)));
+                new Extension(
+                    reader.readBoolean(),
+                    reader.readNullable(RankedHit.CODEC::read),
+                    reader.readBoolean()));
   }
 
   private QueryMessages() {}

@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.LongAdder;
  * @param latency of the searches that were answered
  * @param rejectedSearches those that got a 429
  * @param failedSearches those that got a 5xx
- * @param repeatedSearches runs beyond the first, after a lost snapshot, misleading statistics or an
- *     undecided hit count
+ * @param repeatedSearches the times that shards were searched again, for more hits or a higher
+ *     count, or after a lost snapshot or misleading statistics
  */
 public record QueryMetrics(
     DurationHistogram latency,

@@ -12,11 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nowMillis the coordinator's time, which fixes the meaning of {@code now} in date ranges
  * @param statistics the cluster-wide value of each of the search's statistics keys (I7)
- * @param sharingPartitionCount the partitions between which the hit count limit is shared; 0 if
- *     each shard counts up to the whole limit
- * @param soleRequest whether no other result will be merged with this one, so that the node fetches
- *     the hits at once
- * @param leaseMillis how long the node keeps the snapshots for the fetch phase
+ * @param leaseMillis how long the node keeps the snapshots for a follow-up
  * @param compiled spares the coordinator's own node a second compilation; never serialized
  */
 record QueryRequest(
@@ -24,8 +20,7 @@ record QueryRequest(
     long nowMillis,
     long[] statistics,
     SearchClass searchClass,
-    int sharingPartitionCount,
-    boolean soleRequest,
+    QueryLimits limits,
     long leaseMillis,
     @Nullable CompiledSearch compiled) {
 
@@ -36,11 +31,8 @@ record QueryRequest(
           (writer, request) -> {
             writer.writeByteArray(request.json).writeLong(request.nowMillis);
             ReadMessages.COUNTS_CODEC.write(writer, request.statistics);
-            writer
-                .writeEnum(request.searchClass)
-                .writeVarInt(request.sharingPartitionCount)
-                .writeBoolean(request.soleRequest)
-                .writeVarLong(request.leaseMillis);
+            QueryLimits.CODEC.write(writer.writeEnum(request.searchClass), request.limits);
+            writer.writeVarLong(request.leaseMillis);
           },
           reader ->
               new QueryRequest(
@@ -48,8 +40,7 @@ record QueryRequest(
                   reader.readLong(),
                   ReadMessages.COUNTS_CODEC.read(reader),
                   reader.readEnum(SEARCH_CLASSES),
-                  reader.readVarInt(),
-                  reader.readBoolean(),
+                  QueryLimits.CODEC.read(reader),
                   reader.readVarLong(),
                   null));
 
@@ -60,8 +51,7 @@ record QueryRequest(
         nowMillis,
         statistics,
         SearchClass.EXPENSIVE,
-        sharingPartitionCount,
-        /* soleRequest= */ false,
+        QueryLimits.NONE,
         lease.toMillis(),
         /* compiled= */ null);
   }

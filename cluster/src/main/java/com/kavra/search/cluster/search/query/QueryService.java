@@ -13,9 +13,11 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the searches that this node coordinates, and serves those of all nodes. Thread-safe. */
@@ -29,6 +31,7 @@ public final class QueryService {
   private final StatisticsService statistics;
   private final ExpensiveAdmission admission;
   private final SearchReplay replay;
+  private final DocumentSizes documentSizes = new DocumentSizes();
   private final QueryMetrics simpleMetrics = new QueryMetrics();
   private final QueryMetrics expensiveMetrics = new QueryMetrics();
 
@@ -44,16 +47,27 @@ public final class QueryService {
     replay = new SearchReplay(environment, dispatcher);
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
     server.register(QueryMessages.QUERY, new QueryHandler());
+    registerFollowUp(QueryMessages.EXTEND, NodeSearch::extendResult);
+    registerFollowUp(QueryMessages.FETCH, NodeSearch::fetchDocuments);
+    environment.mapSource().addListener(documentSizes::retainIndices);
+  }
+
+  private <B, R> void registerFollowUp(
+      MessageType<QueryMessages.FollowUp<B>, R> type,
+      BiFunction<NodeSearch, B, CompletableFuture<R>> handler) {
     environment
         .transport()
         .register(
-            QueryMessages.FETCH,
-            (sender, fetch) ->
-                server.finishPinnedRead(
+            type,
+            (sender, followUp) ->
+                server.continuePinnedRead(
                     sender,
-                    fetch.queryRequestId(),
+                    followUp.queryRequestId(),
                     NodeSearch.class,
-                    search -> search.serveFetch(fetch)));
+                    search -> {
+                      search.checkExecution(followUp.executionId());
+                      return handler.apply(search, followUp.body());
+                    }));
   }
 
   /**
@@ -78,9 +92,9 @@ public final class QueryService {
     if (timeout.compareTo(ReadMessages.MAX_TIMEOUT) > 0) {
       timeout = ReadMessages.MAX_TIMEOUT;
     }
-    CoordinatedSearch coordinated =
-        new CoordinatedSearch(this, indexExpression, search, memoryAccount);
-    CompletableFuture<SearchResponse> response = dispatcher.runRead(timeout, coordinated);
+    CoordinatedSearch coordinated = new CoordinatedSearch(this, indexExpression, search);
+    CompletableFuture<SearchResponse> response =
+        dispatcher.runRead(timeout, memoryAccount, coordinated);
     response.whenComplete(
         (_, failure) -> recordOutcome(coordinated.getSearchClass(), startNanos, failure));
     return response;
@@ -104,6 +118,10 @@ public final class QueryService {
 
   StatisticsService getStatistics() {
     return statistics;
+  }
+
+  DocumentSizes getDocumentSizes() {
+    return documentSizes;
   }
 
   ExpensiveAdmission getAdmission() {
@@ -142,8 +160,8 @@ public final class QueryService {
     @Override
     public CompletableFuture<QueryReply> executeRead(ActiveRead read, QueryRequest request) {
       replay.recordSearch(read, request);
-      long executionId = environment.executor().getMonotonicNanos();
-      return new NodeSearch(environment.searcher(), read, request, executionId).runQuery();
+
+      return new NodeSearch(environment.searcher(), read, request).runQuery();
     }
 
     /** An expensive search has been admitted, and does not use the queue that is too long. */

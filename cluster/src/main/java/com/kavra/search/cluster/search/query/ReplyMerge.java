@@ -1,93 +1,58 @@
 package com.kavra.search.cluster.search.query;
 
-import com.kavra.search.cluster.search.fanout.NodeReply;
-import com.kavra.search.cluster.search.fanout.ReadScope;
-import com.kavra.search.engine.search.result.AggregationResult;
+import com.google.common.collect.Lists;
+import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
-import com.kavra.search.scheduler.MemoryAccount;
-import com.kavra.search.scheduler.SearchTask;
+import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.TimeSlice;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the replies of all nodes. It is a task because the buckets of a facet over many nodes are
- * too much work for the I/O thread that received the last reply.
+ * Merges the results of all nodes, one in each step. The source ordinal of a merged hit names its
+ * result and its index there.
  */
-final class ReplyMerge implements SearchTask {
-  /** The low bits of a source ordinal name a node's shard, and the others name the node's reply. */
-  private static final int SHARD_ORDINAL_BITS = 16;
+final class ReplyMerge implements ResumableTask<QueryResult> {
+  /** Enough for {@link SearchRequest#MAX_RESULT_WINDOW} hits. */
+  private static final int HIT_INDEX_BITS = 16;
 
   private final ResultMerger merger;
-  private final List<NodeReply<QueryReply>> replies;
-  private final ReadScope scope;
-  private final MemoryAccount memoryAccount;
-  private final CompletableFuture<Merged> outcome = new CompletableFuture<>();
-  private QueryResult result;
-  private List<AggregationResult> aggregations = List.of();
-  private int mergedCount = 1;
+  private final List<QueryResult> results;
+  private @Nullable QueryResult merged;
+  private int mergedCount;
 
-  record Merged(QueryResult result, List<AggregationResult> aggregations) {}
-
-  ReplyMerge(
-      ResultMerger merger,
-      List<NodeReply<QueryReply>> replies,
-      ReadScope scope,
-      MemoryAccount memoryAccount) {
-    this.scope = scope;
-    this.memoryAccount = memoryAccount;
-    this.merger = merger;
-    this.replies = replies;
-    result = replies.isEmpty() ? merger.createEmptyResult() : replies.getFirst().body().result();
+  ReplyMerge(SearchRequest request, List<NodeResult> nodeResults) {
+    merger = new ResultMerger(request);
+    results =
+        new ArrayList<>(Lists.transform(nodeResults, result -> result.getPartialResult().result()));
   }
 
-  /** Returns the index of the reply that a merged hit came from. */
-  static int getReplyIndex(RankedHit hit) {
-    return hit.sourceOrdinal() >>> SHARD_ORDINAL_BITS;
+  static int getResultIndex(RankedHit mergedHit) {
+    return mergedHit.sourceOrdinal() >>> HIT_INDEX_BITS;
   }
 
-  /** Returns a merged hit as its node knows it. */
-  static RankedHit toNodeHit(RankedHit hit) {
-    return hit.withSourceOrdinal(hit.sourceOrdinal() & ((1 << SHARD_ORDINAL_BITS) - 1));
-  }
-
-  CompletableFuture<Merged> getOutcome() {
-    return outcome;
+  static int getHitIndex(RankedHit mergedHit) {
+    return mergedHit.sourceOrdinal() & ((1 << HIT_INDEX_BITS) - 1);
   }
 
   @Override
-  public boolean runSlice(TimeSlice slice) {
-    while (mergedCount < replies.size()) {
-      int replyBits = mergedCount << SHARD_ORDINAL_BITS;
-      QueryResult next = replies.get(mergedCount++).body().result();
-      result = merger.merge(result, next.mapSourceOrdinals(ordinal -> replyBits | ordinal));
+  public boolean run(TimeSlice slice) {
+    while (mergedCount < results.size()) {
+      int[] nextOrdinal = {mergedCount << HIT_INDEX_BITS};
+      QueryResult next = results.get(mergedCount++).mapSourceOrdinals(_ -> nextOrdinal[0]++);
+      merged = merged == null ? next : merger.merge(merged, next);
       if (slice.isExpired()) {
-        return false;
+        break;
       }
     }
-    aggregations = merger.reduceAggregations(result);
-    return true;
+    return mergedCount == results.size();
   }
 
   @Override
-  public void complete() {
-    outcome.complete(new Merged(result, aggregations));
-  }
-
-  @Override
-  public void abort(Throwable cause) {
-    outcome.completeExceptionally(cause);
-  }
-
-  @Override
-  public boolean isCancelled() {
-    return scope.isClosed();
-  }
-
-  @Override
-  public MemoryAccount getMemoryAccount() {
-    return memoryAccount;
+  public QueryResult getResult() {
+    return merged == null ? merger.createEmptyResult() : merged;
   }
 }

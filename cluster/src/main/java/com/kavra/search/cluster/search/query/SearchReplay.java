@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
@@ -159,20 +160,25 @@ public final class SearchReplay {
                   environment.executor());
     }
 
-    /** The fetch also releases the snapshot that the query has pinned. */
+    /** Also releases the snapshot that the query has pinned. */
     private CompletableFuture<Void> fetchTopHits(
         long requestId, ReadResponse<QueryReply> response, Duration timeout) {
       QueryReply reply = response.body();
       if (reply == null || !response.pinned()) {
         return completedFuture(null);
       }
-      List<RankedHit> hits = reply.result().hits().stream().limit(MAX_FETCHED_HIT_COUNT).toList();
-      QueryMessages.FetchRequest fetch =
-          new QueryMessages.FetchRequest(requestId, reply.executionId(), hits);
+      List<RankedHit> hits =
+          reply.result().result().hits().stream().limit(MAX_FETCHED_HIT_COUNT).toList();
+      QueryMessages.FollowUp<List<RankedHit>> fetch =
+          new QueryMessages.FollowUp<>(requestId, reply.executionId(), hits);
       return environment
           .transport()
           .send(node, QueryMessages.FETCH, fetch, timeout)
-          .thenAccept(_ -> {});
+          .thenAccept(
+              _ ->
+                  environment
+                      .transport()
+                      .sendOneWay(node, ReadMessages.RELEASE, List.of(requestId)));
     }
   }
 }

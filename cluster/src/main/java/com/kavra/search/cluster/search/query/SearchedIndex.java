@@ -1,12 +1,49 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
+import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.IndexId;
 
-/** One of the indices of a search, and the request compiled against its schema. */
-record SearchedIndex(ReadPlan plan, CompiledSearch compiled) {
+/**
+ * One of the indices of a search, and the request compiled against its schema.
+ *
+ * @param documentCount the size of the index when this node last searched it, or 0
+ */
+record SearchedIndex(
+    ReadPlan plan, CompiledSearch compiled, SearchStatistics statistics, long documentCount) {
+  /** A search that is estimated to visit at most this many documents is never expensive. */
+  private static final long MAX_CHEAP_COST = 1_000_000;
+
+  /** A search that is estimated to visit more documents than this on each shard is expensive. */
+  private static final long EXPENSIVE_COST_PER_SHARD = 10_000_000;
+
   IndexId getIndexId() {
     return plan.index().id();
+  }
+
+  int getShardCount() {
+    return plan.routes().size();
+  }
+
+  long estimateCost() {
+    return compiled.estimateCost(statistics.values(), documentCount);
+  }
+
+  boolean isExpensive() {
+    // A scan of most of the index takes the same CPU from the cluster however small its shards are.
+    long limit = Math.min(documentCount / 2, EXPENSIVE_COST_PER_SHARD * getShardCount());
+    return estimateCost() > Math.max(MAX_CHEAP_COST, limit);
+  }
+
+  /** Returns a hash of the scored terms, which is the same on every coordinator. */
+  int computeAffinityKey() {
+    int hash = ReadOperation.NO_AFFINITY;
+    for (StatisticsKey key : compiled.getStatisticsKeys()) {
+      hash = 31 * hash + key.term().hashCode();
+    }
+    return hash;
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.serving;
 
+import com.kavra.search.cluster.search.protocol.ReadTiming;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
@@ -8,6 +9,7 @@ import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
+import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.TimeSlice;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ActiveRead {
   private final Scheduler scheduler;
+  private final SerialExecutor clock;
+  private final long arrivalNanos;
+  private final AtomicLong queueNanos = new AtomicLong();
   private final IndexId indexId;
   private final MemoryAccount memoryAccount;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -40,6 +46,7 @@ public final class ActiveRead {
   private final List<ShardView> views = new ArrayList<>(1);
 
   private volatile boolean coverComplete;
+  private volatile long barrierNanos;
   private volatile IntSupplier shapeFunction = () -> 0;
   private volatile long expiryNanos;
   private volatile @Nullable Pin pin;
@@ -47,15 +54,22 @@ public final class ActiveRead {
   /** Keeps the snapshots for {@code lease} after the reply, for a follow-up that needs them. */
   record Pin(Duration lease, Object context) {}
 
-  ActiveRead(Scheduler scheduler, IndexId indexId, long expiryNanos) {
+  ActiveRead(Scheduler scheduler, SerialExecutor clock, IndexId indexId, long timeoutNanos) {
+    this.clock = clock;
+    this.arrivalNanos = clock.getMonotonicNanos();
     this.scheduler = scheduler;
     this.indexId = indexId;
     this.memoryAccount = scheduler.getMemoryBudget().openAccount();
-    this.expiryNanos = expiryNanos;
+    this.expiryNanos = arrivalNanos + timeoutNanos;
   }
 
   public IndexId getIndexId() {
     return indexId;
+  }
+
+  /** Returns this node's monotonic time when the request arrived. */
+  public long getArrivalNanos() {
+    return arrivalNanos;
   }
 
   public List<ShardView> getViews() {
@@ -72,9 +86,7 @@ public final class ActiveRead {
     return closed.get() || firstFailure.get() != null;
   }
 
-  /**
-   * Asks that the snapshots outlive the reply by {@code lease}. The follow-up gets {@code context}.
-   */
+  /** Asks that the snapshots outlive the reply by {@code lease}. Follow-ups get {@code context}. */
   public void pinSnapshots(Duration lease, Object context) {
     pin = new Pin(lease, context);
   }
@@ -107,8 +119,15 @@ public final class ActiveRead {
     views.add(view);
   }
 
-  void setCoverComplete(boolean isCoverComplete) {
+  /** Records that the barriers have passed and all views have been added. */
+  void finishViews(boolean isCoverComplete) {
     coverComplete = isCoverComplete;
+    barrierNanos = clock.getMonotonicNanos() - arrivalNanos;
+  }
+
+  ReadTiming computeTiming(long nowNanos) {
+    return new ReadTiming(
+        barrierNanos, queueNanos.get(), nowNanos - arrivalNanos - barrierNanos - queueNanos.get());
   }
 
   /**
@@ -155,6 +174,7 @@ public final class ActiveRead {
   private final class Task<T> implements SearchTask {
     private final Supplier<ResumableTask<T>> taskFactory;
     private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final long submitNanos = clock.getMonotonicNanos();
     private @Nullable ResumableTask<T> task;
     private @Nullable T value;
 
@@ -165,6 +185,7 @@ public final class ActiveRead {
     @Override
     public boolean runSlice(TimeSlice slice) {
       if (task == null) {
+        queueNanos.accumulateAndGet(clock.getMonotonicNanos() - submitNanos, Math::max);
         task = taskFactory.get();
       }
       if (!task.run(slice)) {

@@ -9,7 +9,9 @@ public final class Futures {
 
   /** Completes when all of {@code futures} have, with their values in order or with a failure. */
   public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
-    if (futures.size() == 1) {
+    if (futures.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    } else if (futures.size() == 1) {
       return futures.getFirst().thenApply(List::of);
     }
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.cluster.search.protocol.ReadResponse.Status;
+import com.kavra.search.cluster.search.protocol.ReadTiming;
 import com.kavra.search.cluster.search.protocol.ShardCover;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.cluster.shard.ReadableReplica;
@@ -75,23 +76,23 @@ public final class ReadServer {
   }
 
   /**
-   * Runs the last phase of a read that pinned its snapshots with a context of {@code contextType},
-   * and then releases them. Fails with a 503 if the lease has expired.
+   * Runs a further phase of a read that pinned its snapshots with a context of {@code contextType},
+   * and renews the lease. Fails with a 503 if the lease has expired.
    */
-  public <C, R> CompletableFuture<R> finishPinnedRead(
+  public <C, R> CompletableFuture<R> continuePinnedRead(
       NodeId coordinator,
       long requestId,
       Class<C> contextType,
       Function<C, CompletableFuture<R>> phase) {
-    ReadKey key = new ReadKey(coordinator, requestId);
-    ActiveRead read = reads.get(key);
+    ActiveRead read = reads.get(new ReadKey(coordinator, requestId));
     ActiveRead.Pin pin = read == null ? null : read.getPin();
     if (read == null || pin == null) {
       return CompletableFuture.failedFuture(ActiveRead.createClosedException());
     }
     read.setExpiryNanos(executor.getMonotonicNanos() + ReadMessages.MAX_TIMEOUT.toNanos());
     return runPhase(read, () -> phase.apply(contextType.cast(pin.context())))
-        .whenComplete((_, _) -> closeRead(key));
+        .whenComplete(
+            (_, _) -> read.setExpiryNanos(executor.getMonotonicNanos() + pin.lease().toNanos()));
   }
 
   /** Returns whether this node has too many simple searches to accept another. */
@@ -114,9 +115,12 @@ public final class ReadServer {
         || (handler.isSheddable(request.body()) && shouldReject(request.toleratesQueueing()))) {
       return CompletableFuture.completedFuture(createEmptyResponse(Status.OVERLOADED, List.of()));
     }
-    long expiryNanos =
-        executor.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis());
-    ActiveRead read = new ActiveRead(scheduler, request.indexId(), expiryNanos);
+    ActiveRead read =
+        new ActiveRead(
+            scheduler,
+            executor,
+            request.indexId(),
+            TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()));
     ReadKey key = new ReadKey(sender, request.requestId());
     if (reads.putIfAbsent(key, read) != null) {
       return CompletableFuture.failedFuture(ActiveRead.createClosedException());
@@ -167,7 +171,7 @@ public final class ReadServer {
       covers.add(cover);
       coverComplete &= cover.isComplete();
     }
-    read.setCoverComplete(coverComplete);
+    read.finishViews(coverComplete);
     if (read.getViews().isEmpty()) {
       return CompletableFuture.completedFuture(createEmptyResponse(Status.ANSWERED, covers));
     }
@@ -216,15 +220,22 @@ public final class ReadServer {
 
   private <R> ReadResponse<R> createResponse(ActiveRead read, List<ShardCover> covers, R body) {
     ActiveRead.Pin pin = read.getPin();
+    long nowNanos = executor.getMonotonicNanos();
     if (pin != null) {
-      read.setExpiryNanos(executor.getMonotonicNanos() + pin.lease().toNanos());
+      read.setExpiryNanos(nowNanos + pin.lease().toNanos());
     }
     return new ReadResponse<>(
-        Status.ANSWERED, scheduler.estimateQueueDelayNanos(), pin != null, covers, body);
+        Status.ANSWERED,
+        scheduler.estimateQueueDelayNanos(),
+        read.computeTiming(nowNanos),
+        pin != null,
+        covers,
+        body);
   }
 
   private <R> ReadResponse<R> createEmptyResponse(Status status, List<ShardCover> covers) {
-    return new ReadResponse<>(status, scheduler.estimateQueueDelayNanos(), false, covers, null);
+    return new ReadResponse<>(
+        status, scheduler.estimateQueueDelayNanos(), ReadTiming.NONE, false, covers, null);
   }
 
   /** Keeps the snapshots of {@code read} until the future of {@code phase} has completed. */

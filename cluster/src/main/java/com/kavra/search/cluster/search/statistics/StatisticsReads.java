@@ -123,7 +123,7 @@ final class StatisticsReads {
           }
           scope.markExpensive();
           return scope.readPartitions(
-              new ReadPlan(index, plan.newestGeneration(), plan.partitionCount(), routes),
+              new ReadPlan(index, plan.newestGeneration(), routes),
               new ReadOperation<>(SUMMARIZE, _ -> new Summarize(CorpusSummary.MAX_TABLE_BYTES)));
         });
   }

@@ -56,6 +56,16 @@ public record QueryResult(
     for (RankedHit hit : hits) {
       mappedHits.add(hit.withSourceOrdinal(mapping.applyAsInt(hit.sourceOrdinal())));
     }
-    return new QueryResult(hitCount, isHitCountExact, maxScore, mappedHits, aggregations);
+    return withHits(mappedHits);
+  }
+
+  /** Returns this result with other hits. */
+  public QueryResult withHits(List<RankedHit> newHits) {
+    return new QueryResult(hitCount, isHitCountExact, maxScore, newHits, aggregations);
+  }
+
+  /** Returns this result with the hit count of {@code other}. */
+  public QueryResult withHitCountOf(QueryResult other) {
+    return new QueryResult(other.hitCount, other.isHitCountExact, maxScore, hits, aggregations);
   }
 }

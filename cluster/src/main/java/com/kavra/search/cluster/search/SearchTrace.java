@@ -1,0 +1,44 @@
+package com.kavra.search.cluster.search;
+
+import com.kavra.search.cluster.search.protocol.ReadTiming;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the coordinator of one search spent its time.
+ *
+ * @param phaseNanos the duration of each phase that the search entered
+ * @param subRequestCount all messages to replicas, including hedges and follow-ups
+ * @param repeatedRequestCount the times that a node's shards were searched again
+ * @param slowestQuery null if no query sub-request was answered
+ */
+public record SearchTrace(
+    Map<Phase, Long> phaseNanos,
+    int subRequestCount,
+    int repeatedRequestCount,
+    @Nullable NodeQuery slowestQuery) {
+  public static final SearchTrace EMPTY = new SearchTrace(Map.of(), 0, 0, null);
+
+  /** The phases of a search, in order. */
+  public enum Phase {
+    /** Resolves the index names and compiles the request. */
+    RESOLVE,
+    /** Looks the term statistics up, or counts them. */
+    STATISTICS,
+    /** Waits for the permit of an expensive search. */
+    ADMISSION,
+    /** Searches every partition. */
+    QUERY,
+    /** Merges the results, and asks again the shards that were asked for too little. */
+    MERGE,
+    /** Reads the documents of the page. */
+    FETCH
+  }
+
+  /** One answered query sub-request. */
+  public record NodeQuery(
+      NodeId nodeId, List<ShardId> shardIds, long roundTripNanos, ReadTiming timing) {}
+}

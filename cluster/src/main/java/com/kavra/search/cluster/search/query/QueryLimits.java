@@ -1,0 +1,52 @@
+package com.kavra.search.cluster.search.query;
+
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.model.codec.Codec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much one query sub-request asks for.
+ *
+ * @param sharedDocumentCount the estimated size of all searched shards, of which each is asked for
+ *     its {@linkplain com.kavra.search.engine.search.ShardLimits share}; 0 to ask each for
+ *     everything
+ * @param threshold hits that rank after it are not needed
+ * @param fetchMode which documents come with the reply
+ */
+record QueryLimits(long sharedDocumentCount, @Nullable RankedHit threshold, FetchMode fetchMode) {
+  static final QueryLimits NONE = new QueryLimits(0, null, FetchMode.NONE);
+
+  private static final FetchMode[] FETCH_MODES = FetchMode.values();
+
+  static final Codec<QueryLimits> CODEC =
+      Codec.of(
+          (writer, limits) ->
+              writer
+                  .writeVarLong(limits.sharedDocumentCount)
+                  .writeNullable(limits.threshold, RankedHit.CODEC::write)
+                  .writeEnum(limits.fetchMode),
+          reader ->
+              new QueryLimits(
+                  reader.readVarLong(),
+                  reader.readNullable(RankedHit.CODEC::read),
+                  reader.readEnum(FETCH_MODES)));
+
+  enum FetchMode {
+    NONE,
+    /** No other result will be merged with this one, so the node knows the page. */
+    PAGE,
+    /** Every hit that may be on the page, to save the round trip of a fetch. */
+    CANDIDATES
+  }
+
+  QueryLimits withFetchMode(FetchMode newFetchMode) {
+    return new QueryLimits(sharedDocumentCount, threshold, newFetchMode);
+  }
+
+  /** Returns the fraction of the searched documents that {@code documentCount} is taken to be. */
+  double computeShare(long documentCount) {
+    return documentCount >= sharedDocumentCount
+        ? 1
+        : (double) documentCount / (double) sharedDocumentCount;
+  }
+}

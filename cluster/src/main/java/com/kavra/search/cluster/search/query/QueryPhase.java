@@ -1,0 +1,197 @@
+package com.kavra.search.cluster.search.query;
+
+import com.google.common.collect.Lists;
+import com.kavra.search.cluster.search.SearchTrace;
+import com.kavra.search.cluster.search.fanout.NodeReply;
+import com.kavra.search.cluster.search.fanout.ReadOperation;
+import com.kavra.search.cluster.search.fanout.ReadPlan;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.cluster.search.query.QueryLimits.FetchMode;
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.search.statistics.ShardProgress;
+import com.kavra.search.engine.search.ShardLimits;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.scheduler.SearchClass;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches every partition once, and asks each shard for no more than it is likely to contribute.
+ * {@link ResultPhases} detects where that was too little. See journal/fan-out.md. Confined to the
+ * search's scope.
+ */
+final class QueryPhase {
+  private static final Duration SHORT_LEASE = Duration.ofSeconds(2);
+
+  /** One shard in this many is searched first, to find a threshold for the others. */
+  private static final int FIRST_WAVE_STRIDE = 8;
+
+  private static final int MIN_SHARD_COUNT_FOR_WAVES = 2 * FIRST_WAVE_STRIDE;
+
+  /** A threshold saves too little on a cheaper search to pay for its round trip. */
+  private static final long MIN_SHARD_COST_FOR_WAVES = 2_000;
+
+  /** A smaller shard costs less than its messages, and its sources are likely to be in memory. */
+  private static final long LARGE_SHARD_DOCUMENT_COUNT = 4_000_000;
+
+  /** Fetching this much in vain costs about as much as one more message and its reply. */
+  private static final long MAX_WASTED_BYTES_PER_FETCH = 12 << 10;
+
+  private final SearchContext context;
+  private final SearchRequest request;
+  private final List<SearchedIndex> indices;
+  private final int hitCount;
+
+  QueryPhase(SearchContext context, List<SearchedIndex> indices) {
+    this.context = context;
+    this.indices = indices;
+    request = context.getRequest();
+    hitCount = request.from() + request.size();
+  }
+
+  CompletableFuture<List<NodeResult>> searchPartitions() {
+    context.trace().enterPhase(SearchTrace.Phase.QUERY);
+    long documentCount = 0;
+    int shardCount = 0;
+    for (SearchedIndex index : indices) {
+      documentCount += index.documentCount();
+      shardCount += index.getShardCount();
+    }
+    boolean areShardsLarge = documentCount >= LARGE_SHARD_DOCUMENT_COUNT * shardCount;
+    // Aggregations visit every match, so limits would save nothing and a repeat would cost much.
+    boolean hasLimits = request.aggregations().isEmpty();
+    FetchMode fetchMode =
+        !areShardsLarge && isFetchingCandidatesCheaper(shardCount)
+            ? FetchMode.CANDIDATES
+            : FetchMode.NONE;
+    QueryLimits limits =
+        hasLimits ? new QueryLimits(documentCount, null, fetchMode) : QueryLimits.NONE;
+    if (hasLimits
+        && areShardsLarge
+        && hitCount > 0
+        && indices.size() == 1
+        && shardCount >= MIN_SHARD_COUNT_FOR_WAVES
+        && context.searchClass() == SearchClass.SIMPLE
+        && indices.getFirst().estimateCost() >= MIN_SHARD_COST_FOR_WAVES * shardCount) {
+      return searchInTwoWaves(indices.getFirst(), limits);
+    }
+    List<CompletableFuture<List<NodeResult>>> pending = new ArrayList<>(indices.size());
+    for (SearchedIndex index : indices) {
+      pending.add(searchPlan(index, index.plan(), limits, SHORT_LEASE));
+    }
+    return Futures.collectUntilFailure(pending).thenApply(QueryPhase::concatenateResults);
+  }
+
+  /**
+   * Searches the partitions of {@code lost} again, on new snapshots that stay pinned until the
+   * search ends.
+   */
+  CompletableFuture<List<NodeResult>> replaceResult(NodeResult lost) {
+    SearchedIndex index = lost.getIndex();
+    return searchPlan(
+        index,
+        index.plan().selectCoverOf(lost.getReply()),
+        QueryLimits.NONE,
+        ReadMessages.MAX_TIMEOUT);
+  }
+
+  private boolean isFetchingCandidatesCheaper(int shardCount) {
+    if (shardCount == 1
+        || indices.size() != 1
+        || request.from() > 0
+        || request.highlight() != null) {
+      return false;
+    }
+    long wastedCount =
+        (long) shardCount * ShardLimits.computeHitLimit(hitCount, 1.0 / shardCount) - hitCount;
+    double fetchCount = shardCount * -Math.expm1(-(double) hitCount / shardCount);
+    long documentBytes =
+        context.service().getDocumentSizes().estimateBytes(indices.getFirst().getIndexId());
+    return wastedCount * documentBytes <= (long) (fetchCount * MAX_WASTED_BYTES_PER_FETCH);
+  }
+
+  private CompletableFuture<List<NodeResult>> searchInTwoWaves(
+      SearchedIndex index, QueryLimits limits) {
+    List<ReadPlan.Route> firstRoutes = new ArrayList<>();
+    List<ReadPlan.Route> otherRoutes = new ArrayList<>();
+    int offset = Math.floorMod(Arrays.hashCode(context.search().json()), FIRST_WAVE_STRIDE);
+    for (int i = 0; i < index.getShardCount(); i++) {
+      (i % FIRST_WAVE_STRIDE == offset ? firstRoutes : otherRoutes)
+          .add(index.plan().routes().get(i));
+    }
+    return searchPlan(index, index.plan().selectRoutes(firstRoutes), limits, SHORT_LEASE)
+        .thenCompose(
+            firstResults -> {
+              QueryLimits otherLimits =
+                  new QueryLimits(
+                      limits.sharedDocumentCount(),
+                      findThreshold(firstResults, limits),
+                      limits.fetchMode());
+              return searchPlan(
+                      index, index.plan().selectRoutes(otherRoutes), otherLimits, SHORT_LEASE)
+                  .thenApply(
+                      otherResults -> concatenateResults(List.of(firstResults, otherResults)));
+            });
+  }
+
+  private @Nullable RankedHit findThreshold(List<NodeResult> results, QueryLimits limits) {
+    long documentCount = 0;
+    for (NodeResult result : results) {
+      for (ShardProgress shard : result.getReply().body().shards()) {
+        documentCount += shard.documentCount();
+      }
+    }
+    int rank = ShardLimits.computeThresholdRank(hitCount, limits.computeShare(documentCount));
+    List<RankedHit> hits =
+        new ResultMerger(request)
+            .merge(Lists.transform(results, result -> result.getPartialResult().result()))
+            .hits();
+    return rank <= hits.size() ? hits.get(rank - 1) : null;
+  }
+
+  private CompletableFuture<List<NodeResult>> searchPlan(
+      SearchedIndex index, ReadPlan plan, QueryLimits limits, Duration minLease) {
+    Duration lease =
+        context.searchClass() == SearchClass.SIMPLE ? minLease : ReadMessages.MAX_TIMEOUT;
+    boolean isWholeSearch = indices.size() == 1 && plan.equals(index.plan());
+    ReadOperation<QueryRequest, QueryReply> operation =
+        new ReadOperation<>(
+            QueryMessages.QUERY,
+            index.computeAffinityKey(),
+            QueryReply::estimateMemoryBytes,
+            coversPlan ->
+                new QueryRequest(
+                    context.search().json(),
+                    context.nowMillis(),
+                    index.statistics().values(),
+                    context.searchClass(),
+                    coversPlan && isWholeSearch ? limits.withFetchMode(FetchMode.PAGE) : limits,
+                    lease.toMillis(),
+                    index.compiled()));
+    return context
+        .scope()
+        .readPartitions(plan, operation)
+        .thenApply(
+            replies -> {
+              List<NodeResult> results = new ArrayList<>(replies.size());
+              for (NodeReply<QueryReply> reply : replies) {
+                if (!lease.equals(SHORT_LEASE)) {
+                  reply.request().requirePromptRelease();
+                }
+                context.trace().recordReply(reply);
+                results.add(new NodeResult(index, reply));
+              }
+              return results;
+            });
+  }
+
+  private static List<NodeResult> concatenateResults(List<List<NodeResult>> lists) {
+    return lists.size() == 1 ? lists.getFirst() : lists.stream().flatMap(List::stream).toList();
+  }
+}

@@ -1,0 +1,168 @@
+package com.kavra.search.cluster.search.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.cluster.search.SearchTrace;
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.engine.search.result.AggregationResult;
+import com.kavra.search.engine.search.result.QueryResult;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.model.search.SearchRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The phases that turn the nodes' results into a response. Confined to the search's scope.
+ *
+ * <pre>
+ * merge -- a result ends too early --&gt; extend it --&gt; merge
+ * merge -- the page and the total are certain --&gt; fetch
+ * fetch -- a result was replaced --&gt; merge
+ * fetch -- the page has all its documents --&gt; response
+ * </pre>
+ */
+final class ResultPhases {
+  /** A merge of more hits than this, or of any buckets, runs on a worker. */
+  private static final int MAX_INLINE_MERGE_HIT_COUNT = 8192;
+
+  private final SearchContext context;
+  private final SearchRequest request;
+  private final ResultMerger merger;
+  private final List<SearchedIndex> indices;
+  private final NodeResults nodes;
+
+  ResultPhases(SearchContext context, List<SearchedIndex> indices, NodeResults nodes) {
+    this.context = context;
+    this.indices = indices;
+    this.nodes = nodes;
+    request = context.getRequest();
+    merger = new ResultMerger(request);
+  }
+
+  CompletableFuture<SearchResponse> createResponse() {
+    context.trace().enterPhase(SearchTrace.Phase.MERGE);
+    List<NodeResult> results = nodes.getResults();
+    return mergeResults(results)
+        .thenCompose(
+            merged -> {
+              List<CompletableFuture<Boolean>> extensions = extendResults(results, merged);
+              if (!extensions.isEmpty()) {
+                return Futures.collectUntilFailure(extensions).thenCompose(_ -> createResponse());
+              }
+              return Futures.collectUntilFailure(fetchPage(results, merged))
+                  .thenCompose(
+                      answered ->
+                          answered.contains(false)
+                              ? createResponse()
+                              : assembleResponse(results, merged));
+            });
+  }
+
+  private CompletableFuture<QueryResult> mergeResults(List<NodeResult> results) {
+    ReplyMerge merge = new ReplyMerge(request, results);
+    boolean isLarge =
+        results.size() > 1
+            && (!request.aggregations().isEmpty()
+                || (long) results.size() * (request.from() + request.size())
+                    > MAX_INLINE_MERGE_HIT_COUNT);
+    return isLarge ? context.scope().submitTask(merge) : completedFuture(merge.runToCompletion());
+  }
+
+  private List<CompletableFuture<Boolean>> extendResults(
+      List<NodeResult> results, QueryResult merged) {
+    List<CompletableFuture<Boolean>> extensions = new ArrayList<>(0);
+    for (NodeResult result : results) {
+      boolean needsHits = result.getPartialResult().mayLackHits(request, merged);
+      boolean needsCount = result.getPartialResult().mayLackCount(request, merged);
+      if (needsHits || needsCount) {
+        QueryMessages.Extension extension =
+            new QueryMessages.Extension(
+                needsHits, PartialResult.findLastHit(request, merged), needsCount);
+        context.recordRepeatedRequest();
+        extensions.add(
+            nodes.sendFollowUp(
+                result,
+                QueryMessages.EXTEND,
+                extension,
+                extended -> extended.result().estimateMemoryBytes(),
+                extended -> result.applyExtension(extension, extended)));
+      }
+    }
+    return extensions;
+  }
+
+  private List<CompletableFuture<Boolean>> fetchPage(List<NodeResult> results, QueryResult merged) {
+    context.trace().enterPhase(SearchTrace.Phase.FETCH);
+    Map<NodeResult, List<Integer>> missingHits = new LinkedHashMap<>();
+    for (RankedHit hit : merger.getPage(merged)) {
+      NodeResult result = results.get(ReplyMerge.getResultIndex(hit));
+      if (result.findDocument(ReplyMerge.getHitIndex(hit)) == null) {
+        missingHits
+            .computeIfAbsent(result, _ -> new ArrayList<>())
+            .add(ReplyMerge.getHitIndex(hit));
+      }
+    }
+    List<CompletableFuture<Boolean>> fetches = new ArrayList<>(missingHits.size());
+    missingHits.forEach(
+        (result, hitIndexes) -> {
+          List<RankedHit> hits =
+              Lists.transform(hitIndexes, result.getPartialResult().result().hits()::get);
+          fetches.add(
+              nodes.sendFollowUp(
+                  result,
+                  QueryMessages.FETCH,
+                  hits,
+                  QueryReply::sumMemoryBytes,
+                  documents -> result.addDocuments(hitIndexes, documents)));
+        });
+    return fetches;
+  }
+
+  private CompletableFuture<SearchResponse> assembleResponse(
+      List<NodeResult> results, QueryResult merged) {
+    List<RankedHit> page = merger.getPage(merged);
+    List<SearchResponse.Hit> hits = new ArrayList<>(page.size());
+    for (RankedHit hit : page) {
+      NodeResult result = results.get(ReplyMerge.getResultIndex(hit));
+      hits.add(
+          new SearchResponse.Hit(
+              result.getIndex().plan().index().name(),
+              hit,
+              requireNonNull(result.findDocument(ReplyMerge.getHitIndex(hit)))));
+    }
+    if (results.size() > 1 && !hits.isEmpty() && request.source().fetch()) {
+      context.service().getDocumentSizes().recordPage(page.getFirst().indexId(), hits);
+    }
+    CompletableFuture<List<AggregationResult>> reduction =
+        request.aggregations().isEmpty()
+            ? completedFuture(List.of())
+            : context
+                .scope()
+                .submitTask(ResumableTask.fromStep(() -> merger.reduceAggregations(merged)));
+    return reduction.thenApply(
+        aggregations ->
+            new SearchResponse(
+                countShards(),
+                merger.getTotalHits(merged),
+                merged.maxScore(),
+                hits,
+                aggregations,
+                context.trace().createTrace(context.scope().getRequestCount())));
+  }
+
+  private int countShards() {
+    int shardCount = 0;
+    for (SearchedIndex index : indices) {
+      shardCount += index.getShardCount();
+    }
+    return shardCount;
+  }
+}

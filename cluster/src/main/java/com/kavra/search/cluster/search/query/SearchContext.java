@@ -1,0 +1,25 @@
+package com.kavra.search.cluster.search.query;
+
+import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.scheduler.SearchClass;
+
+/** What the phases of one search share on its coordinator. */
+record SearchContext(
+    QueryService service,
+    ReadScope scope,
+    ParsedSearch search,
+    long nowMillis,
+    SearchClass searchClass,
+    TraceRecorder trace) {
+  SearchRequest getRequest() {
+    return search.request();
+  }
+
+  /** Records that shards which have answered are searched again. */
+  void recordRepeatedRequest() {
+    trace.recordRepeatedRequest();
+    service.getMetrics(searchClass).repeatedSearches().increment();
+  }
+}
