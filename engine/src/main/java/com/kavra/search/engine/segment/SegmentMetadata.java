@@ -41,7 +41,7 @@ record SegmentMetadata(
   static final FileFormat METADATA_FORMAT =
       new FileFormat("KavraSegment", SegmentUpgrader.OLD_VERSION, 4);
   static final FileFormat DOCUMENTS_FORMAT = new FileFormat("KavraSegmentDocuments", 4);
-  static final FileFormat SOURCE_FORMAT = new FileFormat("KavraSegmentSource", 1);
+  static final FileFormat SOURCE_FORMAT = new FileFormat("KavraSegmentSource", 1, 2);
 
   static String getSourceExtension(int fileNumber) {
     return "source" + fileNumber;

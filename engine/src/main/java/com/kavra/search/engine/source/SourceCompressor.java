@@ -73,18 +73,28 @@ public final class SourceCompressor {
       int length = SourceDictionary.measurePiece(input, start, inputLength);
       long firstWord = (long) VH_LE_LONG.get(input, start) & MASKS[2 * length];
       long secondWord = (long) VH_LE_LONG.get(input, start + Long.BYTES) & MASKS[2 * length + 1];
-      secondWord |= (long) length << (Long.SIZE - Byte.SIZE);
-      int code = codesBySlot[computeSlot(firstWord, secondWord)];
-      long difference = (entries[2 * code] ^ firstWord) | (entries[2 * code + 1] ^ secondWord);
-      int literalMask = (int) ((difference | -difference) >> (Long.SIZE - 1));
+      int packableMask =
+          PackedWords.computePackableMask(
+              firstWord, secondWord, MASKS[2 * length], MASKS[2 * length + 1]);
+      long secondEntryWord = secondWord | (long) length << (Long.SIZE - Byte.SIZE);
+      int code = codesBySlot[computeSlot(firstWord, secondEntryWord)];
+      long difference = (entries[2 * code] ^ firstWord) | (entries[2 * code + 1] ^ secondEntryWord);
+      int missingMask = (int) ((difference | -difference) >> (Long.SIZE - 1));
+      int packedMask = missingMask & packableMask;
+      int literalMask = missingMask & ~packableMask;
       int extensionMask = literalMask & (openLength + length - ENTRY_BYTES) >> (Integer.SIZE - 1);
       int literalLength = (openLength & extensionMask) + length;
 
-      VH_LE_LONG.set(literals, literalsEnd, firstWord);
+      long packedLiteral = PackedWords.packLiteral(firstWord, secondWord);
+      VH_LE_LONG.set(literals, literalsEnd, firstWord ^ (firstWord ^ packedLiteral) & packedMask);
       VH_LE_LONG.set(literals, literalsEnd + Long.BYTES, secondWord);
-      literalsEnd += length & literalMask;
+      literalsEnd += length & literalMask | PackedWords.getLiteralBytes(length) & packedMask;
       codesEnd -= Short.BYTES & extensionMask;
-      VH_LE_SHORT.set(codes, codesEnd, (short) (literalLength & literalMask | code & ~literalMask));
+      code =
+          code & ~missingMask
+              | literalLength & literalMask
+              | PackedWords.packCode(firstWord, length) & packedMask;
+      VH_LE_SHORT.set(codes, codesEnd, (short) code);
       codesEnd += Short.BYTES;
       openLength = literalLength | ENTRY_BYTES & ~literalMask;
       start += length;

@@ -56,7 +56,8 @@ public final class SourceDecompressor {
   private void prefetchEntries(long[] entries, int codesStart, int codesEnd) {
     long sum = 0;
     for (int offset = codesStart; offset < codesEnd; offset += Short.BYTES) {
-      sum += entries[2 * readCode(offset)];
+      int code = readCode(offset);
+      sum += entries[2 * (code & ~PackedWords.getPackedMask(code))];
     }
     Prefetch.consume(sum);
   }
@@ -66,22 +67,30 @@ public final class SourceDecompressor {
     int literalOffset = codesEnd;
     int outputOffset = 0;
     for (int offset = codesStart; offset < codesEnd; offset += Short.BYTES) {
-      int code = readCode(offset);
-      int literalMask = (code - FIRST_PIECE_CODE) >> (Integer.SIZE - 1);
+      int signedCode = readCode(offset);
+      int packedMask = PackedWords.getPackedMask(signedCode);
+      int code = signedCode & ~packedMask;
+      int literalMask = (code - FIRST_PIECE_CODE) >> (Integer.SIZE - 1) & ~packedMask;
       long firstWord = entries[2 * code];
       long secondWord = entries[2 * code + 1];
-      int length = SourceDictionary.getPieceLength(secondWord);
-      // A literal's entry has no piece, so OR selects.
-      firstWord |= (long) VH_LE_LONG.get(input, literalOffset) & literalMask;
-      secondWord |= (long) VH_LE_LONG.get(input, literalOffset + Long.BYTES) & literalMask;
+      int length =
+          SourceDictionary.getPieceLength(secondWord)
+              | PackedWords.getLength(signedCode) & packedMask;
+      long literal = (long) VH_LE_LONG.get(input, literalOffset);
+      // The entries of literals, and entry 0 of packed words, have no piece, so OR selects.
+      firstWord |=
+          literal & literalMask | PackedWords.unpackFirstWord(signedCode, literal) & packedMask;
+      secondWord |=
+          (long) VH_LE_LONG.get(input, literalOffset + Long.BYTES) & literalMask
+              | PackedWords.unpackSecondWord(literal) & packedMask;
       VH_LE_LONG.set(output, outputOffset, firstWord);
       VH_LE_LONG.set(output, outputOffset + Long.BYTES, secondWord);
-      literalOffset += code & literalMask;
+      literalOffset += code & literalMask | PackedWords.getLiteralBytes(length) & packedMask;
       outputOffset += length;
     }
   }
 
   private int readCode(int offset) {
-    return Short.toUnsignedInt((short) VH_LE_SHORT.get(input, offset));
+    return (short) VH_LE_SHORT.get(input, offset);
   }
 }

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record is cut into pieces: punctuation followed by a word, at most 15 bytes in all. A piece
  * in the dictionary becomes a 16-bit code. A code n below 16 stands for the next n of the literal
- * bytes that follow the codes. See journal/source-store.md. Immutable.
+ * bytes that follow the codes, and the highest codes for {@link PackedWords}. See
+ * journal/source-store.md. Immutable.
  */
 public final class SourceDictionary {
   /** The sample size past which training no longer improves the dictionary. */
@@ -34,7 +35,7 @@ public final class SourceDictionary {
   static final int FIRST_PIECE_CODE = MAX_PIECE_LENGTH + 1;
   static final int ENTRY_BYTES = 16;
 
-  /** A table of 256 KiB. All 65,536 codes save 14% of the disk, and slow a fetch by a half. */
+  /** A table of 256 KiB. Four times as many codes slow a fetch by a half. */
   private static final int MAX_CODE_COUNT = 16_384;
 
   private static final long HIGH_BITS = 0x8080808080808080L;

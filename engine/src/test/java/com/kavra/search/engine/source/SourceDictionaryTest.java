@@ -40,6 +40,26 @@ final class SourceDictionaryTest {
     }
   }
 
+  @Test
+  void unknownWordsOfEveryLengthArePacked() {
+    SplittableRandom random = new SplittableRandom(2);
+    StringBuilder text = new StringBuilder();
+    for (int word = 0; word < 2_000; word++) {
+      text.append(' ').append((char) random.nextInt('A', 'z' + 1));
+      random
+          .ints(word % 18, 0, 27)
+          .forEach(
+              letter ->
+                  text.append(letter == 26 && random.nextBoolean() ? 'Q' : (char) ('a' + letter)));
+    }
+    byte[] original = text.toString().getBytes(UTF_8);
+
+    byte[] compressed = compress(original);
+
+    assertThat(compressed.length).isLessThan(original.length);
+    assertThat(decompress(compressed, original.length)).isEqualTo(original);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {32_767, 32_768, 32_769, 1_000_000})
   void recordsAroundTheSizeOfTheSharedBuffersSurvive(int length) {
