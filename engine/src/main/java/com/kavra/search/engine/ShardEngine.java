@@ -4,6 +4,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +72,13 @@ public interface ShardEngine extends AutoCloseable {
     return false;
   }
 
-  /** Like {@link #writeCheckpoint}, for the content of one partition. */
-  CompletableFuture<Void> exportPartition(PartitionId partition, Path directory);
+  /**
+   * Like {@link #writeCheckpoint}, for each of some partitions. They share one pass over the data.
+   */
+  CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories);
+
+  /** Makes the next periodic checks verify every file, because one may be damaged. */
+  default void requestVerification() {}
 
   /** Verifies and loads an export in the background, leaving {@code directory} intact. */
   CompletableFuture<PreparedImport> prepareImport(Path directory);

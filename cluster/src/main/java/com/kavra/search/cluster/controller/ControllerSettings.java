@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param repairDelay how long a node may be unreachable before its replicas are replaced
  * @param rebalanceDelay how long after the last join or drain the planner waits for another
- * @param maxMovesPerNode the partition moves that one node takes part in at a time
+ * @param maxMovesPerNode the batches of partition moves that one node takes part in at a time
  * @param maxMovesPerHost the same for all nodes with one advertised host, which share its cores and
  *     disk
  */

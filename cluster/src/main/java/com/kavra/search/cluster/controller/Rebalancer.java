@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.controller;
 
-import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.planner.GenerationSizes;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.LeaderBalancer;
@@ -39,11 +38,6 @@ final class Rebalancer {
    * maps.
    */
   private static final Duration EMPTY_SHARD_RETENTION = Duration.ofSeconds(30);
-
-  /** Moves between shards this small wait for round trips and not for data, so more run at once. */
-  private static final long SMALL_SHARD_BYTES = 16 << 20;
-
-  private static final int SMALL_SHARD_MOVE_FACTOR = 8;
 
   private static final Duration LEADER_TRANSFER_INTERVAL = Duration.ofSeconds(5);
 
@@ -130,23 +124,10 @@ final class Rebalancer {
     return MoveScheduler.startMoves(
         map,
         PartitionBalancer.planMoves(map, index, sizes),
-        computeMoveLimits(map, indexId),
+        sizes,
+        new MoveScheduler.Limits(
+            context.settings().maxMovesPerNode(), context.settings().maxMovesPerHost()),
         context.getExecutor().getEpochMillis());
-  }
-
-  private MoveScheduler.Limits computeMoveLimits(ClusterMap map, IndexId indexId) {
-    boolean areShardsSmall =
-        map.getShards(indexId).stream()
-            .allMatch(
-                shard ->
-                    context.reports().getShardLoads(shard).stream()
-                            .mapToLong(GenerationLoad::sizeBytes)
-                            .sum()
-                        < SMALL_SHARD_BYTES);
-    int factor = areShardsSmall ? SMALL_SHARD_MOVE_FACTOR : 1;
-    ControllerSettings settings = context.settings();
-    return new MoveScheduler.Limits(
-        factor * settings.maxMovesPerNode(), factor * settings.maxMovesPerHost());
   }
 
   private List<MapChange> planShardRemovals(ClusterMap map) {

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.move.StageMessage.Progress;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.state.ImportStore;
+import com.kavra.search.cluster.shard.state.ImportStore.DamagedExportException;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.FileDownload;
@@ -33,6 +34,7 @@ final class ImportDownloader {
     @Nullable FileDownload download;
     boolean isRunning;
     boolean isCancelled;
+    boolean hasUnreportedDamage;
 
     /** The bytes that were copied when the last attempt failed, or -1. */
     long bytesAtFailure = -1;
@@ -55,6 +57,10 @@ final class ImportDownloader {
     }
     cancelStagings(other -> other.move().equals(export.move()) && other.term() < export.term());
     Staging staging = stagings.computeIfAbsent(export, _ -> new Staging());
+    if (staging.hasUnreportedDamage) {
+      staging.hasUnreportedDamage = false;
+      return new Progress(StageMessage.State.DAMAGED, 0, 0);
+    }
     StageMessage.State state = StageMessage.State.READY;
     if (!imports.isPrepared(export)) {
       if (!staging.isRunning) {
@@ -107,6 +113,8 @@ final class ImportDownloader {
                         replica.getShardId(),
                         request.export(),
                         KavraException.unwrap(failure).toString());
+                    staging.hasUnreportedDamage =
+                        KavraException.unwrap(failure) instanceof DamagedExportException;
                     staging.bytesAtFailure =
                         Math.max(staging.bytesAtFailure, staging.getCopiedBytes());
                   }

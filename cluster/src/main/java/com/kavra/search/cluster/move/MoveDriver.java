@@ -69,6 +69,7 @@ final class MoveDriver {
 
   private final ShardReplica source;
   private final MoveContext context;
+  private final ExportBatcher batcher;
   private final OutgoingMove outgoing;
   private final MoveId move;
   private final ShardLocation target;
@@ -83,9 +84,15 @@ final class MoveDriver {
   private boolean isFenceQuorumApplied;
   private boolean isStopped;
 
-  MoveDriver(ShardReplica source, MoveContext context, OutgoingMove outgoing, long term) {
+  MoveDriver(
+      ShardReplica source,
+      MoveContext context,
+      ExportBatcher batcher,
+      OutgoingMove outgoing,
+      long term) {
     this.source = source;
     this.context = context;
+    this.batcher = batcher;
     this.outgoing = outgoing;
     this.move = outgoing.getId();
     this.term = term;
@@ -150,17 +157,32 @@ final class MoveDriver {
   }
 
   private void copyPartition() {
+    if (export != null && export.isDamaged()) {
+      LOG.warn("Move {} exports again, because its files failed their checksums", move);
+      // Files that are hard links to this replica's segments would be damaged again.
+      getEngine().requestVerification();
+      discardExport();
+    }
     if (export == null || export.awaitFiles().isCompletedExceptionally()) {
       discardExport();
-      targetSequenceNumber = getEngine().getNextSequenceNumber(move.partition());
-      export =
-          new PartitionExport(
-              source,
-              context,
-              new ExportId(move, term, source.getGroup().getAppliedIndex()),
-              target);
+      batcher.requestExport(this::joinExportPass);
+    } else {
+      pollWhenShared(export);
     }
-    PartitionExport current = export;
+  }
+
+  private @Nullable PartitionExport joinExportPass(CompletableFuture<Void> filesWritten) {
+    if (!isCurrent()) {
+      return null;
+    }
+    targetSequenceNumber = getEngine().getNextSequenceNumber(move.partition());
+    ExportId id = new ExportId(move, term, source.getGroup().getAppliedIndex());
+    export = new PartitionExport(source, context, id, target, filesWritten);
+    pollWhenShared(export);
+    return export;
+  }
+
+  private void pollWhenShared(PartitionExport current) {
     continueAfter(current.awaitFiles(), _ -> scheduleCopyPoll(current));
   }
 

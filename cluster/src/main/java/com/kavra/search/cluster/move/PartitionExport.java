@@ -10,6 +10,7 @@ import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.state.ShardDirectory;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.files.FileSet;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -17,9 +18,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -41,12 +44,19 @@ final class PartitionExport {
   private final IndexSchema schema;
   private final CompletableFuture<Void> filesShared;
   private final Map<NodeId, Long> failingSinceNanos = new HashMap<>();
+  private final Set<NodeId> damageReporters = new HashSet<>();
+  private boolean isDamaged;
   private long copyStartNanos;
   private long copiedBytes;
   private long totalBytes;
 
-  /** Captures the partition as it is now, and starts to write its files. */
-  PartitionExport(ShardReplica source, MoveContext context, ExportId id, ShardLocation target) {
+  /** Describes the partition as it is now. {@code filesWritten} completes when it is stored. */
+  PartitionExport(
+      ShardReplica source,
+      MoveContext context,
+      ExportId id,
+      ShardLocation target,
+      CompletableFuture<Void> filesWritten) {
     this.context = context;
     this.executor = source.getWriterExecutor();
     this.target = target;
@@ -59,12 +69,17 @@ final class PartitionExport {
             .resolve(id + "_" + executor.getMonotonicNanos());
     schema = source.getStateMachine().getMetadata().getSchema();
     filesShared =
-        source
-            .getStateMachine()
-            .getEngine()
-            .exportPartition(id.move().partition(), directory)
+        filesWritten
             .thenApplyAsync(_ -> ShardDirectory.listNames(directory), context.fileExecutor())
             .thenAcceptAsync(this::shareFiles, executor);
+  }
+
+  PartitionId getPartition() {
+    return request.export().move().partition();
+  }
+
+  Path getDirectory() {
+    return directory;
   }
 
   /** Completes on the writer thread when the files can be downloaded. */
@@ -121,7 +136,12 @@ final class PartitionExport {
   }
 
   boolean hasFailingVoter() {
-    return !failingSinceNanos.isEmpty();
+    return isDamaged || !failingSinceNanos.isEmpty();
+  }
+
+  /** Returns whether so many voters found damage in the files that no majority can be ready. */
+  boolean isDamaged() {
+    return isDamaged;
   }
 
   long getTotalBytes() {
@@ -160,7 +180,11 @@ final class PartitionExport {
     for (int i = 0; i < voters.size(); i++) {
       NodeId voter = voters.get(i);
       StageMessage.State state = replies.get(i).state();
-      if (state == StageMessage.State.FAILING) {
+      if (state == StageMessage.State.DAMAGED) {
+        damageReporters.add(voter);
+        isDamaged |= damageReporters.size() * 2 >= voters.size();
+      }
+      if (state == StageMessage.State.FAILING || state == StageMessage.State.DAMAGED) {
         isWaiting |=
             nowNanos - failingSinceNanos.computeIfAbsent(voter, _ -> nowNanos)
                 < FAILING_VOTER_TIMEOUT_NANOS;

@@ -26,12 +26,14 @@ final class ReplicaMoves {
   private final ShardReplica replica;
   private final MoveContext context;
   private final ImportDownloader downloader;
+  private final ExportBatcher batcher;
   private final Map<MoveId, MoveDriver> drivers = new LinkedHashMap<>();
 
   ReplicaMoves(ShardReplica replica, MoveContext context) {
     this.replica = replica;
     this.context = context;
     downloader = new ImportDownloader(replica, context.fileTransfer());
+    batcher = new ExportBatcher(replica);
   }
 
   ImportDownloader getDownloader() {
@@ -52,7 +54,7 @@ final class ReplicaMoves {
     }
     for (OutgoingMove outgoing : replica.getStateMachine().getMetadata().getOutgoingMoves()) {
       if (!drivers.containsKey(outgoing.getId())) {
-        MoveDriver driver = new MoveDriver(replica, context, outgoing, status.term());
+        MoveDriver driver = new MoveDriver(replica, context, batcher, outgoing, status.term());
         drivers.put(outgoing.getId(), driver);
         driver.start();
       }

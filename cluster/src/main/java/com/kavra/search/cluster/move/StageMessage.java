@@ -31,6 +31,9 @@ final class StageMessage {
     /** The files are durable and loaded. */
     READY,
     /** The replica is absent, or has made no progress since its last failure. */
-    FAILING
+    FAILING,
+
+    /** The files arrived and failed their checksums. The next request downloads them again. */
+    DAMAGED
   }
 }

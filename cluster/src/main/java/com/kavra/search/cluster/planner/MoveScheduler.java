@@ -1,7 +1,7 @@
 package com.kavra.search.cluster.planner;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -11,67 +11,127 @@ import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
-/** Picks the planned moves that can start now. */
+/**
+ * Picks the planned moves that can start now. The moves that leave one shard at one time are a
+ * batch, which the shard exports in one pass over its segments.
+ */
 public final class MoveScheduler {
-  /** The most moves in which one node, and all nodes of one host, take part at a time. */
-  public record Limits(int maxMovesPerNode, int maxMovesPerHost) {}
+  /** The most batches in which one node, and all nodes of one host, take part at a time. */
+  public record Limits(int maxBatchesPerNode, int maxBatchesPerHost) {}
+
+  private record Batch(ShardId source, long startEpochMillis) {}
+
+  /** A batch has at most a sixth of its source, which needs that much disk space for it. */
+  private static final int BATCH_SHARE_DIVISOR = 6;
+
+  /** A batch may always be this large, since smaller ones wait for round trips and not for data. */
+  private static final long MIN_BATCH_BYTES = 32 << 20;
+
+  private static final int MAX_BATCH_PARTITION_COUNT = 8;
 
   private final ClusterMap map;
-  private final Multiset<NodeId> movesByNode = HashMultiset.create();
-  private final Multiset<String> movesByHost = HashMultiset.create();
+  private final GenerationSizes sizes;
+  private final Limits limits;
+  private final Map<Batch, List<PartitionId>> partitionsByBatch = new HashMap<>();
+  private final SetMultimap<NodeId, Batch> batchesByNode = HashMultimap.create();
+  private final SetMultimap<String, Batch> batchesByHost = HashMultimap.create();
 
-  private MoveScheduler(ClusterMap map) {
+  private MoveScheduler(ClusterMap map, GenerationSizes sizes, Limits limits) {
     this.map = map;
-    map.getMoves().forEach(move -> countMoves(getNodes(map, move.source(), move.target()), 1));
+    this.sizes = sizes;
+    this.limits = limits;
+    map.getMoves().forEach(this::addMove);
   }
 
   /**
    * Returns the changes that start those of {@code plannedMoves} whose shards are ready and whose
-   * nodes and hosts are below {@code limits}. The partitions of one planned move start together,
-   * even past the limits.
+   * nodes and hosts are below {@code limits}. The partitions of one planned move start together.
    */
   public static List<MapChange> startMoves(
-      ClusterMap map, List<PlannedMove> plannedMoves, Limits limits, long epochMillis) {
-    MoveScheduler scheduler = new MoveScheduler(map);
+      ClusterMap map,
+      List<PlannedMove> plannedMoves,
+      GenerationSizes sizes,
+      Limits limits,
+      long epochMillis) {
+    MoveScheduler scheduler = new MoveScheduler(map, sizes, limits);
     List<MapChange> changes = new ArrayList<>();
-    for (PlannedMove move : plannedMoves) {
-      ShardInfo source = map.getShard(move.source());
-      ShardInfo target = map.getShard(move.target());
-      if (target.state() != ShardState.ACTIVE || !isReady(map, source) || !isReady(map, target)) {
+    for (PlannedMove planned : plannedMoves) {
+      if (!scheduler.canStart(planned, new Batch(planned.source(), epochMillis))) {
         continue;
       }
-      List<NodeId> nodes = getNodes(map, move.source(), move.target());
-      if (nodes.stream().allMatch(nodeId -> scheduler.hasCapacity(nodeId, limits))) {
-        scheduler.countMoves(nodes, move.partitions().size());
-        for (PartitionId partition : move.partitions()) {
-          long moveId = map.getNextOperationId() + changes.size();
-          changes.add(
-              new MapChange.PutMove(
-                  new MoveInfo(
-                      moveId,
-                      source.indexId(),
-                      partition,
-                      source.id(),
-                      target.id(),
-                      epochMillis,
-                      false)));
-        }
+      for (PartitionId partition : planned.partitions()) {
+        MoveInfo move =
+            new MoveInfo(
+                map.getNextOperationId() + changes.size(),
+                map.getShard(planned.source()).indexId(),
+                partition,
+                planned.source(),
+                planned.target(),
+                epochMillis,
+                /* abortRequested= */ false);
+        scheduler.addMove(move);
+        changes.add(new MapChange.PutMove(move));
       }
     }
     return changes;
   }
 
-  private boolean hasCapacity(NodeId nodeId, Limits limits) {
-    return movesByNode.count(nodeId) < limits.maxMovesPerNode()
-        && movesByHost.count(getHost(nodeId)) < limits.maxMovesPerHost();
+  private boolean canStart(PlannedMove move, Batch batch) {
+    ShardInfo target = map.getShard(move.target());
+    return target.state() == ShardState.ACTIVE
+        && isReady(map.getShard(move.source()))
+        && isReady(target)
+        && getNodes(move.source(), move.target()).allMatch(node -> hasCapacity(node, batch))
+        && fitsBatch(move.partitions(), batch);
   }
 
-  private void countMoves(List<NodeId> nodes, int moveCount) {
-    nodes.forEach(nodeId -> movesByNode.add(nodeId, moveCount));
-    nodes.stream().map(this::getHost).distinct().forEach(host -> movesByHost.add(host, moveCount));
+  private boolean hasCapacity(NodeId nodeId, Batch batch) {
+    return hasCapacity(batchesByNode.get(nodeId), batch, limits.maxBatchesPerNode())
+        && hasCapacity(batchesByHost.get(getHost(nodeId)), batch, limits.maxBatchesPerHost());
+  }
+
+  private static boolean hasCapacity(Set<Batch> running, Batch batch, int limit) {
+    return running.contains(batch) || running.size() < limit;
+  }
+
+  private boolean fitsBatch(List<PartitionId> partitions, Batch batch) {
+    List<PartitionId> members = partitionsByBatch.get(batch);
+    if (members == null) {
+      return true;
+    }
+    if (members.size() + partitions.size() > MAX_BATCH_PARTITION_COUNT) {
+      return false;
+    }
+    List<PartitionId> owned =
+        map.getRouting(map.getShard(batch.source).indexId())
+            .getPartitionsByShard()
+            .getOrDefault(batch.source, List.of());
+    return sumBytes(members) + sumBytes(partitions)
+        <= Math.max(MIN_BATCH_BYTES, sumBytes(owned) / BATCH_SHARE_DIVISOR);
+  }
+
+  private long sumBytes(Collection<PartitionId> partitions) {
+    return partitions.stream()
+        .mapToLong(partition -> sizes.getMeanPartitionBytes(partition.generation()))
+        .sum();
+  }
+
+  private void addMove(MoveInfo move) {
+    Batch batch = new Batch(move.source(), move.startEpochMillis());
+    partitionsByBatch.computeIfAbsent(batch, _ -> new ArrayList<>()).add(move.partition());
+    getNodes(move.source(), move.target())
+        .forEach(
+            nodeId -> {
+              batchesByNode.put(nodeId, batch);
+              batchesByHost.put(getHost(nodeId), batch);
+            });
   }
 
   private String getHost(NodeId nodeId) {
@@ -79,14 +139,11 @@ public final class MoveScheduler {
   }
 
   /** Voter changes go first, because they restore redundancy. */
-  private static boolean isReady(ClusterMap map, ShardInfo shard) {
+  private boolean isReady(ShardInfo shard) {
     return shard.hasPlannedVoters() && VoterPlanner.hasReachableMajority(map, shard.getVoters());
   }
 
-  private static List<NodeId> getNodes(ClusterMap map, ShardId source, ShardId target) {
-    return Stream.of(source, target)
-        .flatMap(shardId -> map.getShard(shardId).getVoters().stream())
-        .distinct()
-        .toList();
+  private Stream<NodeId> getNodes(ShardId source, ShardId target) {
+    return Stream.of(source, target).flatMap(shardId -> map.getShard(shardId).getVoters().stream());
   }
 }

@@ -132,7 +132,11 @@ final class PlacementModel {
 
   List<MapChange> planMoveStarts(MoveScheduler.Limits limits) {
     return MoveScheduler.startMoves(
-        map, PartitionBalancer.planMoves(map, getIndex(), EQUAL_SIZES), limits, 0);
+        map,
+        PartitionBalancer.planMoves(map, getIndex(), EQUAL_SIZES),
+        EQUAL_SIZES,
+        limits,
+        map.getVersion());
   }
 
   /** Runs one round of planning and completes its steps. Returns whether there were any. */

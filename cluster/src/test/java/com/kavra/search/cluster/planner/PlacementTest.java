@@ -131,8 +131,9 @@ class PlacementTest {
     model.addNodes(12, 1);
     model.runStep();
 
-    assertThat(model.planMoveStarts(new MoveScheduler.Limits(2, 100))).hasSizeGreaterThan(3);
-    assertThat(model.planMoveStarts(new MoveScheduler.Limits(2, 3))).hasSize(3);
+    int batchSize = 8;
+    assertThat(model.planMoveStarts(new MoveScheduler.Limits(4, 100))).hasSize(4 * batchSize);
+    assertThat(model.planMoveStarts(new MoveScheduler.Limits(4, 3))).hasSize(3 * batchSize);
   }
 
   @Test

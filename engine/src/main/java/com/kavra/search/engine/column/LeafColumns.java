@@ -68,6 +68,12 @@ public final class LeafColumns {
     }
   }
 
+  /** Marks those of the 64 documents from {@code 64 * wordIndex} that have a bit as dead. */
+  public void markDead(int wordIndex, long documentBits) {
+    liveCount -= liveDocuments.clearAll(wordIndex, documentBits);
+    tombstoneCount -= tombstones.clearAll(wordIndex, documentBits);
+  }
+
   public long getDocumentVersion(int document, long version) {
     return revisions.get(document * 2, version);
   }

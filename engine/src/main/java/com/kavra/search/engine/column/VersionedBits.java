@@ -55,6 +55,15 @@ public final class VersionedBits {
     words.set(document >>> 6, computeWord(document, isMember));
   }
 
+  /** Like {@link #set}, clears {@code documentBits} in one word. Returns how many were set. */
+  int clearAll(int wordIndex, long documentBits) {
+    long word = words.get(wordIndex);
+    if ((word & documentBits) != 0) {
+      words.set(wordIndex, word & ~documentBits);
+    }
+    return Long.bitCount(word & documentBits);
+  }
+
   /** Sets the state of a document in a set that no snapshot reads yet. */
   public void initialize(int document, boolean isMember) {
     words.initialize(document >>> 6, computeWord(document, isMember));

@@ -51,6 +51,21 @@ public interface LeafContent {
   int getPartitionOrdinal(int document);
 
   /**
+   * Returns a bit for each of the 64 documents from {@code 64 * wordIndex} that is in a partition.
+   */
+  default long matchPartition(int wordIndex, int partitionOrdinal) {
+    long bits = 0;
+    int end = Math.min(getDocumentCount(), (wordIndex + 1) * Long.SIZE);
+    for (int document = wordIndex * Long.SIZE; document < end; document++) {
+      bits |= (getPartitionOrdinal(document) == partitionOrdinal ? 1L : 0) << document;
+    }
+    return bits;
+  }
+
+  /** Takes the page faults of mapped files, which the first searches would otherwise wait for. */
+  default void prefaultPages() {}
+
+  /**
    * Returns the encoded source record, which is empty for a tombstone. It must not be modified, and
    * is valid until the calling thread reads another record from any leaf.
    */

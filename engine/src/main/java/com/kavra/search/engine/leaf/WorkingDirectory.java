@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -38,7 +39,9 @@ public final class WorkingDirectory {
 
   /** Returns a Lucene view of {@code path}, which is created if necessary. */
   public static FSDirectory openDirectory(Path path) throws IOException {
-    return new LargeWriteDirectory(path);
+    MMapDirectory directory = new LargeWriteDirectory(path);
+    directory.setReadAdvice(MMapDirectory.ADVISE_BY_CONTEXT);
+    return directory;
   }
 
   public FSDirectory getDirectory() {

@@ -111,6 +111,15 @@ public final class DocumentPermutation {
     return outputs;
   }
 
+  /** Returns the index of the output that has {@code newNumber}. */
+  public int findOutputIndex(int newNumber) {
+    int index = 0;
+    while (newNumber >= outputs.get(index).getEnd()) {
+      index++;
+    }
+    return index;
+  }
+
   /** Returns the new number, or {@link #SKIPPED}, of each document of an input. Do not modify. */
   public int[] getNewNumbers(int inputIndex) {
     return newNumbersByInput[inputIndex];

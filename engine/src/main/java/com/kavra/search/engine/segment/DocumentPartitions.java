@@ -16,6 +16,10 @@ final class DocumentPartitions {
   private final int bitShift;
 
   private final int mask;
+
+  /** The lowest bit of every index in a word. */
+  private final long lowBits;
+
   private final long[] words;
 
   /** Creates a table in which every document has the first of the ascending {@code ordinals}. */
@@ -24,6 +28,7 @@ final class DocumentPartitions {
     int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(1, ordinals.length - 1));
     bitShift = Integer.SIZE - Integer.numberOfLeadingZeros(bitCount - 1);
     mask = -1 >>> -(1 << bitShift);
+    lowBits = Long.divideUnsigned(-1L, Integer.toUnsignedLong(mask));
     words = new long[Math.toIntExact(Math.ceilDiv((long) documentCount << bitShift, Long.SIZE))];
   }
 
@@ -55,6 +60,24 @@ final class DocumentPartitions {
   int getOrdinal(int document) {
     long bitIndex = (long) document << bitShift;
     return ordinals[(int) (words[(int) (bitIndex >>> 6)] >>> bitIndex) & mask];
+  }
+
+  /**
+   * Returns a bit for each of the 64 documents from {@code 64 * group} that has {@code ordinal}.
+   */
+  long matchOrdinal(int group, int ordinal) {
+    int index = Arrays.binarySearch(ordinals, ordinal);
+    long highBits = lowBits << ((1 << bitShift) - 1);
+    int start = group << bitShift;
+    int wordCount = index < 0 ? 0 : Math.min(1 << bitShift, words.length - start);
+    long matches = 0;
+    for (int i = 0; i < wordCount; i++) {
+      long difference = words[start + i] ^ (lowBits * index);
+      // The addition carries into the high bit of each index that has a lower bit set.
+      long nonzero = ((difference & ~highBits) + ~highBits) | difference;
+      matches |= Long.compress(~nonzero, highBits) << (i * (Long.SIZE >>> bitShift));
+    }
+    return matches;
   }
 
   long getMemoryBytes() {

@@ -1,7 +1,6 @@
 package com.kavra.search.engine.segment;
 
 import com.kavra.search.engine.io.Prefetch;
-import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import com.kavra.search.engine.source.SourceDecompressor;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.util.Arrays;
@@ -48,9 +47,12 @@ final class DocumentRows {
 
   byte[] getId(int document) {
     DocumentRow row = readRow(document);
-    return row.getStoredIdLength() == 0
-        ? row.inlineId()
-        : Arrays.copyOf(readStoredBytes(row.stored()), row.idLength());
+    if (row.getStoredIdLength() == 0) {
+      return row.inlineId();
+    }
+    byte[] bytes = new byte[row.stored().length()];
+    sourceFiles[row.stored().fileNumber()].readRecord(row.stored(), bytes);
+    return Arrays.copyOf(bytes, row.idLength());
   }
 
   /** Returns the source record, which is valid until the calling thread reads another. */
@@ -58,23 +60,8 @@ final class DocumentRows {
     DocumentRow row = readRow(document);
     SourceDecompressor decompressor =
         SourceDecompressor.acquire(Math.max(row.stored().length(), row.recordLength()));
-    readStoredBytes(row.stored(), decompressor.getInput());
+    sourceFiles[row.stored().fileNumber()].readRecord(row.stored(), decompressor.getInput());
     return decompressor.decompress(dictionary, row.getStoredIdLength(), row.recordLength());
-  }
-
-  /** Returns the compressed record, after the id if that is not in the row. */
-  byte[] readStoredBytes(StoredRecord stored) {
-    byte[] bytes = new byte[stored.length()];
-    readStoredBytes(stored, bytes);
-    return bytes;
-  }
-
-  private void readStoredBytes(StoredRecord stored, byte[] target) {
-    MappedFile file = sourceFiles[stored.fileNumber()];
-    file.readBytes(stored.offset(), target, stored.length());
-    if (RowLayout.computeChecksum(target, 0, stored.length()) != stored.checksum()) {
-      throw file.recordDamage(stored.offset());
-    }
   }
 
   /** Loads both ends of a row into the cache. See {@link Prefetch}. */

@@ -1,11 +1,10 @@
 package com.kavra.search.engine.segment;
 
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.segment.RecordStatistics.FileUsage;
 import com.kavra.search.engine.source.SourceDictionary;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -24,25 +23,6 @@ final class LinkedSourceFiles {
 
   private static final int MAX_FILE_COUNT = 4_096;
 
-  /** The selected records in each source file of one input. */
-  private static final class FileUsage {
-    private final DocumentRows rows;
-    private final int[] recordCounts;
-    private final long[] recordBytes;
-
-    FileUsage(Segment segment) {
-      rows = segment.getRows();
-      recordCounts = new int[rows.getSourceFileCount()];
-      recordBytes = new long[recordCounts.length];
-    }
-
-    void addDocument(int document) {
-      DocumentRow.StoredRecord stored = rows.readRow(document).stored();
-      recordCounts[stored.fileNumber()]++;
-      recordBytes[stored.fileNumber()] += stored.length();
-    }
-  }
-
   private final List<String> fileNames = new ArrayList<>();
   private final List<UUID> writerIds = new ArrayList<>();
   private final Map<LeafContent, int[]> newFileNumbersByInput = new HashMap<>();
@@ -54,16 +34,14 @@ final class LinkedSourceFiles {
    * @param dictionary the new segment's, which a linked file must have been written with
    * @param minRecordCount the selected records that make a file worth a mapping of its own
    */
-  LinkedSourceFiles(SelectedSegment selected, SourceDictionary dictionary, int minRecordCount)
-      throws IOException {
-    Map<Segment, FileUsage> usageByInput = new LinkedHashMap<>();
-    selected.visitAll(
-        (content, document) -> {
-          if (content instanceof Segment segment && segment.getDictionary() == dictionary) {
-            usageByInput.computeIfAbsent(segment, FileUsage::new).addDocument(document);
+  LinkedSourceFiles(
+      Map<Segment, FileUsage> usageByInput, SourceDictionary dictionary, int minRecordCount) {
+    usageByInput.forEach(
+        (segment, usage) -> {
+          if (segment.getDictionary() == dictionary) {
+            addFiles(segment, usage, minRecordCount);
           }
         });
-    usageByInput.forEach((segment, usage) -> addFiles(segment, usage, minRecordCount));
   }
 
   /** Returns the names in the working directory, in the order of their new numbers. */
@@ -89,8 +67,8 @@ final class LinkedSourceFiles {
 
   private void addFiles(Segment segment, FileUsage usage, int minRecordCount) {
     DocumentRows rows = segment.getRows();
-    int[] selectedCounts = usage.recordCounts;
-    long[] selectedBytes = usage.recordBytes;
+    int[] selectedCounts = usage.recordCounts();
+    long[] selectedBytes = usage.storedBytes();
     int[] newFileNumbers = new int[selectedCounts.length];
     for (int fileNumber = 0; fileNumber < newFileNumbers.length; fileNumber++) {
       long fileBytes = rows.getSourceFileBytes(fileNumber);

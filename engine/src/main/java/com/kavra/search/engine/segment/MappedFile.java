@@ -5,10 +5,12 @@ import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.DataAccessHint;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
@@ -23,9 +25,18 @@ record MappedFile(
     implements Closeable {
   private static final int PAGE_BYTES = 4 << 10;
 
-  static MappedFile open(WorkingDirectory directory, String fileName, FileFormat format)
+  /**
+   * Maps a file.
+   *
+   * @param hints with {@link DataAccessHint#RANDOM} a page fault loads no further pages; with
+   *     {@link DataAccessHint#SEQUENTIAL} it loads many. With either, the kernel evicts the pages
+   *     before those of the inverted index.
+   */
+  static MappedFile open(
+      WorkingDirectory directory, String fileName, FileFormat format, DataAccessHint... hints)
       throws IOException {
-    IndexInput input = directory.getDirectory().openInput(fileName, IOContext.DEFAULT);
+    IndexInput input =
+        directory.getDirectory().openInput(fileName, IOContext.DEFAULT.withHints(hints));
     try {
       format.checkHeader(input);
       long start = input.getFilePointer();
@@ -86,6 +97,14 @@ record MappedFile(
       body.readBytes(offset, target, 0, length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Copies a record of this source file to the start of {@code target}, and verifies the copy. */
+  void readRecord(StoredRecord stored, byte[] target) {
+    readBytes(stored.offset(), target, stored.length());
+    if (RowLayout.computeChecksum(target, 0, stored.length()) != stored.checksum()) {
+      throw recordDamage(stored.offset());
     }
   }
 

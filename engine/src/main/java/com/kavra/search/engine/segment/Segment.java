@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import org.apache.lucene.store.DataAccessHint;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
@@ -55,7 +56,10 @@ public final class Segment implements LeafContent {
     List<MappedFile> sourceFiles = new ArrayList<>();
     for (int fileNumber = 0; fileNumber < metadata.sourceWriterIds().size(); fileNumber++) {
       sourceFiles.add(
-          mapFile(SegmentMetadata.SOURCE_FORMAT, SegmentMetadata.getSourceExtension(fileNumber)));
+          mapFile(
+              SegmentMetadata.SOURCE_FORMAT,
+              SegmentMetadata.getSourceExtension(fileNumber),
+              DataAccessHint.RANDOM));
     }
     rows = new DocumentRows(metadata, documents, sourceFiles);
     documentCount = metadata.documentCount();
@@ -104,7 +108,7 @@ public final class Segment implements LeafContent {
     return metadata.dictionary();
   }
 
-  /** Takes the page faults of a new segment, which its first searches would otherwise wait for. */
+  @Override
   public void prefaultPages() {
     rows.prefaultPages();
     postings.prefaultPages();
@@ -191,6 +195,12 @@ public final class Segment implements LeafContent {
   }
 
   @Override
+  public long matchPartition(int wordIndex, int partitionOrdinal) {
+    int count = Math.min(Long.SIZE, documentCount - wordIndex * Long.SIZE);
+    return metadata.partitions().matchOrdinal(wordIndex, partitionOrdinal) & -1L >>> -count;
+  }
+
+  @Override
   public BytesRef readSourceRecord(int document) {
     return rows.readRecord(document);
   }
@@ -261,6 +271,15 @@ public final class Segment implements LeafContent {
     return rows;
   }
 
+  /** Maps a source file again, to read it from start to end. The caller closes it. */
+  MappedFile openSourceFile(int fileNumber) throws IOException {
+    return MappedFile.open(
+        workingDirectory,
+        getSourceFileName(fileNumber),
+        SegmentMetadata.SOURCE_FORMAT,
+        DataAccessHint.SEQUENTIAL);
+  }
+
   String getSourceFileName(int fileNumber) {
     return files.getFileName(SegmentMetadata.getSourceExtension(fileNumber));
   }
@@ -269,8 +288,10 @@ public final class Segment implements LeafContent {
     return (int) (longs.get((long) documentCount + (slot >>> 1)) >>> (slot & 1) * Integer.SIZE);
   }
 
-  private MappedFile mapFile(FileFormat format, String extension) throws IOException {
-    MappedFile file = MappedFile.open(workingDirectory, files.getFileName(extension), format);
+  private MappedFile mapFile(FileFormat format, String extension, DataAccessHint... hints)
+      throws IOException {
+    MappedFile file =
+        MappedFile.open(workingDirectory, files.getFileName(extension), format, hints);
     resources.add(file);
     return file;
   }

@@ -3,7 +3,6 @@ package com.kavra.search.engine.segment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
-import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.postings.FieldLengths;
@@ -15,36 +14,30 @@ import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.lucene.store.TrackingDirectoryWrapper;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link DocumentSelection} as segments. Flushes, merges and exports differ only in their
- * selection. Runs on a background thread, and leaves durability to checkpoints.
+ * selection. Runs on a background thread.
  */
 public final class SegmentWriter {
 
   private final WorkingDirectory workingDirectory;
-  private final SelectedSegment selection;
+  private final SegmentPlan plan;
   private final TrackingDirectoryWrapper directory;
   private final String baseName;
-  private final Runnable cancellationCheck;
   private final List<String> linkNames = new ArrayList<>();
 
-  private SegmentWriter(
-      WorkingDirectory workingDirectory, SelectedSegment selection, Runnable cancellationCheck) {
+  private SegmentWriter(WorkingDirectory workingDirectory, SegmentPlan plan) {
     this.workingDirectory = workingDirectory;
-    this.selection = selection;
+    this.plan = plan;
     this.directory = new TrackingDirectoryWrapper(workingDirectory.getDirectory());
     this.baseName = workingDirectory.createBaseName();
-    this.cancellationCheck = cancellationCheck;
   }
 
   /**
@@ -62,15 +55,19 @@ public final class SegmentWriter {
       Runnable cancellationCheck)
       throws IOException {
     verifyPostings(selection);
-    List<SegmentWriter> writers =
-        selection.getSegments().stream()
-            .map(selected -> new SegmentWriter(workingDirectory, selected, cancellationCheck))
-            .toList();
+    List<SegmentWriter> writers = new ArrayList<>();
+    for (SelectedSegment selected : selection.getSegments()) {
+      writers.add(
+          new SegmentWriter(
+              workingDirectory,
+              SegmentPlan.create(selected, sharedDictionary, minLinkedRecordCount)));
+    }
     List<Segment> segments = new ArrayList<>();
     try {
       for (SegmentWriter writer : writers) {
-        writer.writeDocuments(sharedDictionary, minLinkedRecordCount);
+        writer.linkSourceFiles();
       }
+      writeDocuments(selection, writers, cancellationCheck);
       writePostings(selection, writers, cancellationCheck);
       // Otherwise damage during the merge would get a valid checksum in the output.
       verifyPostings(selection);
@@ -97,21 +94,26 @@ public final class SegmentWriter {
     }
   }
 
-  private void writeDocuments(@Nullable SourceDictionary sharedDictionary, int minLinkedRecordCount)
+  private static void writeDocuments(
+      DocumentSelection selection, List<SegmentWriter> writers, Runnable cancellationCheck)
       throws IOException {
-    IntSummaryStatistics idLengths = new IntSummaryStatistics();
-    IntSummaryStatistics recordLengths = new IntSummaryStatistics();
-    selection.visitAll(
-        (content, document) -> {
-          idLengths.accept(content.getId(document).length);
-          recordLengths.accept(content.getSourceRecordLength(document));
-        });
-    RowLayout rowLayout = RowLayout.create(Math.max(0, idLengths.getMax()), recordLengths.getMax());
-    SourceDictionary dictionary = chooseDictionary(sharedDictionary, recordLengths.getSum());
-    LinkedSourceFiles linkedFiles =
-        new LinkedSourceFiles(selection, dictionary, minLinkedRecordCount);
-    linkSourceFiles(linkedFiles);
-    writeFiles(createMetadata(rowLayout, dictionary, linkedFiles), linkedFiles);
+    try (Closer closer = Closer.create()) {
+      List<DocumentsWriter> outputs = new ArrayList<>();
+      for (SegmentWriter writer : writers) {
+        outputs.add(
+            closer.register(new DocumentsWriter(writer.directory, writer.baseName, writer.plan)));
+      }
+      RecordCopier copier =
+          new RecordCopier(selection.getPermutation(), outputs, cancellationCheck);
+      for (int index = 0; index < selection.getInputs().size(); index++) {
+        if (selection.getInputs().get(index).content() instanceof Segment input) {
+          copier.copyRecords(input, index);
+        }
+      }
+      for (DocumentsWriter output : outputs) {
+        output.finish(cancellationCheck);
+      }
+    }
   }
 
   private LeafFiles listCreatedFiles() {
@@ -123,92 +125,11 @@ public final class SegmentWriter {
             .toList());
   }
 
-  private SegmentMetadata createMetadata(
-      RowLayout rowLayout, SourceDictionary dictionary, LinkedSourceFiles linkedFiles) {
-    return new SegmentMetadata(
-        selection.getDocumentCount(),
-        selection.getLiveDocumentLimit(),
-        selection.isClustered(),
-        rowLayout,
-        Stream.concat(Stream.of(UUID.randomUUID()), linkedFiles.getWriterIds().stream()).toList(),
-        linkedFiles.getUnreferencedBytes(),
-        dictionary,
-        selection.copyPartitions());
-  }
-
-  private SourceDictionary chooseDictionary(
-      @Nullable SourceDictionary sharedDictionary, long totalRecordBytes) throws IOException {
-    long sampleBytes = Math.min(totalRecordBytes, SourceDictionary.MAX_SAMPLE_BYTES);
-    return sharedDictionary != null && sharedDictionary.getSampleBytes() * 2L > sampleBytes
-        ? sharedDictionary
-        : trainDictionary(totalRecordBytes);
-  }
-
-  /** Trains on records spread evenly over the selection. */
-  private SourceDictionary trainDictionary(long totalRecordBytes) throws IOException {
-    long stride = Math.max(1, totalRecordBytes / SourceDictionary.MAX_SAMPLE_BYTES);
-    List<byte[]> samples = new ArrayList<>();
-    selection.visitLiveDocuments(
-        (content, document) -> {
-          if ((content.getIdHash(document) >>> Integer.SIZE) % stride == 0) {
-            samples.add(BytesRef.deepCopyOf(content.readSourceRecord(document)).bytes);
-          }
-        });
-    return SourceDictionary.train(samples);
-  }
-
-  private void linkSourceFiles(LinkedSourceFiles linkedFiles) throws IOException {
-    for (String fileName : linkedFiles.getFileNames()) {
+  private void linkSourceFiles() throws IOException {
+    for (String fileName : plan.linkedFiles().getFileNames()) {
       String linkName = baseName + "." + SegmentMetadata.getSourceExtension(linkNames.size() + 1);
       workingDirectory.linkFile(fileName, linkName);
       linkNames.add(linkName);
-    }
-  }
-
-  private void writeFiles(SegmentMetadata metadata, LinkedSourceFiles linkedFiles)
-      throws IOException {
-    SegmentMetadata.METADATA_FORMAT.write(
-        directory, baseName + "." + SegmentMetadata.METADATA_EXTENSION, metadata::writeTo);
-    SegmentMetadata.DOCUMENTS_FORMAT.write(
-        directory,
-        baseName + "." + SegmentMetadata.DOCUMENTS_EXTENSION,
-        documents -> {
-          SegmentMetadata.SOURCE_FORMAT.write(
-              directory,
-              baseName
-                  + "."
-                  + SegmentMetadata.getSourceExtension(LinkedSourceFiles.WRITTEN_FILE_NUMBER),
-              source ->
-                  writeRows(new DocumentRowsWriter(metadata, linkedFiles, documents, source)));
-          CheckedLongs.Writer longs = new CheckedLongs.Writer(documents);
-          writeHashesAndIdTable(longs);
-          selection.visitTombstones(
-              (content, document) -> longs.add(content.getDeletedAtMillis(document)));
-        });
-  }
-
-  private void writeRows(DocumentRowsWriter rowsWriter) throws IOException {
-    selection.visitAll(
-        (content, document) -> {
-          cancellationCheck.run();
-          rowsWriter.addDocument(content, document);
-        });
-  }
-
-  private void writeHashesAndIdTable(CheckedLongs.Writer longs) throws IOException {
-    IdSlots layout = IdSlots.forCapacity(selection.getDocumentCount());
-    int[] slots = new int[layout.slotCount()];
-    for (int document = 0; document < selection.getDocumentCount(); document++) {
-      long hash = selection.getContent(document).getIdHash(selection.getOldDocument(document));
-      longs.add(hash);
-      int slot = layout.getFirstSlot(hash);
-      while (slots[slot] != IdSlots.EMPTY) {
-        slot = layout.getNextSlot(slot);
-      }
-      slots[slot] = layout.createEntry(hash, document);
-    }
-    for (int slot = 0; slot < slots.length; slot += 2) {
-      longs.add((long) slots[slot + 1] << Integer.SIZE | Integer.toUnsignedLong(slots[slot]));
     }
   }
 
@@ -221,7 +142,7 @@ public final class SegmentWriter {
         outputs.add(
             closer.register(
                 PostingsWriter.create(
-                    writer.directory, writer.baseName, writer.selection.getDocumentCount())));
+                    writer.directory, writer.baseName, writer.plan.metadata().documentCount())));
       }
       PostingsMerger merger =
           new PostingsMerger(selection.getPermutation(), outputs, cancellationCheck);

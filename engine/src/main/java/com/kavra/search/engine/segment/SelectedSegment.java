@@ -3,6 +3,7 @@ package com.kavra.search.engine.segment;
 import com.kavra.search.engine.column.ColumnMerger;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.UndoLog;
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.permutation.DocumentPermutation.OutputRange;
@@ -17,6 +18,9 @@ public final class SelectedSegment {
   interface DocumentVisitor {
     void visit(LeafContent content, int document) throws IOException;
   }
+
+  /** The documents whose cache misses overlap. */
+  static final int PREFETCH_COUNT = 64;
 
   private final List<Input> inputs;
   private final DocumentPermutation permutation;
@@ -93,8 +97,21 @@ public final class SelectedSegment {
     return permutation.getOldDocument(range.start() + document);
   }
 
+  /** Called for ascending documents, loads their rows, which lie anywhere in the inputs. */
+  void prefetchIfDue(int document) {
+    if (document % PREFETCH_COUNT == 0) {
+      long sum = 0;
+      int end = Math.min(document + PREFETCH_COUNT, range.documentCount());
+      for (int next = document; next < end; next++) {
+        sum += getContent(next).touchDocument(getOldDocument(next));
+      }
+      Prefetch.consume(sum);
+    }
+  }
+
   private void visitRange(int from, int to, DocumentVisitor visitor) throws IOException {
     for (int document = from; document < to; document++) {
+      prefetchIfDue(document);
       visitor.visit(getContent(document), getOldDocument(document));
     }
   }

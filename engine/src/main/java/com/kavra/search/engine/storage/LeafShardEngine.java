@@ -8,11 +8,14 @@ import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.engine.storage.checkpoint.CheckpointReader;
 import com.kavra.search.engine.storage.checkpoint.CheckpointReader.LoadedContent;
 import com.kavra.search.engine.storage.checkpoint.CheckpointWriter;
+import com.kavra.search.engine.storage.checkpoint.ExportWriter;
+import com.kavra.search.engine.storage.checkpoint.SnapshotWriter;
 import com.kavra.search.engine.storage.merge.MergeScheduler;
 import com.kavra.search.engine.storage.merge.SegmentVerifier;
 import com.kavra.search.engine.storage.state.CurrentDocument;
@@ -37,6 +40,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -189,7 +193,7 @@ final class LeafShardEngine implements ShardEngine {
     LeafSnapshot snapshot = createSnapshot();
     List<PartitionCounters> partitions =
         totals.getAll().stream().map(PartitionCounters::copy).toList();
-    return write(CheckpointWriter.forShard(context, snapshot, partitions, state), directory);
+    return write(new CheckpointWriter(context, directory, partitions, state), snapshot);
   }
 
   @Override
@@ -198,22 +202,34 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
-  public CompletableFuture<Void> exportPartition(PartitionId partition, Path directory) {
-    mergeScheduler.recordExport();
+  public CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories) {
     LeafSnapshot snapshot = createSnapshot();
-    PartitionCounters counters = totals.getOrCreate(partition.toOrdinal()).copy();
-    return write(
-        CheckpointWriter.forPartition(
-            context, snapshot, counters, mergeScheduler.findSharedDictionary()),
-        directory);
+    List<ExportWriter.Request> requests = new ArrayList<>();
+    directories.forEach(
+        (partition, path) ->
+            requests.add(
+                new ExportWriter.Request(totals.getOrCreate(partition.toOrdinal()).copy(), path)));
+    CompletableFuture<Void> completion =
+        write(new ExportWriter(context, requests, mergeScheduler.findSharedDictionary()), snapshot);
+    mergeScheduler.getWorkloadDetector().recordExport(completion);
+    return completion;
+  }
+
+  @Override
+  public void requestVerification() {
+    verifier.requestVerification();
   }
 
   @Override
   public CompletableFuture<PreparedImport> prepareImport(Path directory) {
+    List<LeafColumns> searchedColumns =
+        leaves.getLeaves().stream().map(OpenLeaf::getColumns).toList();
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return CheckpointReader.load(context, directory);
+            LoadedContent content = CheckpointReader.load(context, directory);
+            content.leaves().forEach(leaf -> leaf.prepareForSearches(searchedColumns));
+            return content;
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -226,14 +242,14 @@ final class LeafShardEngine implements ShardEngine {
     LoadedContent content = (LoadedContent) preparedImport;
     content.partitions().forEach(counters -> removePartition(counters.getPartitionOrdinal()));
     addContent(content);
-    mergeScheduler.recordImport();
+    mergeScheduler.getWorkloadDetector().recordImport();
     onLayoutChange();
   }
 
   @Override
   public void dropPartition(PartitionId partition) {
     removePartition(partition.toOrdinal());
-    mergeScheduler.recordExport();
+    mergeScheduler.getWorkloadDetector().recordDrop();
     onLayoutChange();
   }
 
@@ -323,11 +339,11 @@ final class LeafShardEngine implements ShardEngine {
     totals.remove(partitionOrdinal);
   }
 
-  private CompletableFuture<Void> write(CheckpointWriter writer, Path directory) {
+  private CompletableFuture<Void> write(SnapshotWriter writer, LeafSnapshot snapshot) {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            writer.write(directory);
+            writer.writeSnapshot(snapshot);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

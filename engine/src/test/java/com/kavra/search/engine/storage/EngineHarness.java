@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -166,7 +167,7 @@ public final class EngineHarness implements AutoCloseable {
 
   Path export(PartitionId partition) {
     Path export = createDirectoryName();
-    await(engine.exportPartition(partition, export));
+    await(engine.exportPartitions(Map.of(partition, export)));
     return export;
   }
 

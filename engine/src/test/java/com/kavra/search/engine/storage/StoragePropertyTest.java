@@ -211,8 +211,12 @@ final class StoragePropertyTest {
   private void movePartitionAwayAndBack() {
     ShardEngine engine = harness.getEngine();
     PartitionId partition = drawPartition();
-    Path export = harness.createDirectoryName();
-    CompletableFuture<Void> exported = engine.exportPartition(partition, export);
+    Map<PartitionId, Path> directories = new LinkedHashMap<>();
+    for (PartitionId exported : List.of(drawPartition(), partition, drawPartition())) {
+      directories.put(exported, harness.createDirectoryName());
+    }
+    Path export = directories.get(partition);
+    CompletableFuture<Void> exported = engine.exportPartitions(directories);
     List<DocumentState> changes = new ArrayList<>();
     for (int i = random.nextInt(40); i > 0; i--) {
       PartitionedId key = writeDocument();

@@ -22,6 +22,7 @@ import com.kavra.search.simulation.engine.MemoryEngineFactory.Content;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -171,9 +172,13 @@ final class MemoryEngine implements ShardEngine {
   }
 
   @Override
-  public CompletableFuture<Void> exportPartition(PartitionId partition, Path directory) {
-    Content content = new Content(new byte[0], List.of(getPartition(partition)));
-    return CompletableFuture.runAsync(() -> content.write(directory), fileExecutor);
+  public CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories) {
+    Map<Path, Content> contents = new LinkedHashMap<>();
+    directories.forEach(
+        (partition, directory) ->
+            contents.put(directory, new Content(new byte[0], List.of(getPartition(partition)))));
+    return CompletableFuture.runAsync(
+        () -> contents.forEach((directory, content) -> content.write(directory)), fileExecutor);
   }
 
   @Override

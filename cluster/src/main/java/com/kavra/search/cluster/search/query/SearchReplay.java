@@ -35,7 +35,10 @@ public final class SearchReplay {
   private static final int MAX_JSON_BYTES = 1024;
   private static final Duration TIME_LIMIT = Duration.ofSeconds(10);
 
-  /** A partition of this size gets every recorded search, to fill its caches. */
+  /**
+   * The first partition of this size that a shard imports gets every recorded search, to fill its
+   * caches.
+   */
   private static final long LARGE_PARTITION_BYTES = 64 << 20;
 
   /** A smaller partition has too few postings to exercise the search code. */
@@ -103,7 +106,7 @@ public final class SearchReplay {
   /** {@code ownedCount} is the number of partitions that the target serves already. */
   private static int computeSearchCount(long partitionBytes, int ownedCount) {
     if (partitionBytes >= LARGE_PARTITION_BYTES) {
-      return CAPACITY;
+      return CAPACITY / (1 + ownedCount);
     }
     return ownedCount == 0 || partitionBytes >= SMALL_PARTITION_BYTES
         ? FIRST_PARTITION_SEARCH_COUNT / (1 + ownedCount)

@@ -7,7 +7,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.KavraException;
-import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -31,6 +32,13 @@ import org.slf4j.LoggerFactory;
  * apply that record. Confined to the writer thread once it is opened.
  */
 public final class ImportStore {
+  /** A complete download could not be loaded, and was deleted. */
+  public static final class DamagedExportException extends RuntimeException {
+    DamagedExportException(ExportId export, Throwable cause) {
+      super("export " + export + " is damaged: " + cause, cause);
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(ImportStore.class);
 
   private final Path directory;
@@ -144,17 +152,22 @@ public final class ImportStore {
     ShardEngine preparingEngine = engine;
     return preparingEngine
         .prepareImport(getPath(export))
-        .whenCompleteAsync(
+        .handleAsync(
             (prepared, failure) -> {
               boolean isCurrent =
                   preparingEngine.equals(engine) && completeExports.contains(export);
               if (failure != null) {
-                if (isCurrent && KavraException.unwrap(failure) instanceof IOException) {
+                Throwable cause = KavraException.unwrap(failure);
+                if (isCurrent && cause instanceof UncheckedIOException) {
                   deleteCompleteExport(export);
+                  throw new DamagedExportException(export, cause);
                 }
-              } else if (!isCurrent || preparedImports.putIfAbsent(export, prepared) != null) {
+                throw new CompletionException(cause);
+              }
+              if (!isCurrent || preparedImports.putIfAbsent(export, prepared) != null) {
                 prepared.discard();
               }
+              return prepared;
             },
             writerExecutor)
         .thenAccept(_ -> {});

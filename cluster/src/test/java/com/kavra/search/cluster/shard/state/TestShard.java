@@ -38,6 +38,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -144,7 +145,8 @@ final class TestShard implements AutoCloseable {
                 export,
                 path ->
                     completedFuture(
-                        awaitResult(machine.getEngine().exportPartition(move.partition(), path)))),
+                        awaitResult(
+                            machine.getEngine().exportPartitions(Map.of(move.partition(), path))))),
         target);
     return new ShardCommand.Import(export, List.of(), SCHEMA);
   }

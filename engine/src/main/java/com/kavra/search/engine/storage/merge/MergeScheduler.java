@@ -103,14 +103,8 @@ public final class MergeScheduler {
     workloadDetector.recordSample(nowNanos, liveCount, textChangeCount);
   }
 
-  /** Records that a partition was exported or dropped. */
-  public void recordExport() {
-    workloadDetector.recordExport();
-  }
-
-  /** Records that a partition was attached. */
-  public void recordImport() {
-    workloadDetector.recordImport();
+  public WorkloadDetector getWorkloadDetector() {
+    return workloadDetector;
   }
 
   public boolean hasUnfinishedFlush() {

@@ -111,15 +111,13 @@ final class MergeTask {
                 context.settings().getMinLinkedRecordCount(),
                 cancellationCheck)
             .getFirst();
-    segment.prefaultPages();
     changedDocuments.forEach(changed -> changed.drain(_ -> {}));
     LeafColumns columns = selected.copyColumns(context.undoLog(), LATEST);
     OpenLeaf leaf =
         new OpenLeaf(
             segment, columns, selected.getPartitionOrdinals(), context.backgroundExecutor());
     output = new Output(leaf, selection);
-    columns.buildIndexesOf(
-        inputLeaves.stream().map(OpenLeaf::getColumns).toList(), selected.getDocumentCount());
+    leaf.prepareForSearches(inputLeaves.stream().map(OpenLeaf::getColumns).toList());
     int round = 0;
     while (copyChanges(output) > MAX_CHANGES_FOR_WRITER && round < MAX_CATCH_UP_ROUNDS) {
       round++;

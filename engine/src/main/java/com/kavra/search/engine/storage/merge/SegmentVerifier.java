@@ -41,6 +41,11 @@ public final class SegmentVerifier {
     }
   }
 
+  /** Makes every segment due. */
+  public void requestVerification() {
+    leaves.getLeaves().forEach(OpenLeaf::requestVerification);
+  }
+
   /** Throws if a segment is damaged, so that the replica stops. */
   public void checkUndamaged() {
     context.workingDirectory().getDamageRecorder().checkUndamaged();

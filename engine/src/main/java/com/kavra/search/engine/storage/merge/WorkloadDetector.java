@@ -1,10 +1,11 @@
 package com.kavra.search.engine.storage.merge;
 
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Derives an engine's {@link Workload} from periodic samples. Confined to the writer thread. */
-final class WorkloadDetector {
+public final class WorkloadDetector {
   private record Sample(long nanos, long liveCount, long textChangeCount) {}
 
   private static final long MIN_SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -17,6 +18,7 @@ final class WorkloadDetector {
   private static final long EXPORTING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private @Nullable Sample previous;
+  private @Nullable Future<?> lastExport;
   private long remainingLoadingNanos;
   private long remainingExportingNanos;
 
@@ -26,19 +28,24 @@ final class WorkloadDetector {
   }
 
   Workload getWorkload() {
-    if (remainingExportingNanos > 0) {
+    if (remainingExportingNanos > 0 || (lastExport != null && !lastExport.isDone())) {
       return Workload.EXPORTING;
     }
     return remainingLoadingNanos > 0 ? Workload.LOADING : Workload.SERVING;
   }
 
-  /** Records that a partition was exported or dropped. More usually follow. */
-  void recordExport() {
+  /** Records an export, which runs until {@code completion}. */
+  public void recordExport(Future<?> completion) {
+    lastExport = completion;
+  }
+
+  /** Records that a partition was dropped. More usually follow. */
+  public void recordDrop() {
     remainingExportingNanos = EXPORTING_TIMEOUT_NANOS;
   }
 
   /** Records that a partition was attached. More usually follow, at the pace of their exports. */
-  void recordImport() {
+  public void recordImport() {
     remainingLoadingNanos = EXPORTING_TIMEOUT_NANOS;
   }
 

@@ -15,7 +15,12 @@ public final class ChangedDocuments {
   }
 
   public void add(int document) {
-    words.accumulateAndGet(document >>> 6, 1L << document, (word, bit) -> word | bit);
+    addAll(document >>> 6, 1L << document);
+  }
+
+  /** Adds those of the 64 documents from {@code 64 * wordIndex} that have a bit. */
+  void addAll(int wordIndex, long documentBits) {
+    words.accumulateAndGet(wordIndex, documentBits, (word, bits) -> word | bits);
   }
 
   /** Removes every document, passes each to {@code consumer}, and returns their number. */

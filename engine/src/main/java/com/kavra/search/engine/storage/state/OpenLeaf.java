@@ -14,6 +14,7 @@ import com.kavra.search.model.PartitionId;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -49,6 +50,7 @@ public final class OpenLeaf {
   private volatile boolean isRemoved;
   private long frozenNanos = System.nanoTime();
   private long verifiedNanos = System.nanoTime();
+  private boolean isVerificationRequested;
 
   /** Not null while a flush or merge copies this leaf. */
   private @Nullable ChangedDocuments changedDocuments;
@@ -122,9 +124,11 @@ public final class OpenLeaf {
   public void removePartition(int partitionOrdinal) {
     if (hasPartition(partitionOrdinal)) {
       forgetPartition(partitionOrdinal);
-      for (int document = 0; document < content.getDocumentCount(); document++) {
-        if (content.getPartitionOrdinal(document) == partitionOrdinal) {
-          markDead(document);
+      for (int wordIndex = 0; wordIndex * Long.SIZE < content.getDocumentCount(); wordIndex++) {
+        long documentBits = content.matchPartition(wordIndex, partitionOrdinal);
+        columns.markDead(wordIndex, documentBits);
+        if (changedDocuments != null) {
+          changedDocuments.addAll(wordIndex, documentBits);
         }
       }
     }
@@ -148,9 +152,23 @@ public final class OpenLeaf {
 
   /** Records a verification and returns true, if the last one was {@code intervalNanos} ago. */
   public boolean startVerificationIfDue(long nowNanos, long intervalNanos) {
-    boolean isDue = nowNanos - verifiedNanos >= intervalNanos;
+    boolean isDue = isVerificationRequested || nowNanos - verifiedNanos >= intervalNanos;
+    isVerificationRequested = false;
     verifiedNanos = isDue ? nowNanos : verifiedNanos;
     return isDue;
+  }
+
+  public void requestVerification() {
+    isVerificationRequested = true;
+  }
+
+  /**
+   * Does what the first searches of an unpublished leaf would wait for: maps its pages, and builds
+   * the column indexes that searches use on {@code searchedColumns}.
+   */
+  public void prepareForSearches(List<LeafColumns> searchedColumns) {
+    content.prefaultPages();
+    columns.buildIndexesOf(searchedColumns, content.getDocumentCount());
   }
 
   public void markDead(int document) {

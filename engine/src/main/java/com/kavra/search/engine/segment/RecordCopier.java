@@ -1,0 +1,84 @@
+package com.kavra.search.engine.segment;
+
+import com.kavra.search.engine.permutation.DocumentPermutation;
+import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.ArrayUtil;
+
+/**
+ * Copies stored records from the source files that are not linked. It reads each file once, from
+ * start to end, because the file may not be in memory. Confined to one background thread.
+ */
+final class RecordCopier {
+  private static final int PAGE_SHIFT = 12;
+
+  private final DocumentPermutation permutation;
+  private final List<DocumentsWriter> writers;
+  private final Runnable cancellationCheck;
+  private byte[] buffer = {};
+
+  /** Creates a copier with one of {@code writers} for each output of {@code permutation}. */
+  RecordCopier(
+      DocumentPermutation permutation, List<DocumentsWriter> writers, Runnable cancellationCheck) {
+    this.permutation = permutation;
+    this.writers = writers;
+    this.cancellationCheck = cancellationCheck;
+  }
+
+  void copyRecords(Segment input, int inputIndex) throws IOException {
+    DocumentRows rows = input.getRows();
+    if (IntStream.range(0, rows.getSourceFileCount())
+        .filter(fileNumber -> rows.getSourceFileBytes(fileNumber) > 0)
+        .noneMatch(
+            number -> writers.stream().anyMatch(writer -> writer.copiesFrom(input, number)))) {
+      return;
+    }
+    List<LongArrayList> keysByFile = listRecords(input, permutation.getNewNumbers(inputIndex));
+    for (int fileNumber = 0; fileNumber < keysByFile.size(); fileNumber++) {
+      if (!keysByFile.get(fileNumber).isEmpty()) {
+        try (MappedFile file = input.openSourceFile(fileNumber)) {
+          copyFromFile(rows, file, keysByFile.get(fileNumber));
+        }
+      }
+    }
+  }
+
+  /** Returns, for each source file, the page of each record to copy above its new number. */
+  private List<LongArrayList> listRecords(Segment input, int[] newNumbers) {
+    DocumentRows rows = input.getRows();
+    List<LongArrayList> keysByFile =
+        Stream.generate(LongArrayList::new).limit(rows.getSourceFileCount()).toList();
+    for (int document = 0; document < newNumbers.length; document++) {
+      int newNumber = newNumbers[document];
+      if (newNumber != DocumentPermutation.SKIPPED) {
+        StoredRecord stored = rows.readRow(document).stored();
+        DocumentsWriter writer = writers.get(permutation.findOutputIndex(newNumber));
+        if (writer.copiesFrom(input, stored.fileNumber())) {
+          long page = stored.offset() >>> PAGE_SHIFT;
+          keysByFile.get(stored.fileNumber()).add(page << Integer.SIZE | newNumber);
+        }
+      }
+    }
+    return keysByFile;
+  }
+
+  private void copyFromFile(DocumentRows rows, MappedFile file, LongArrayList keys)
+      throws IOException {
+    Arrays.sort(keys.elements(), 0, keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      cancellationCheck.run();
+      int newNumber = (int) keys.getLong(i);
+      StoredRecord stored = rows.readRow(permutation.getOldDocument(newNumber)).stored();
+      buffer = ArrayUtil.growNoCopy(buffer, stored.length());
+      file.readRecord(stored, buffer);
+      int outputIndex = permutation.findOutputIndex(newNumber);
+      int document = newNumber - permutation.getOutputs().get(outputIndex).start();
+      writers.get(outputIndex).copyRecord(document, buffer, stored.length());
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package com.kavra.search.engine.segment;
+
+import com.kavra.search.engine.leaf.LeafContent;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The sizes of the ids and source records that a new segment gets. Not thread-safe. */
+final class RecordStatistics {
+  /** The number and the stored bytes of the selected records in each source file of one input. */
+  record FileUsage(int[] recordCounts, long[] storedBytes) {
+    FileUsage(Segment input) {
+      this(
+          new int[input.getRows().getSourceFileCount()],
+          new long[input.getRows().getSourceFileCount()]);
+    }
+  }
+
+  private final Map<Segment, FileUsage> usageByInput = new LinkedHashMap<>();
+  private int maxIdLength;
+  private int maxRecordLength;
+  private long recordBytes;
+
+  void addDocument(LeafContent content, int document) {
+    if (content instanceof Segment input) {
+      DocumentRow row = input.getRows().readRow(document);
+      FileUsage usage = usageByInput.computeIfAbsent(input, FileUsage::new);
+      usage.recordCounts[row.stored().fileNumber()]++;
+      usage.storedBytes[row.stored().fileNumber()] += row.stored().length();
+      addLengths(row.idLength(), row.recordLength());
+    } else {
+      addLengths(content.getId(document).length, content.getSourceRecordLength(document));
+    }
+  }
+
+  Map<Segment, FileUsage> getUsageByInput() {
+    return usageByInput;
+  }
+
+  /** Returns the total length of the source records before compression. */
+  long getRecordBytes() {
+    return recordBytes;
+  }
+
+  RowLayout createRowLayout() {
+    return RowLayout.create(maxIdLength, maxRecordLength);
+  }
+
+  private void addLengths(int idLength, int recordLength) {
+    maxIdLength = Math.max(maxIdLength, idLength);
+    maxRecordLength = Math.max(maxRecordLength, recordLength);
+    recordBytes += recordLength;
+  }
+}

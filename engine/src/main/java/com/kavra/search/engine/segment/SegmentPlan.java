@@ -1,0 +1,62 @@
+package com.kavra.search.engine.segment;
+
+import com.kavra.search.engine.source.SourceDictionary;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** What is decided about a new segment before any of its files is written. */
+record SegmentPlan(
+    SelectedSegment selected, SegmentMetadata metadata, LinkedSourceFiles linkedFiles) {
+  /**
+   * Plans the segment of {@code selected}.
+   *
+   * @param sharedDictionary the dictionary to use, unless the selection can train a better one
+   * @param minLinkedRecordCount a source file with fewer selected records is copied, not linked
+   */
+  static SegmentPlan create(
+      SelectedSegment selected,
+      @Nullable SourceDictionary sharedDictionary,
+      int minLinkedRecordCount)
+      throws IOException {
+    RecordStatistics statistics = new RecordStatistics();
+    selected.visitAll(statistics::addDocument);
+    long sampleBytes = Math.min(statistics.getRecordBytes(), SourceDictionary.MAX_SAMPLE_BYTES);
+    SourceDictionary dictionary =
+        sharedDictionary != null && sharedDictionary.getSampleBytes() * 2L > sampleBytes
+            ? sharedDictionary
+            : trainDictionary(selected, statistics.getRecordBytes());
+    LinkedSourceFiles linkedFiles =
+        new LinkedSourceFiles(statistics.getUsageByInput(), dictionary, minLinkedRecordCount);
+    SegmentMetadata metadata =
+        new SegmentMetadata(
+            selected.getDocumentCount(),
+            selected.getLiveDocumentLimit(),
+            selected.isClustered(),
+            statistics.createRowLayout(),
+            Stream.concat(Stream.of(UUID.randomUUID()), linkedFiles.getWriterIds().stream())
+                .toList(),
+            linkedFiles.getUnreferencedBytes(),
+            dictionary,
+            selected.copyPartitions());
+    return new SegmentPlan(selected, metadata, linkedFiles);
+  }
+
+  /** Trains on records spread evenly over the selection. */
+  private static SourceDictionary trainDictionary(SelectedSegment selected, long recordBytes)
+      throws IOException {
+    long stride = Math.max(1, recordBytes / SourceDictionary.MAX_SAMPLE_BYTES);
+    List<byte[]> samples = new ArrayList<>();
+    selected.visitLiveDocuments(
+        (content, document) -> {
+          if ((content.getIdHash(document) >>> Integer.SIZE) % stride == 0) {
+            samples.add(BytesRef.deepCopyOf(content.readSourceRecord(document)).bytes);
+          }
+        });
+    return SourceDictionary.train(samples);
+  }
+}

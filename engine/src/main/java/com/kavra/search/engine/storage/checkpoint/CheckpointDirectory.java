@@ -1,0 +1,67 @@
+package com.kavra.search.engine.storage.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.storage.state.LeafView;
+import com.kavra.search.engine.storage.state.PartitionCounters;
+import com.kavra.search.model.PartitionId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.store.Directory;
+
+/**
+ * A checkpoint or an export while it is written. The columns and the contents of its leaves are
+ * added separately, in the same order. Not thread-safe.
+ */
+final class CheckpointDirectory {
+  private final Path path;
+  private final List<Manifest.LeafEntry> entries = new ArrayList<>();
+  private int columnsCount;
+
+  CheckpointDirectory(Path path) {
+    this.path = path;
+  }
+
+  void addColumns(LeafView view, long version) throws IOException {
+    addColumns(view.getOpenLeaf().getColumns(), view.getMaxDocument(), version);
+  }
+
+  void addColumns(LeafColumns columns, int documentCount, long version) throws IOException {
+    try (Directory directory = WorkingDirectory.openDirectory(path)) {
+      Manifest.COLUMNS_FORMAT.write(
+          directory,
+          Manifest.getColumnsFileName(Integer.toString(columnsCount++)),
+          output -> columns.writeTo(output, documentCount, version));
+    }
+  }
+
+  void linkContent(LeafView view) throws IOException {
+    linkContent(view.getOpenLeaf().getContent(), view.getMaxDocument(), view.getPartitions());
+  }
+
+  void linkContent(LeafContent content, int documentCount, Set<PartitionId> partitions)
+      throws IOException {
+    entries.add(
+        new Manifest.LeafEntry(
+            content.linkFiles(documentCount, path, Integer.toString(entries.size())),
+            partitions.stream().mapToInt(PartitionId::toOrdinal).toArray()));
+  }
+
+  /** Writes the manifest and syncs the directory. Each file was synced when it was written. */
+  void commit(List<PartitionCounters> partitions, long textChangeCount, byte[] state)
+      throws IOException {
+    try (Directory directory = WorkingDirectory.openDirectory(path);
+        Directory parent =
+            WorkingDirectory.openDirectory(requireNonNull(path.toAbsolutePath().getParent()))) {
+      new Manifest(entries, partitions, textChangeCount, state).write(directory);
+      directory.syncMetaData();
+      parent.syncMetaData();
+    }
+  }
+}
