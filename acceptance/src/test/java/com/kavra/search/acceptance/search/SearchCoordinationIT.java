@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Searches that span several shards, through every node of one cluster. */
@@ -138,6 +140,51 @@ final class SearchCoordinationIT {
                   .map(hit -> hit.at("/_source/price").asInt()))
           .isEqualTo(IntStream.range(0, 1200).filter(isRed).skip(from).limit(40).boxed().toList());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aggregatesMoreTermsThanFitInMemoryExactly(int shardCount) {
+    String index = "sellers-" + shardCount;
+    RestClient client = cluster.getClient(0);
+    client
+        .put(
+            "/" + index,
+            """
+            {"settings": {"number_of_shards": %d, "number_of_replicas": 0},
+             "mappings": {"properties": {"seller": {"type": "keyword"}}}}"""
+                .formatted(shardCount))
+        .requireSuccess();
+    // 1.1 million sellers occur once, and those from 500,000 to 500,002 in 100 more documents.
+    for (int firstId = 0; firstId < 1100; firstId += 100) {
+      StringBuilder body = new StringBuilder();
+      for (int id = firstId; id < firstId + 100; id++) {
+        IntStream sellers =
+            IntStream.concat(
+                IntStream.range(id * 1000, id * 1000 + 1000),
+                IntStream.of(500_000 + id / 100).limit(id < 300 ? 1 : 0));
+        body.append("{\"index\":{}}\n{\"seller\":%s}\n".formatted(sellers.boxed().toList()));
+      }
+      client.post("/" + index + "/_bulk", body.toString()).requireSuccess();
+    }
+
+    JsonNode facet =
+        search(
+                1,
+                index,
+                """
+            {"size": 0, "aggs": {"top": {"terms": {"field": "seller", "size": 5}}}}""")
+            .at("/aggregations/top");
+
+    assertThat(
+            facet
+                .path("buckets")
+                .valueStream()
+                .map(
+                    bucket ->
+                        bucket.path("key").asString() + ":" + bucket.path("doc_count").asInt()))
+        .containsExactly("500000:101", "500001:101", "500002:101", "0:1", "1:1");
+    assertThat(facet.path("sum_other_doc_count").asInt()).isEqualTo(1_100_000 - 5);
   }
 
   @Test

@@ -10,6 +10,7 @@ import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.RankedMatches;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.sort.TopHits;
 import com.kavra.search.model.search.SearchRequest;
@@ -53,7 +54,7 @@ final class RankingLoader {
               new LeafExecution.Conditions(Matcher.ALL, scorer.getMatcher(), Matcher.ALL),
               new LeafRanker(topHits, context.getLeaf(), scorer, Matcher.ALL, null),
               new HitCounter(SearchRequest.TRACK_NO_HITS),
-              new AggregationSet(List.of()));
+              new AggregationSet(List.of(), TermsSelection.ALL));
     }
     if (!execution.advance(scratch)) {
       return false;

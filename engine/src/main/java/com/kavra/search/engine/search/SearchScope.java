@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.PartitionId;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,18 +17,30 @@ import org.jspecify.annotations.Nullable;
  *     size}
  * @param threshold hits that rank after this one may be left out, so the result is right only up to
  *     it. It affects neither the count nor the aggregations.
+ * @param terms limits the buckets of terms aggregations
  */
 public record SearchScope(
     Predicate<PartitionId> partitions,
     int hitCountLimit,
     boolean isOnlyResult,
     int hitLimit,
-    @Nullable RankedHit threshold) {
+    @Nullable RankedHit threshold,
+    TermsSelection terms) {
   /** Selects every partition of a snapshot, and is recognized without being evaluated. */
   public static final Predicate<PartitionId> ALL_PARTITIONS = _ -> true;
 
   /** Creates a scope whose result has the first {@code from + size} hits. */
   public SearchScope(Predicate<PartitionId> partitions, int hitCountLimit, boolean isOnlyResult) {
     this(partitions, hitCountLimit, isOnlyResult, Integer.MAX_VALUE, null);
+  }
+
+  /** Creates a scope that selects all buckets. */
+  public SearchScope(
+      Predicate<PartitionId> partitions,
+      int hitCountLimit,
+      boolean isOnlyResult,
+      int hitLimit,
+      @Nullable RankedHit threshold) {
+    this(partitions, hitCountLimit, isOnlyResult, hitLimit, threshold, TermsSelection.ALL);
   }
 }

@@ -55,6 +55,6 @@ record SearchState(
             ? RankedMatches.Key.create(scoredQuery, weights)
             : null,
         new HitCounter(scope.hitCountLimit()),
-        new AggregationSet(search.getAggregations()));
+        new AggregationSet(search.getAggregations(), scope.terms()));
   }
 }

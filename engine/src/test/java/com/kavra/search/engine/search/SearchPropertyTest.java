@@ -17,6 +17,8 @@ import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.TermsResolver;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.engine.storage.EngineHarness;
 import com.kavra.search.engine.storage.state.EngineSettings;
@@ -203,6 +205,8 @@ class SearchPropertyTest {
             .getValues(search.getStatisticsKeys());
     assertThat(search.estimateCost(statistics, snapshot.getLiveDocumentCount())).isNotNegative();
     int shardCount = random.nextInt(3) == 0 ? 2 : 1;
+    int bucketLimit = 2 << (request.size() % 8);
+    List<SearchScope> scopes = new ArrayList<>();
     List<QueryResult> results = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
       int remainder = shard;
@@ -212,13 +216,39 @@ class SearchPropertyTest {
                   ? partitions
                   : partitions.and(partition -> partition.slot() % 2 == remainder),
               request.trackTotalHitsUpTo(),
-              shardCount == 1);
+              shardCount == 1,
+              Integer.MAX_VALUE,
+              null,
+              TermsSelection.selectAll(bucketLimit));
+      scopes.add(scope);
       QueryResult result = runTask(searcher.startSearch(search, statistics, snapshot, scope));
       checkReducedScope(search, statistics, snapshot, scope, result);
       results.add(QueryResult.CODEC.decode(QueryResult.CODEC.encode(result)));
     }
     ResultMerger merger = new ResultMerger(request);
     QueryResult merged = merger.merge(results);
+    TermsResolver resolver =
+        new TermsResolver(request.aggregations(), merged.aggregations(), shardCount, bucketLimit);
+    for (TermsSelection pass = resolver.planNextPass();
+        pass != null;
+        pass = resolver.planNextPass()) {
+      TermsSelection received = TermsSelection.CODEC.decode(TermsSelection.CODEC.encode(pass));
+      List<QueryResult> passResults =
+          scopes.stream()
+              .map(
+                  scope ->
+                      new SearchScope(
+                          scope.partitions(),
+                          SearchRequest.TRACK_NO_HITS,
+                          scope.isOnlyResult(),
+                          0,
+                          null,
+                          received))
+              .map(scope -> runTask(searcher.startSearch(search, statistics, snapshot, scope)))
+              .toList();
+      resolver.addPassResult(merger.merge(passResults).aggregations());
+    }
+    merged = merged.withAggregations(resolver.getAggregations());
     List<RankedHit> page = merger.getPage(merged);
     List<FetchedDocument> fetched = runTask(searcher.startFetch(search, snapshot, page));
     List<NaiveSearch.Hit> hits = new ArrayList<>();

@@ -121,7 +121,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
         .thenCompose(
             results -> {
               if (confirmStatistics(indices, results)) {
-                return new ResultPhases(context, indices, new NodeResults(context, query, results))
+                return new ResultPhases(
+                        context,
+                        SearchedIndex.countShards(indices),
+                        new NodeResults(context, query, results))
                     .createResponse();
               }
               context.recordRepeatedRequest();

@@ -12,8 +12,11 @@ import com.kavra.search.engine.search.SearchScope;
 import com.kavra.search.engine.search.ShardLimits;
 import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.engine.search.result.TermsResolver;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.search.SearchRequest;
@@ -87,6 +90,27 @@ final class NodeSearch {
     return Futures.collectAll(results).thenCompose(this::mergeResults);
   }
 
+  /** Computes the buckets of {@code selection}. */
+  CompletableFuture<QueryResult> aggregateTerms(TermsSelection selection) {
+    read.releaseMemoryBeyond(estimateRetainedBytes());
+    return read.submitTaskForEachView(
+            SearchClass.EXPENSIVE,
+            viewIndex -> {
+              ShardView view = read.getViews().get(viewIndex);
+              return startSearch(
+                  view,
+                  new SearchScope(
+                      view.getPartitionFilter(),
+                      SearchRequest.TRACK_NO_HITS,
+                      isOnlyShard(),
+                      0,
+                      null,
+                      selection));
+            })
+        .thenCompose(this::mergeResults)
+        .thenApply(PartialResult::result);
+  }
+
   /** Returns the documents of {@code hits}, whose source ordinals are indexes of views. */
   CompletableFuture<List<FetchedDocument>> fetchDocuments(List<RankedHit> hits) {
     return new HitGroups(hits, RankedHit::sourceOrdinal)
@@ -117,9 +141,10 @@ final class NodeSearch {
         new SearchScope(
             view.getPartitionFilter(),
             ShardLimits.computeCountLimit(search.trackTotalHitsUpTo(), share),
-            isFinalResult && read.getViews().size() == 1,
+            isOnlyShard(),
             ShardLimits.computeHitLimit(search.from() + search.size(), share),
-            request.limits().threshold()));
+            request.limits().threshold(),
+            TermsSelection.selectAll(request.limits().bucketLimit())));
   }
 
   private CompletableFuture<PartialResult> extendShardResult(
@@ -148,6 +173,14 @@ final class NodeSearch {
 
   private ResumableTask<List<FetchedDocument>> startFetch(ShardView view, List<RankedHit> hits) {
     return searcher.startFetch(getCompiledSearch(), view.snapshot().engine(), hits);
+  }
+
+  private boolean isOnlyShard() {
+    return isFinalResult && read.getViews().size() == 1;
+  }
+
+  private long estimateRetainedBytes() {
+    return shardResults.stream().mapToLong(shard -> shard.result().estimateMemoryBytes()).sum();
   }
 
   private double computeShare(List<ShardView> views) {
@@ -203,7 +236,13 @@ final class NodeSearch {
     SearchRequest search = getCompiledSearch().getRequest();
     return isFinalResult
         && !merged.mayLackHits(search, merged.result())
-        && !merged.mayLackCount(search, merged.result());
+        && !merged.mayLackCount(search, merged.result())
+        && hasAllBuckets(merged);
+  }
+
+  private boolean hasAllBuckets(PartialResult merged) {
+    return TermsResolver.isComplete(
+        getCompiledSearch().getRequest().aggregations(), merged.result().aggregations());
   }
 
   private QueryReply createReply(PartialResult merged, List<FetchedDocument> documents) {
@@ -212,8 +251,12 @@ final class NodeSearch {
     boolean isCountFinal =
         merged.result().isHitCountExact()
             || search.trackTotalHitsUpTo() == SearchRequest.TRACK_NO_HITS;
+    if (!search.aggregations().isEmpty()) {
+      read.releaseMemoryBeyond(estimateRetainedBytes() + QueryReply.sumMemoryBytes(documents));
+    }
     if (!isAnswer
-        && (merged.cutoff() != null
+        && (!hasAllBuckets(merged)
+            || merged.cutoff() != null
             || !isCountFinal
             || documents.size() < merged.result().hits().size())) {
       read.pinSnapshots(Duration.ofMillis(request.leaseMillis()), this);

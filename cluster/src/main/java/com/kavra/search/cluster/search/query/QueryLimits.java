@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.query;
 
 import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.codec.Codec;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,13 @@ import org.jspecify.annotations.Nullable;
  *     its {@linkplain com.kavra.search.engine.search.ShardLimits share}; 0 to ask each for
  *     everything
  * @param threshold hits that rank after it are not needed
+ * @param bucketLimit the {@link TermsSelection#bucketLimit} of each shard
  * @param fetchMode which documents come with the reply
  */
-record QueryLimits(long sharedDocumentCount, @Nullable RankedHit threshold, FetchMode fetchMode) {
-  static final QueryLimits NONE = new QueryLimits(0, null, FetchMode.NONE);
+record QueryLimits(
+    long sharedDocumentCount, @Nullable RankedHit threshold, int bucketLimit, FetchMode fetchMode) {
+  static final QueryLimits NONE =
+      new QueryLimits(0, null, TermsSelection.ALL.bucketLimit(), FetchMode.NONE);
 
   private static final FetchMode[] FETCH_MODES = FetchMode.values();
 
@@ -24,11 +28,13 @@ record QueryLimits(long sharedDocumentCount, @Nullable RankedHit threshold, Fetc
               writer
                   .writeVarLong(limits.sharedDocumentCount)
                   .writeNullable(limits.threshold, RankedHit.CODEC::write)
+                  .writeVarInt(limits.bucketLimit)
                   .writeEnum(limits.fetchMode),
           reader ->
               new QueryLimits(
                   reader.readVarLong(),
                   reader.readNullable(RankedHit.CODEC::read),
+                  reader.readVarInt(),
                   reader.readEnum(FETCH_MODES)));
 
   enum FetchMode {
@@ -40,7 +46,7 @@ record QueryLimits(long sharedDocumentCount, @Nullable RankedHit threshold, Fetc
   }
 
   QueryLimits withFetchMode(FetchMode newFetchMode) {
-    return new QueryLimits(sharedDocumentCount, threshold, newFetchMode);
+    return new QueryLimits(sharedDocumentCount, threshold, bucketLimit, newFetchMode);
   }
 
   /** Returns the fraction of the searched documents that {@code documentCount} is taken to be. */

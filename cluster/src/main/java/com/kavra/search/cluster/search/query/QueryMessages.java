@@ -4,7 +4,9 @@ import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
@@ -21,6 +23,14 @@ final class QueryMessages {
   static final MessageType<FollowUp<Extension>, PartialResult> EXTEND =
       new MessageType<>(
           "search.extend", FollowUp.createCodec(Extension.CODEC), PartialResult.CODEC);
+
+  /** The response has only the selected aggregation. */
+  static final MessageType<FollowUp<TermsSelection>, QueryResult> AGGREGATE =
+      new MessageType<>(
+          "search.aggregate",
+          Lane.BULK,
+          FollowUp.createCodec(TermsSelection.CODEC),
+          QueryResult.CODEC);
 
   /** The response has one document for each hit, in order. */
   static final MessageType<FollowUp<List<RankedHit>>, List<FetchedDocument>> FETCH =

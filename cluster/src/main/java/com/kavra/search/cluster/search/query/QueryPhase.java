@@ -12,6 +12,7 @@ import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.engine.search.ShardLimits;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
@@ -47,31 +48,37 @@ final class QueryPhase {
   private final SearchRequest request;
   private final List<SearchedIndex> indices;
   private final int hitCount;
+  private final int shardCount;
+
+  /** The limits that leave out no hit. */
+  private final QueryLimits fullLimits;
 
   QueryPhase(SearchContext context, List<SearchedIndex> indices) {
     this.context = context;
     this.indices = indices;
     request = context.getRequest();
     hitCount = request.from() + request.size();
+    shardCount = SearchedIndex.countShards(indices);
+    fullLimits =
+        new QueryLimits(0, null, TermsSelection.computeBucketLimit(shardCount), FetchMode.NONE);
   }
 
   CompletableFuture<List<NodeResult>> searchPartitions() {
     context.trace().enterPhase(SearchTrace.Phase.QUERY);
     long documentCount = 0;
-    int shardCount = 0;
+
     for (SearchedIndex index : indices) {
       documentCount += index.documentCount();
-      shardCount += index.getShardCount();
     }
     boolean areShardsLarge = documentCount >= LARGE_SHARD_DOCUMENT_COUNT * shardCount;
     // Aggregations visit every match, so limits would save nothing and a repeat would cost much.
     boolean hasLimits = request.aggregations().isEmpty();
     FetchMode fetchMode =
-        !areShardsLarge && isFetchingCandidatesCheaper(shardCount)
-            ? FetchMode.CANDIDATES
-            : FetchMode.NONE;
+        !areShardsLarge && isFetchingCandidatesCheaper() ? FetchMode.CANDIDATES : FetchMode.NONE;
     QueryLimits limits =
-        hasLimits ? new QueryLimits(documentCount, null, fetchMode) : QueryLimits.NONE;
+        hasLimits
+            ? new QueryLimits(documentCount, null, fullLimits.bucketLimit(), fetchMode)
+            : fullLimits;
     if (hasLimits
         && areShardsLarge
         && hitCount > 0
@@ -95,13 +102,10 @@ final class QueryPhase {
   CompletableFuture<List<NodeResult>> replaceResult(NodeResult lost) {
     SearchedIndex index = lost.getIndex();
     return searchPlan(
-        index,
-        index.plan().selectCoverOf(lost.getReply()),
-        QueryLimits.NONE,
-        ReadMessages.MAX_TIMEOUT);
+        index, index.plan().selectCoverOf(lost.getReply()), fullLimits, ReadMessages.MAX_TIMEOUT);
   }
 
-  private boolean isFetchingCandidatesCheaper(int shardCount) {
+  private boolean isFetchingCandidatesCheaper() {
     if (shardCount == 1
         || indices.size() != 1
         || request.from() > 0
@@ -132,6 +136,7 @@ final class QueryPhase {
                   new QueryLimits(
                       limits.sharedDocumentCount(),
                       findThreshold(firstResults, limits),
+                      limits.bucketLimit(),
                       limits.fetchMode());
               return searchPlan(
                       index, index.plan().selectRoutes(otherRoutes), otherLimits, SHORT_LEASE)
@@ -158,7 +163,9 @@ final class QueryPhase {
   private CompletableFuture<List<NodeResult>> searchPlan(
       SearchedIndex index, ReadPlan plan, QueryLimits limits, Duration minLease) {
     Duration lease =
-        context.searchClass() == SearchClass.SIMPLE ? minLease : ReadMessages.MAX_TIMEOUT;
+        context.searchClass() == SearchClass.SIMPLE && request.aggregations().isEmpty()
+            ? minLease
+            : ReadMessages.MAX_TIMEOUT;
     boolean isWholeSearch = indices.size() == 1 && plan.equals(index.plan());
     ReadOperation<QueryRequest, QueryReply> operation =
         new ReadOperation<>(

@@ -48,6 +48,7 @@ public final class QueryService {
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
     server.register(QueryMessages.QUERY, new QueryHandler());
     registerFollowUp(QueryMessages.EXTEND, NodeSearch::extendResult);
+    registerFollowUp(QueryMessages.AGGREGATE, NodeSearch::aggregateTerms);
     registerFollowUp(QueryMessages.FETCH, NodeSearch::fetchDocuments);
     environment.mapSource().addListener(documentSizes::retainIndices);
   }

@@ -12,6 +12,8 @@ import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.engine.search.result.TermsResolver;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.search.SearchRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,8 +27,8 @@ import java.util.concurrent.CompletableFuture;
  * <pre>
  * merge -- a result ends too early --&gt; extend it --&gt; merge
  * merge -- the page and the total are certain --&gt; fetch
- * fetch -- a result was replaced --&gt; merge
- * fetch -- the page has all its documents --&gt; response
+ * fetch -- the page has all its documents --&gt; resolve terms aggregations --&gt; response
+ * fetch, resolve -- a result was replaced --&gt; merge
  * </pre>
  */
 final class ResultPhases {
@@ -36,12 +38,12 @@ final class ResultPhases {
   private final SearchContext context;
   private final SearchRequest request;
   private final ResultMerger merger;
-  private final List<SearchedIndex> indices;
+  private final int shardCount;
   private final NodeResults nodes;
 
-  ResultPhases(SearchContext context, List<SearchedIndex> indices, NodeResults nodes) {
+  ResultPhases(SearchContext context, int shardCount, NodeResults nodes) {
     this.context = context;
-    this.indices = indices;
+    this.shardCount = shardCount;
     this.nodes = nodes;
     request = context.getRequest();
     merger = new ResultMerger(request);
@@ -62,7 +64,7 @@ final class ResultPhases {
                       answered ->
                           answered.contains(false)
                               ? createResponse()
-                              : assembleResponse(results, merged));
+                              : reduceAggregations(results, merged));
             });
   }
 
@@ -126,8 +128,36 @@ final class ResultPhases {
     return fetches;
   }
 
-  private CompletableFuture<SearchResponse> assembleResponse(
+  private CompletableFuture<SearchResponse> reduceAggregations(
       List<NodeResult> results, QueryResult merged) {
+    if (request.aggregations().isEmpty()) {
+      return completedFuture(assembleResponse(results, merged, List.of()));
+    }
+    context.trace().enterPhase(SearchTrace.Phase.MERGE);
+    TermsResolver resolver =
+        new TermsResolver(
+            request.aggregations(),
+            merged.aggregations(),
+            shardCount,
+            TermsSelection.computeBucketLimit(shardCount));
+    return new TermsPasses(context, nodes, resolver)
+        .runPasses()
+        .thenCompose(
+            isResolved ->
+                isResolved
+                    ? context
+                        .scope()
+                        .submitTask(
+                            ResumableTask.fromStep(
+                                () ->
+                                    merger.reduceAggregations(
+                                        merged.withAggregations(resolver.getAggregations()))))
+                        .thenApply(aggregations -> assembleResponse(results, merged, aggregations))
+                    : createResponse());
+  }
+
+  private SearchResponse assembleResponse(
+      List<NodeResult> results, QueryResult merged, List<AggregationResult> aggregations) {
     List<RankedHit> page = merger.getPage(merged);
     List<SearchResponse.Hit> hits = new ArrayList<>(page.size());
     for (RankedHit hit : page) {
@@ -141,28 +171,12 @@ final class ResultPhases {
     if (results.size() > 1 && !hits.isEmpty() && request.source().fetch()) {
       context.service().getDocumentSizes().recordPage(page.getFirst().indexId(), hits);
     }
-    CompletableFuture<List<AggregationResult>> reduction =
-        request.aggregations().isEmpty()
-            ? completedFuture(List.of())
-            : context
-                .scope()
-                .submitTask(ResumableTask.fromStep(() -> merger.reduceAggregations(merged)));
-    return reduction.thenApply(
-        aggregations ->
-            new SearchResponse(
-                countShards(),
-                merger.getTotalHits(merged),
-                merged.maxScore(),
-                hits,
-                aggregations,
-                context.trace().createTrace(context.scope().getRequestCount())));
-  }
-
-  private int countShards() {
-    int shardCount = 0;
-    for (SearchedIndex index : indices) {
-      shardCount += index.getShardCount();
-    }
-    return shardCount;
+    return new SearchResponse(
+        shardCount,
+        merger.getTotalHits(merged),
+        merged.maxScore(),
+        hits,
+        aggregations,
+        context.trace().createTrace(context.scope().getRequestCount()));
   }
 }

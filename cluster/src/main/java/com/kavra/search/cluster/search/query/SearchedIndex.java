@@ -6,6 +6,7 @@ import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.IndexId;
+import java.util.List;
 
 /**
  * One of the indices of a search, and the request compiled against its schema.
@@ -19,6 +20,14 @@ record SearchedIndex(
 
   /** A search that is estimated to visit more documents than this on each shard is expensive. */
   private static final long EXPENSIVE_COST_PER_SHARD = 10_000_000;
+
+  static int countShards(List<SearchedIndex> indices) {
+    int shardCount = 0;
+    for (SearchedIndex index : indices) {
+      shardCount += index.getShardCount();
+    }
+    return shardCount;
+  }
 
   IndexId getIndexId() {
     return plan.index().id();

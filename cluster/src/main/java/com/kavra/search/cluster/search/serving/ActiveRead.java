@@ -91,6 +91,11 @@ public final class ActiveRead {
     pin = new Pin(lease, context);
   }
 
+  /** Returns the memory that finished tasks have reserved, except {@code retainedBytes}. */
+  public void releaseMemoryBeyond(long retainedBytes) {
+    memoryAccount.release(Math.max(0, memoryAccount.getReservedBytes() - retainedBytes));
+  }
+
   /** Sets the {@linkplain SearchTask#computeShape shape} of the read's tasks. */
   public void setShapeFunction(IntSupplier newShapeFunction) {
     shapeFunction = newShapeFunction;

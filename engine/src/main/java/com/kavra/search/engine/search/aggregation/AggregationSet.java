@@ -3,10 +3,12 @@ package com.kavra.search.engine.search.aggregation;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.PartialAggregation;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The aggregators of sibling aggregations. Not thread-safe. */
 public final class AggregationSet {
@@ -17,11 +19,17 @@ public final class AggregationSet {
   private final boolean showsEmptyTerms;
 
   /** Creates the top-level aggregators of one search. */
-  public AggregationSet(List<AggregationPlan> plans) {
-    this(plans, new BucketBudget());
+  public AggregationSet(List<AggregationPlan> plans, TermsSelection selection) {
+    this(plans, new BucketBudget(/* throwsPastLimit= */ true), selection);
   }
 
-  AggregationSet(List<AggregationPlan> plans, BucketBudget budget) {
+  /** {@code selection} is null below any aggregation other than a filter. */
+  AggregationSet(
+      List<AggregationPlan> allPlans, BucketBudget budget, @Nullable TermsSelection selection) {
+    List<AggregationPlan> plans =
+        selection == null || selection.path().isEmpty()
+            ? allPlans
+            : List.of(allPlans.get(selection.path().getFirst()));
     aggregators = new Aggregator[plans.size()];
     boolean hasEmptyTerms = false;
     for (int i = 0; i < aggregators.length; i++) {
@@ -30,11 +38,18 @@ public final class AggregationSet {
       aggregators[i] =
           switch (plan.definition()) {
             case Aggregation.Metric _ -> new MetricAggregator(plan, budget);
-            case Aggregation.Terms terms -> new TermsAggregator(plan, terms, budget);
+            case Aggregation.Terms terms ->
+                new TermsAggregator(
+                    plan,
+                    terms,
+                    selection == null ? budget : new BucketBudget(/* throwsPastLimit= */ false),
+                    selection);
             case Aggregation.Histogram histogram ->
                 new HistogramAggregator(plan, histogram, budget);
             case Aggregation.Range range -> new RangeAggregator(plan, range, budget);
-            case Aggregation.Filter _ -> new FilterAggregator(plan, budget);
+            case Aggregation.Filter _ ->
+                new FilterAggregator(
+                    plan, budget, selection == null ? null : selection.selectChildren());
           };
     }
     showsEmptyTerms = hasEmptyTerms;

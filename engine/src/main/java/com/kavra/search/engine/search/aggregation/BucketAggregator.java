@@ -3,7 +3,9 @@ package com.kavra.search.engine.search.aggregation;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.TermsSelection;
 import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 
 /** An aggregator that numbers its own buckets from 0, counts their documents, and has children. */
 abstract class BucketAggregator extends Aggregator {
@@ -13,9 +15,14 @@ abstract class BucketAggregator extends Aggregator {
   private int bucketCount;
 
   BucketAggregator(AggregationPlan plan, BucketBudget budget) {
+    this(plan, budget, null);
+  }
+
+  BucketAggregator(
+      AggregationPlan plan, BucketBudget budget, @Nullable TermsSelection childSelection) {
     super(plan);
     this.budget = budget;
-    this.children = new AggregationSet(plan.children(), budget);
+    this.children = new AggregationSet(plan.children(), budget, childSelection);
   }
 
   @Override

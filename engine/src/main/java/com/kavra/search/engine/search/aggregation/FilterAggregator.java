@@ -6,16 +6,19 @@ import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.BucketLimits;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.engine.search.result.ValueFormat;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Has one bucket for each parent bucket, with the same number. */
 final class FilterAggregator extends BucketAggregator {
   private Matcher filter = Matcher.NONE;
 
-  FilterAggregator(AggregationPlan plan, BucketBudget budget) {
-    super(plan, budget);
+  FilterAggregator(
+      AggregationPlan plan, BucketBudget budget, @Nullable TermsSelection childSelection) {
+    super(plan, budget, childSelection);
   }
 
   @Override

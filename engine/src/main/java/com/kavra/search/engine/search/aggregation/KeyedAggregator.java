@@ -104,7 +104,7 @@ abstract class KeyedAggregator extends BucketAggregator {
     return buckets;
   }
 
-  final PartialAggregation buildBuckets(
+  final PartialAggregation.Buckets buildBuckets(
       IntArrayList buckets, long omittedDocCount, boolean isOnlyResult) {
     BucketLimits.reserveResultBuckets(plan.definition(), buckets.size());
     List<PartialAggregation.PartialBucket> results = new ArrayList<>(buckets.size());

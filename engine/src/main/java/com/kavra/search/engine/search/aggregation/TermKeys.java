@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
@@ -17,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Numbers the distinct values of a terms aggregation from 0, across leaves. Not thread-safe. */
 abstract sealed class TermKeys {
-  static TermKeys create(FieldValues values, Aggregation.Terms definition) {
+  static TermKeys create(
+      FieldValues values, Aggregation.Terms definition, TermsSelection selection) {
     return values.field().type().isNumeric()
-        ? new OfNumbers(values, definition)
-        : new OfKeywords(definition);
+        ? new OfNumbers(values, definition, selection)
+        : new OfKeywords(definition, selection);
   }
 
   void startLeaf(ValueReader reader) {}
@@ -51,29 +53,37 @@ abstract sealed class TermKeys {
   private static final class OfNumbers extends TermKeys {
     private final FieldValues values;
     private final @Nullable Predicate<Long> selector;
+    private final TermsSelection selection;
     private final LongKeys keys = new LongKeys();
 
-    OfNumbers(FieldValues values, Aggregation.Terms definition) {
+    OfNumbers(FieldValues values, Aggregation.Terms definition, TermsSelection selection) {
       this.values = values;
       // An unmapped field has no values, and no type by which the lists could be parsed.
       boolean selectsAll =
           values.format().equals(ValueFormat.UNMAPPED)
               || (definition.include() == null && definition.exclude().isEmpty());
       this.selector = selectsAll ? null : createSelector(definition, values::encodeValue);
+      this.selection = selection;
     }
 
     @Override
     int getKeyId(long value) {
-      return selector == null || selector.test(value)
+      return (selector == null || selector.test(value))
+              && (selection.selectsAllKeys()
+                  || selection.selectsHash(TermsSelection.computeHash(decodeKey(value))))
           ? keys.getOrAssignId(value)
           : KeyedAggregator.EXCLUDED;
     }
 
     @Override
     SortValue getKey(int keyId) {
+      return decodeKey(keys.getKey(keyId));
+    }
+
+    private SortValue decodeKey(long value) {
       return values.format().kind() == ValueFormat.Kind.DECIMAL
-          ? new SortValue.OfDouble(values.field().decodeValue(keys.getKey(keyId)))
-          : new SortValue.OfLong(keys.getKey(keyId));
+          ? new SortValue.OfDouble(values.field().decodeValue(value))
+          : new SortValue.OfLong(value);
     }
 
     @Override
@@ -93,8 +103,14 @@ abstract sealed class TermKeys {
     /** By ordinal of the current leaf, the id plus 2, or 0 until it is known. */
     private int[] idsByOrdinal = new int[0];
 
-    OfKeywords(Aggregation.Terms definition) {
-      selector = createSelector(definition, value -> new BytesRef(value.asText()));
+    OfKeywords(Aggregation.Terms definition, TermsSelection selection) {
+      Predicate<BytesRef> isRequested =
+          createSelector(definition, value -> new BytesRef(value.asText()));
+      selector =
+          selection.selectsAllKeys()
+              ? isRequested
+              : term ->
+                  selection.selectsHash(TermsSelection.computeHash(term)) && isRequested.test(term);
     }
 
     @Override

@@ -3,8 +3,10 @@ package com.kavra.search.engine.search.aggregation;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.BucketLimits;
+import com.kavra.search.engine.search.result.MissingBuckets;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.BucketOrder;
 import com.kavra.search.scheduler.CurrentTask;
@@ -12,13 +14,19 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Keys a value by itself. */
+/** Keys a value by itself. A root aggregator stops collecting when it has too many buckets. */
 final class TermsAggregator extends KeyedAggregator {
   private static final int IDS_PER_STEP = 1024;
 
   private final Aggregation.Terms definition;
   private final TermKeys keys;
+  private final BucketBudget budget;
+
+  /** Null unless this is a root terms aggregation. */
+  private final @Nullable TermsSelection selection;
 
   /** By term id of the current leaf, the documents of parent 0 that are not yet in a bucket. */
   private int[] leafCounts = new int[0];
@@ -28,10 +36,18 @@ final class TermsAggregator extends KeyedAggregator {
   /** The key ids of the terms of all live documents, if empty buckets are shown. */
   private final BitSet liveKeyIds = new BitSet(0);
 
-  TermsAggregator(AggregationPlan plan, Aggregation.Terms definition, BucketBudget budget) {
+  TermsAggregator(
+      AggregationPlan plan,
+      Aggregation.Terms definition,
+      BucketBudget budget,
+      @Nullable TermsSelection selection) {
     super(plan, budget);
+    this.budget = budget;
+    this.selection = selection;
     this.definition = definition;
-    this.keys = TermKeys.create(plan.values(), definition);
+    this.keys =
+        TermKeys.create(
+            plan.values(), definition, selection == null ? TermsSelection.ALL : selection);
   }
 
   @Override
@@ -43,6 +59,9 @@ final class TermsAggregator extends KeyedAggregator {
   /** A plain facet is counted by the leaf's term ids, and keyed once for each term that occurs. */
   @Override
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
+    if (hasOverflowed()) {
+      return;
+    }
     if (parents != AggregationSet.ROOT_PARENTS
         || !children.isEmpty()
         || !(reader instanceof ValueReader.OfKeywords keywords)) {
@@ -76,7 +95,7 @@ final class TermsAggregator extends KeyedAggregator {
       }
     }
     keyedIdCount = end;
-    if (end < leafCounts.length) {
+    if (end < leafCounts.length && !hasOverflowed()) {
       return false;
     }
     CurrentTask.releaseMemory((long) leafCounts.length * Integer.BYTES);
@@ -97,7 +116,7 @@ final class TermsAggregator extends KeyedAggregator {
 
   @Override
   void collectEmptyTerms(int[] documents, int count, Scratch scratch) {
-    if (definition.minDocCount() > 0) {
+    if (definition.minDocCount() > 0 || hasOverflowed()) {
       return;
     }
     reader.readValues(
@@ -109,7 +128,11 @@ final class TermsAggregator extends KeyedAggregator {
           for (int i = 0; i < valueCount; i++) {
             int keyId = getKeyId(values[i]);
             if (keyId != EXCLUDED) {
-              BucketLimits.checkCollectedCount(keyId);
+              if (selection == null) {
+                BucketLimits.checkCollectedCount(keyId);
+              } else {
+                getOrCreateBucket(0, keyId);
+              }
               liveKeyIds.set(keyId);
             }
           }
@@ -118,23 +141,63 @@ final class TermsAggregator extends KeyedAggregator {
 
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
+    if (hasOverflowed()) {
+      return buildWithoutBuckets(budget.getBucketCount());
+    }
     liveKeyIds.stream().forEach(keyId -> getOrCreateBucket(parent, keyId));
     IntArrayList buckets = listBuckets(parent);
     boolean isOrderKnown =
         definition.order().stream().noneMatch(order -> order instanceof BucketOrder.Metric);
-    if (!isOnlyResult || !isOrderKnown || buckets.size() <= definition.size()) {
-      return buildBuckets(buckets, 0, isOnlyResult);
+    if (isOnlyResult && isOrderKnown && buckets.size() > definition.size()) {
+      return buildFirstBuckets(buckets, definition.size(), definition.minDocCount(), isOnlyResult);
     }
+    int limit = selection == null ? Integer.MAX_VALUE : selection.bucketLimit();
+    BucketOrder criterion = definition.order().getFirst();
+    if (buckets.size() > limit
+        && criterion instanceof BucketOrder.Count
+        && criterion.descending()) {
+      int missingCount = buckets.size() - limit;
+      PartialAggregation.Buckets first = buildFirstBuckets(buckets, limit, 0, isOnlyResult);
+      long lowestDocCount =
+          first.buckets().stream()
+              .mapToLong(PartialAggregation.PartialBucket::docCount)
+              .min()
+              .orElseThrow();
+      return new PartialAggregation.Buckets(
+          first.format(),
+          first.omittedDocCount(),
+          first.buckets(),
+          new MissingBuckets(missingCount, lowestDocCount));
+    }
+    return buckets.size() > (long) TermsSelection.UNRANKED_LIMIT_FACTOR * limit
+        ? buildWithoutBuckets(buckets.size() / TermsSelection.UNRANKED_LIMIT_FACTOR)
+        : buildBuckets(buckets, 0, isOnlyResult);
+  }
+
+  private boolean hasOverflowed() {
+    return selection != null && budget.isPastLimit();
+  }
+
+  private PartialAggregation buildWithoutBuckets(long missingCount) {
+    return new PartialAggregation.Buckets(
+        plan.values().format(),
+        0,
+        List.of(),
+        new MissingBuckets(missingCount, MissingBuckets.UNBOUNDED));
+  }
+
+  private PartialAggregation.Buckets buildFirstBuckets(
+      IntArrayList buckets, int size, long minDocCount, boolean isOnlyResult) {
     IntComparator order = this::compareBuckets;
     IntHeapPriorityQueue first = new IntHeapPriorityQueue(order.reversed());
     long omittedDocCount = 0;
     for (int i = 0; i < buckets.size(); i++) {
       int bucket = buckets.getInt(i);
       omittedDocCount += getDocCount(bucket);
-      if (getDocCount(bucket) >= definition.minDocCount()
-          && (first.size() < definition.size() || order.compare(bucket, first.firstInt()) < 0)) {
+      if (getDocCount(bucket) >= minDocCount
+          && (first.size() < size || order.compare(bucket, first.firstInt()) < 0)) {
         first.enqueue(bucket);
-        if (first.size() > definition.size()) {
+        if (first.size() > size) {
           first.dequeueInt();
         }
       }

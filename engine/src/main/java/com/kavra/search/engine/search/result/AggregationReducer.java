@@ -60,15 +60,20 @@ final class AggregationReducer {
     };
   }
 
+  /** Returns the buckets of the response, in its order. */
+  static List<PartialBucket> selectFirstBuckets(
+      Aggregation.Terms terms, List<PartialBucket> buckets) {
+    return buckets.stream()
+        .filter(bucket -> bucket.docCount() >= terms.minDocCount())
+        .collect(Comparators.least(terms.size(), createComparator(terms.order())));
+  }
+
   private TermsResult reduceTerms(Aggregation.Terms terms, Buckets partial) {
-    long otherDocCount = partial.omittedDocCount();
-    for (PartialBucket bucket : partial.buckets()) {
-      otherDocCount += bucket.docCount();
+    if (partial.missing().bucketCount() > 0) {
+      throw BucketLimits.createCollectedLimitException();
     }
-    List<PartialBucket> selected =
-        partial.buckets().stream()
-            .filter(bucket -> bucket.docCount() >= terms.minDocCount())
-            .collect(Comparators.least(terms.size(), createComparator(terms.order())));
+    long otherDocCount = partial.sumDocCounts();
+    List<PartialBucket> selected = selectFirstBuckets(terms, partial.buckets());
     addBuckets(terms, selected.size());
     List<Bucket> buckets = new ArrayList<>(selected.size());
     for (PartialBucket bucket : selected) {

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.result;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.scheduler.CurrentTask;
 
@@ -9,7 +10,7 @@ public final class BucketLimits {
   /** The most buckets in a response; OpenSearch's default {@code search.max_buckets}. */
   public static final int MAX_RESPONSE_BUCKETS = 65_535;
 
-  /** The most buckets of one search before they are cut to the requested sizes. */
+  /** The most buckets of one pass of a search before they are cut to the requested sizes. */
   public static final int MAX_COLLECTED_BUCKETS = 1_000_000;
 
   /** The memory of one bucket or metric of a result, without its key and its children. */
@@ -27,11 +28,15 @@ public final class BucketLimits {
   /** Throws a 400 if {@code bucketCount} exceeds {@link #MAX_COLLECTED_BUCKETS}. */
   public static void checkCollectedCount(long bucketCount) {
     if (bucketCount > MAX_COLLECTED_BUCKETS) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "too many buckets: exact aggregation is limited to %d distinct buckets;"
-              + " narrow the query or aggregate on a field with fewer values",
-          MAX_COLLECTED_BUCKETS);
+      throw createCollectedLimitException();
     }
+  }
+
+  static KavraException createCollectedLimitException() {
+    return ErrorType.ILLEGAL_ARGUMENT.createException(
+        "too many buckets: exact aggregation is limited to %d distinct buckets;"
+            + " narrow the query or aggregate on a field with fewer values",
+        MAX_COLLECTED_BUCKETS);
   }
 
   static void checkResponseCount(double bucketCount) {

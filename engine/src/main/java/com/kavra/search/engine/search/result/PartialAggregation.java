@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * An aggregation over some partitions. It has every non-empty bucket, so that merged counts are
- * exact (I7).
+ * An aggregation over some partitions. It has every non-empty bucket, or describes the missing ones
+ * for a {@link TermsResolver}, so that final counts are exact (I7).
  */
 public sealed interface PartialAggregation {
   Codec<PartialAggregation> CODEC = Codec.of(PartialAggregation::write, PartialAggregation::read);
@@ -23,19 +23,50 @@ public sealed interface PartialAggregation {
   /**
    * The state of a bucket aggregation.
    *
-   * @param omittedDocCount the sum of the counts of buckets that cannot be in the response
+   * @param omittedDocCount the sum of the counts of the buckets that are not listed
    * @param buckets in ascending order of key
    */
-  record Buckets(ValueFormat format, long omittedDocCount, List<PartialBucket> buckets)
-      implements PartialAggregation {}
+  record Buckets(
+      ValueFormat format, long omittedDocCount, List<PartialBucket> buckets, MissingBuckets missing)
+      implements PartialAggregation {
+    public Buckets(ValueFormat format, long omittedDocCount, List<PartialBucket> buckets) {
+      this(format, omittedDocCount, buckets, MissingBuckets.NONE);
+    }
+
+    /** Returns the sum of the counts of all buckets, listed or not. */
+    long sumDocCounts() {
+      long docCount = omittedDocCount;
+      for (PartialBucket bucket : buckets) {
+        docCount += bucket.docCount();
+      }
+      return docCount;
+    }
+  }
 
   /**
    * One bucket.
    *
    * @param key the term; for a histogram the number of intervals from the offset, as a double; for
    *     a range or filter aggregation the index of the range or 0
+   * @param maxMissingDocCount the most documents that the key has on shards that left it out
    */
-  record PartialBucket(SortValue key, long docCount, List<PartialAggregation> subAggregations) {}
+  record PartialBucket(
+      SortValue key,
+      long docCount,
+      long maxMissingDocCount,
+      List<PartialAggregation> subAggregations) {
+    public PartialBucket(SortValue key, long docCount, List<PartialAggregation> subAggregations) {
+      this(key, docCount, 0, subAggregations);
+    }
+
+    /** Returns this bucket merged with a result that lacks its key. */
+    private PartialBucket addMissing(MissingBuckets missing) {
+      return missing.maxDocCount() == 0
+          ? this
+          : new PartialBucket(
+              key, docCount, maxMissingDocCount + missing.maxDocCount(), subAggregations);
+    }
+  }
 
   /** Returns the aggregation over this one's documents and the disjoint ones of {@code other}. */
   default PartialAggregation merge(PartialAggregation other) {
@@ -48,7 +79,8 @@ public sealed interface PartialAggregation {
         yield new Buckets(
             mergedFormat,
             left.omittedDocCount() + right.omittedDocCount(),
-            mergeBuckets(left.buckets(), right.buckets()));
+            mergeBuckets(left, right),
+            left.missing().add(right.missing()));
       }
     };
   }
@@ -82,8 +114,9 @@ public sealed interface PartialAggregation {
     return merged;
   }
 
-  private static List<PartialBucket> mergeBuckets(
-      List<PartialBucket> left, List<PartialBucket> right) {
+  private static List<PartialBucket> mergeBuckets(Buckets leftSide, Buckets rightSide) {
+    List<PartialBucket> left = leftSide.buckets();
+    List<PartialBucket> right = rightSide.buckets();
     List<PartialBucket> merged = new ArrayList<>(Math.max(left.size(), right.size()));
     int leftIndex = 0;
     int rightIndex = 0;
@@ -97,15 +130,22 @@ public sealed interface PartialAggregation {
             new PartialBucket(
                 leftBucket.key(),
                 leftBucket.docCount() + rightBucket.docCount(),
+                leftBucket.maxMissingDocCount() + rightBucket.maxMissingDocCount(),
                 mergeAll(leftBucket.subAggregations(), rightBucket.subAggregations())));
       } else {
-        merged.add(order < 0 ? leftBucket : rightBucket);
+        merged.add(
+            order < 0
+                ? leftBucket.addMissing(rightSide.missing())
+                : rightBucket.addMissing(leftSide.missing()));
       }
       leftIndex += order <= 0 ? 1 : 0;
       rightIndex += order >= 0 ? 1 : 0;
     }
-    merged.addAll(left.subList(leftIndex, left.size()));
-    merged.addAll(right.subList(rightIndex, right.size()));
+    left.subList(leftIndex, left.size())
+        .forEach(bucket -> merged.add(bucket.addMissing(rightSide.missing())));
+    right
+        .subList(rightIndex, right.size())
+        .forEach(bucket -> merged.add(bucket.addMissing(leftSide.missing())));
     BucketLimits.checkCollectedCount(merged.size());
     return merged;
   }
@@ -121,11 +161,13 @@ public sealed interface PartialAggregation {
               .writeDouble(summary.sumError())
               .writeDouble(summary.minimum())
               .writeDouble(summary.maximum());
-      case Buckets(_, long omittedDocCount, List<PartialBucket> buckets) ->
+      case Buckets(_, long omittedDocCount, List<PartialBucket> buckets, MissingBuckets missing) ->
           writer
               .writeBoolean(false)
               .writeVarLong(omittedDocCount)
-              .writeList(buckets, PartialAggregation::writeBucket);
+              .writeList(buckets, PartialAggregation::writeBucket)
+              .writeVarLong(missing.bucketCount())
+              .writeVarLong(missing.maxDocCount());
     }
   }
 
@@ -133,6 +175,7 @@ public sealed interface PartialAggregation {
     SortValue.CODEC.write(writer, bucket.key());
     writer
         .writeVarLong(bucket.docCount())
+        .writeVarLong(bucket.maxMissingDocCount())
         .writeList(bucket.subAggregations(), PartialAggregation::write);
   }
 
@@ -140,7 +183,10 @@ public sealed interface PartialAggregation {
     ValueFormat format = ValueFormat.CODEC.read(reader);
     if (!reader.readBoolean()) {
       return new Buckets(
-          format, reader.readVarLong(), reader.readList(PartialAggregation::readBucket));
+          format,
+          reader.readVarLong(),
+          reader.readList(PartialAggregation::readBucket),
+          new MissingBuckets(reader.readVarLong(), reader.readVarLong()));
     }
     return new Metric(
         format,
@@ -155,6 +201,7 @@ public sealed interface PartialAggregation {
   private static PartialBucket readBucket(BinaryReader reader) {
     return new PartialBucket(
         SortValue.CODEC.read(reader),
+        reader.readVarLong(),
         reader.readVarLong(),
         reader.readList(PartialAggregation::read));
   }

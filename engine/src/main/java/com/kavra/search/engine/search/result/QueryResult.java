@@ -68,4 +68,9 @@ public record QueryResult(
   public QueryResult withHitCountOf(QueryResult other) {
     return new QueryResult(other.hitCount, other.isHitCountExact, maxScore, hits, aggregations);
   }
+
+  /** Returns this result with other aggregations. */
+  public QueryResult withAggregations(List<PartialAggregation> newAggregations) {
+    return new QueryResult(hitCount, isHitCountExact, maxScore, hits, newAggregations);
+  }
 }
