@@ -1,5 +1,9 @@
 package com.kavra.search.simulation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.provider.MethodSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.simulation.RandomRun.Summary;
@@ -24,6 +28,12 @@ final class SimulationTest {
     runSeeds(0, 100);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getIndexNameSeeds")
+  void neverServesAReplacedIndex(long seed) {
+    IndexNameRun.run(seed);
+  }
+
   @Test
   void repeatsASeedExactly() {
     for (long seed = 0; seed < 5; seed++) {
@@ -35,6 +45,10 @@ final class SimulationTest {
   @Tag("long")
   void keepsEveryInvariantForManySeeds() {
     runSeeds(Long.getLong("kavra.first.seed", 0), Long.getLong("kavra.seed.count", 100_000));
+  }
+
+  static LongStream getIndexNameSeeds() {
+    return LongStream.range(0, Long.getLong("kavra.name.seed.count", 12));
   }
 
   private static void runSeeds(long firstSeed, long seedCount) {

@@ -1,5 +1,9 @@
 package com.kavra.search.acceptance.faults;
 
+import com.kavra.search.acceptance.faults.inject.MinorityCut;
+import java.time.Duration;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
 import com.kavra.search.acceptance.faults.inject.FaultInjector;
 import com.kavra.search.acceptance.faults.inject.FaultKind;
 import com.kavra.search.acceptance.faults.inject.ProxiedCluster;
@@ -41,6 +45,25 @@ final class FaultToleranceIT {
         Integer.getInteger("faults.dedicated.nodes", 2),
         Integer.getInteger("faults.count", 500),
         List.of("cluster.repair_delay=" + System.getProperty("faults.repair.delay", "5s")));
+  }
+
+  /** Of two shards on six nodes, one has its majority outside the metadata group. */
+  @Test
+  @Tag("long")
+  void keepsEveryPromiseWhileTheMajorityOfAShardServesBehindACut() throws IOException {
+    try (var cluster = new ProxiedCluster(directory, 6, 0, List.of("cluster.repair_delay=3s"))) {
+      cluster.start();
+      for (int seed = 1; seed <= 3; seed++) {
+      CheckedRound.run(
+          cluster.getClients(),
+          seed,
+          directory,
+          () -> {
+            sleepUninterruptibly(Duration.ofSeconds(8));
+            MinorityCut.inject(cluster, Duration.ofSeconds(45));
+          });
+      }
+    }
   }
 
   private void runFaults(
