@@ -24,7 +24,7 @@ public interface ClusterAdmin {
   /** Creates an index with default settings, unless an index or alias has that name. */
   CompletableFuture<Void> autoCreateIndex(String name);
 
-  /** Deletes the indices that {@code expression} names. Aliases are refused. */
+  /** Deletes the indices that {@code expression} names. Aliases and patterns are refused. */
   CompletableFuture<Void> deleteIndices(String expression);
 
   /** Merges {@code mappings} into the mapping of each index that {@code expression} names. */

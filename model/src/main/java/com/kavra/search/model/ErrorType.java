@@ -16,6 +16,7 @@ public enum ErrorType {
   ALREADY_EXISTS(400, "resource_already_exists_exception"),
   UNAUTHENTICATED(401, "security_exception"),
   FORBIDDEN(403, "security_exception"),
+  INDEX_BLOCKED(403, "cluster_block_exception"),
   NOT_FOUND(404, "resource_not_found_exception"),
   INDEX_NOT_FOUND(404, "index_not_found_exception"),
   DOCUMENT_MISSING(404, "document_missing_exception"),

@@ -1,17 +1,17 @@
 package com.kavra.search.simulation;
 
-import java.util.SplittableRandom;
-import java.util.Collections;
-import com.kavra.search.simulation.cluster.SimulationSettings;
-import java.util.ArrayList;
-import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.cluster.controller.ControllerSettings;
-import java.time.Duration;
-import com.kavra.search.simulation.cluster.SimulatedNode;
-import com.kavra.search.simulation.fault.FaultInjector;
 import com.kavra.search.replication.simulated.Simulator;
-import java.util.List;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.fault.FaultInjector;
 import com.kavra.search.simulation.workload.NameWorkload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * The run of one seed in which indices are deleted and created again and aliases are swapped, under
@@ -31,12 +31,14 @@ final class IndexNameRun {
         SimulatedCluster.start(
             seed,
             NODE_COUNT,
-            SimulationSettings.DEFAULT.withController(new ControllerSettings(REPAIR_DELAY, Duration.ofSeconds(1), 2, 8)));
+            SimulationSettings.DEFAULT.withController(
+                new ControllerSettings(REPAIR_DELAY, Duration.ofSeconds(1), 2, 8)));
     cluster.createIndex(2, 2);
     Simulator simulator = cluster.getSimulator();
     SplittableRandom random = simulator.getRandom().split();
     NameWorkload.Replacement[] replacements = NameWorkload.Replacement.values();
-    NameWorkload workload = new NameWorkload(cluster, replacements[(int) (seed % replacements.length)]);
+    NameWorkload workload =
+        new NameWorkload(cluster, replacements[(int) (seed % replacements.length)]);
     FaultInjector faults = new FaultInjector(cluster);
 
     for (int step = 0; step < STEP_COUNT; step++) {

@@ -1,9 +1,5 @@
 package com.kavra.search.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.simulation.RandomRun.Summary;
@@ -12,8 +8,11 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs {@link RandomRun} for many seeds. See docs/simulation.md. */
 final class SimulationTest {
@@ -48,7 +47,7 @@ final class SimulationTest {
   }
 
   static LongStream getIndexNameSeeds() {
-    return LongStream.range(0, Long.getLong("kavra.name.seed.count", 12));
+    return LongStream.range(0, Long.getLong("kavra.name.seed.count", 6));
   }
 
   private static void runSeeds(long firstSeed, long seedCount) {

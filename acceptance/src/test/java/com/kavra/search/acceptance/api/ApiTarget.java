@@ -15,9 +15,9 @@ record ApiTarget(RestClient client, Optional<TestCluster> cluster) implements Au
   static ApiTarget open(Path directory, int nodeCount) throws IOException {
     String url = System.getProperty("disposable.cluster.url");
     if (url != null) {
-      RestClient client = RestClient.create(url);
-      client.delete("/*").requireSuccess();
-      return new ApiTarget(client, Optional.empty());
+      var target = new ApiTarget(RestClient.create(url), Optional.empty());
+      target.deleteAllIndices();
+      return target;
     }
     TestCluster cluster = TestCluster.start(directory, nodeCount);
     return new ApiTarget(cluster.getClient(nodeCount - 1), Optional.of(cluster));
@@ -25,6 +25,12 @@ record ApiTarget(RestClient client, Optional<TestCluster> cluster) implements Au
 
   static Path getProjectDirectory() {
     return Path.of(System.getProperty("kavra.project.directory"));
+  }
+
+  void deleteAllIndices() {
+    for (String name : client.get("/_alias").requireSuccess().propertyNames()) {
+      client.delete("/" + RestClient.escapePathSegment(name)).requireSuccess();
+    }
   }
 
   @Override

@@ -114,7 +114,7 @@ class YamlRestIT {
   }
 
   private static void runCase(Case testCase) {
-    target.client().delete("/*").requireSuccess();
+    target.deleteAllIndices();
     YamlCaseRunner runner = new YamlCaseRunner(suite.apis(), target.client());
     assertThatCode(
             () ->

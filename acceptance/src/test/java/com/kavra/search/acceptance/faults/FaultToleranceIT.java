@@ -1,14 +1,14 @@
 package com.kavra.search.acceptance.faults;
 
-import com.kavra.search.acceptance.faults.inject.MinorityCut;
-import java.time.Duration;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.kavra.search.acceptance.faults.inject.FaultInjector;
 import com.kavra.search.acceptance.faults.inject.FaultKind;
+import com.kavra.search.acceptance.faults.inject.MinorityCut;
 import com.kavra.search.acceptance.faults.inject.ProxiedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.awaitility.core.ConditionTimeoutException;
@@ -54,14 +54,14 @@ final class FaultToleranceIT {
     try (var cluster = new ProxiedCluster(directory, 6, 0, List.of("cluster.repair_delay=3s"))) {
       cluster.start();
       for (int seed = 1; seed <= 3; seed++) {
-      CheckedRound.run(
-          cluster.getClients(),
-          seed,
-          directory,
-          () -> {
-            sleepUninterruptibly(Duration.ofSeconds(8));
-            MinorityCut.inject(cluster, Duration.ofSeconds(45));
-          });
+        CheckedRound.run(
+            cluster.getClients(),
+            seed,
+            directory,
+            () -> {
+              sleepUninterruptibly(Duration.ofSeconds(8));
+              MinorityCut.inject(cluster, Duration.ofSeconds(45));
+            });
       }
     }
   }

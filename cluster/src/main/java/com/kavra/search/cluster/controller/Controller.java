@@ -115,7 +115,7 @@ final class Controller {
       case ControllerRequest.AutoCreateIndex create ->
           changeSchema(planner -> planner.autoCreateIndex(create.index()));
       case ControllerRequest.DeleteIndices delete ->
-          changeSchema(planner -> planner.deleteIndices(delete.expression()));
+          changeSchema(planner -> planner.deleteIndices(delete.indexIds()));
       case ControllerRequest.PutMapping put ->
           changeSchema(planner -> planner.putMapping(put.expression(), put.update()));
       case ControllerRequest.AddDynamicFields add ->

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.membership.MembershipMessages;
 import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.cluster.metadata.SeedCheck;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
@@ -52,9 +53,11 @@ public final class ControllerClient implements ClusterAdmin {
   private final NodeEnvironment environment;
   private final SerialExecutor executor;
   private final MapExchange mapSource;
+  private final SeedCheck seedCheck;
   private int nextVoterIndex;
 
-  public ControllerClient(NodeEnvironment environment, MapExchange mapSource) {
+  public ControllerClient(NodeEnvironment environment, MapExchange mapSource, SeedCheck seedCheck) {
+    this.seedCheck = seedCheck;
     this.environment = environment;
     this.executor = environment.executor();
     this.mapSource = mapSource;
@@ -92,7 +95,14 @@ public final class ControllerClient implements ClusterAdmin {
 
   @Override
   public CompletableFuture<Void> deleteIndices(String expression) {
-    return sendChange(() -> new ControllerRequest.DeleteIndices(expression));
+    return mapSource
+        .confirmLatestMap()
+        .thenCompose(
+            map ->
+                sendChange(
+                    () ->
+                        new ControllerRequest.DeleteIndices(
+                            ConcreteIndices.resolveForDeletion(map, expression))));
   }
 
   @Override
@@ -179,7 +189,10 @@ public final class ControllerClient implements ClusterAdmin {
   }
 
   private CompletableFuture<Void> sendChange(Supplier<ControllerRequest> createRequest) {
-    return executor.submit(() -> sendRequest(createRequest.get())).thenAccept(_ -> {});
+    return seedCheck
+        .awaitPassed()
+        .thenComposeAsync(_ -> sendRequest(createRequest.get()), executor)
+        .thenAccept(_ -> {});
   }
 
   private CompletableFuture<ControllerReply.Accepted> sendRequest(ControllerRequest request) {

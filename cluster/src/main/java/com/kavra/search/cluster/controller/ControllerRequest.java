@@ -31,7 +31,8 @@ sealed interface ControllerRequest {
 
   record GetStatus() implements Idempotent {}
 
-  record DeleteIndices(String expression) implements ControllerRequest {}
+  /** By id, so that a delayed request cannot delete a later index of the same name. */
+  record DeleteIndices(List<IndexId> indexIds) implements Idempotent {}
 
   record PutMapping(String expression, Mapping update) implements ControllerRequest {}
 

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.controller;
 
-import com.google.common.base.Splitter;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -88,8 +88,9 @@ final class SchemaChangePlanner {
   /**
    * Deletes indices. A pending update of just one of them is dropped, since it may never finish.
    */
-  void deleteIndices(String expression) {
-    for (IndexMetadata index : resolveConcreteIndices(expression)) {
+  void deleteIndices(List<IndexId> indexIds) {
+    for (IndexMetadata index :
+        indexIds.stream().map(map::findIndex).filter(Objects::nonNull).toList()) {
       if (index.open()) {
         checkShardsReachable(
             index, shard -> !Majorities.isPermanentlyLost(map, shard.membership()));
@@ -136,7 +137,9 @@ final class SchemaChangePlanner {
   void updateAliases(List<AliasAction> actions) {
     actions.stream()
         .filter(action -> action.type() == AliasAction.Type.REMOVE_INDEX)
-        .forEach(action -> deleteIndices(action.indexExpression()));
+        .forEach(
+            action ->
+                deleteIndices(ConcreteIndices.resolveForDeletion(map, action.indexExpression())));
     for (AliasAction action : actions) {
       switch (action.type()) {
         case ADD -> addAlias(action);
@@ -272,7 +275,7 @@ final class SchemaChangePlanner {
 
   private List<IndexMetadata> resolveAliasTargets(AliasAction action) {
     List<IndexMetadata> indices =
-        resolveConcreteIndices(action.indexExpression()).stream()
+        ConcreteIndices.resolveExpression(map, action.indexExpression()).stream()
             .filter(index -> index.open() && !deletedIndices.contains(index.id()))
             .toList();
     if (indices.isEmpty()) {
@@ -287,40 +290,6 @@ final class SchemaChangePlanner {
       throw IndexNameResolver.createNotFoundException(expression);
     }
     return indices;
-  }
-
-  /**
-   * Resolves index names and patterns, never through an alias. An exact name also finds an unopened
-   * index.
-   */
-  private List<IndexMetadata> resolveConcreteIndices(String expression) {
-    Map<IndexId, IndexMetadata> resolved = new LinkedHashMap<>();
-    for (String term : Splitter.on(',').split(expression)) {
-      String pattern = term.equals("_all") ? "*" : term;
-      if (pattern.startsWith("-")) {
-        resolved
-            .values()
-            .removeIf(index -> NamePatterns.matches(pattern.substring(1), index.name()));
-        continue;
-      }
-      List<IndexMetadata> matches =
-          map.getIndices().stream()
-              .filter(
-                  index ->
-                      index.open()
-                          ? NamePatterns.matches(pattern, index.name())
-                          : pattern.equals(index.name()))
-              .toList();
-      if (matches.isEmpty() && !IndexNameResolver.isPattern(pattern)) {
-        throw map.getNameResolver().findIndices(pattern).isEmpty()
-            ? IndexNameResolver.createNotFoundException(pattern)
-            : ErrorType.ILLEGAL_ARGUMENT.createException(
-                "The provided expression [%s] matches an alias, specify the corresponding concrete indices instead.",
-                pattern);
-      }
-      matches.forEach(index -> resolved.put(index.id(), index));
-    }
-    return List.copyOf(resolved.values());
   }
 
   /**

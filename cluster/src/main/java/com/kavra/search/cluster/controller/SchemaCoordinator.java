@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out changes of index definitions (I1): record the change in the map as pending, get it
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * the control executor.
  */
 final class SchemaCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SchemaCoordinator.class);
+
   private final ControllerContext context;
 
   SchemaCoordinator(ControllerContext context) {
@@ -74,8 +78,10 @@ final class SchemaCoordinator {
             .startTask(
                 "change schema " + change.id(),
                 () ->
-                    context.commitAfter(
-                        applyOnShards(map, change), current -> planPublication(current, change)));
+                    context
+                        .commitAfter(
+                            applyOnShards(map, change), current -> planPublication(current, change))
+                        .thenRun(() -> logChange(map, change)));
       }
     }
   }
@@ -136,6 +142,24 @@ final class SchemaCoordinator {
 
   private static Stream<ShardInfo> getInitializedShards(ClusterMap map, IndexId indexId) {
     return map.getShards(indexId).stream().filter(shard -> shard.state() != ShardState.CREATING);
+  }
+
+  private static void logChange(ClusterMap previousMap, SchemaChange change) {
+    change
+        .deletedIndices()
+        .forEach(
+            indexId ->
+                LOGGER.info(
+                    "Deleted index [{}] {}", previousMap.getIndex(indexId).name(), indexId));
+    for (IndexMetadata index : change.updatedIndices()) {
+      LOGGER.info(
+          "{} index [{}] {}: {} fields, aliases {}",
+          previousMap.getIndex(index.id()).open() ? "Changed" : "Created",
+          index.name(),
+          index.id(),
+          index.schema().mapping().getFields().size(),
+          index.aliases());
+    }
   }
 
   private static List<MapChange> planPublication(ClusterMap map, SchemaChange change) {

@@ -168,7 +168,8 @@ public final class MembershipService {
     }
   }
 
-  private void discardIdentity(String reason) {
+  /** Stops the node, so that it rejoins under a new id with an empty data directory. */
+  public void discardIdentity(String reason) {
     if (stopping != null) {
       return;
     }

@@ -39,6 +39,7 @@ public final class MapExchange implements ClusterMapSource {
   private final SerialExecutor executor;
   private final LocalClusterMap localMap;
   private final MetadataReplica metadataReplica;
+  private final SeedCheck seedCheck;
   private final CoalescedOperation<Boolean> refresh;
 
   /** {@code confirm} asks a metadata replica to pass a read barrier before it answers. */
@@ -47,7 +48,11 @@ public final class MapExchange implements ClusterMapSource {
   record FetchResponse(List<MapUpdate> updates, boolean confirmed) {}
 
   public MapExchange(
-      NodeEnvironment environment, LocalClusterMap localMap, MetadataReplica metadataReplica) {
+      NodeEnvironment environment,
+      LocalClusterMap localMap,
+      MetadataReplica metadataReplica,
+      SeedCheck seedCheck) {
+    this.seedCheck = seedCheck;
     this.environment = environment;
     this.executor = environment.executor();
     this.localMap = localMap;
@@ -72,6 +77,10 @@ public final class MapExchange implements ClusterMapSource {
 
   @Override
   public CompletableFuture<ClusterMap> confirmLatestMap() {
+    return seedCheck.awaitPassed().thenCompose(_ -> confirmWithMetadataGroup());
+  }
+
+  private CompletableFuture<ClusterMap> confirmWithMetadataGroup() {
     ReplicatedGroup<Boolean> group = metadataReplica.findGroup();
     if (group == null) {
       return confirmByRefresh();

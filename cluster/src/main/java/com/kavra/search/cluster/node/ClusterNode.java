@@ -10,6 +10,7 @@ import com.kavra.search.cluster.membership.MembershipService;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.metadata.SeedCheck;
 import com.kavra.search.cluster.move.MoveService;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.shard.ShardClient;
@@ -38,6 +39,7 @@ public final class ClusterNode {
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeEnvironment environment;
+  private final SeedCheck seedCheck;
   private final MapExchange mapSource;
   private final ControllerClient admin;
   private final ShardService shardService;
@@ -70,8 +72,9 @@ public final class ClusterNode {
     LocalClusterMap localMap =
         new LocalClusterMap(directory.getInitialMap(), environment.executor());
     MetadataReplica metadataReplica = new MetadataReplica(environment, replication, localMap);
-    mapSource = new MapExchange(environment, localMap, metadataReplica);
-    admin = new ControllerClient(environment, mapSource);
+    seedCheck = new SeedCheck(environment, localMap, settings.seeds());
+    mapSource = new MapExchange(environment, localMap, metadataReplica, seedCheck);
+    admin = new ControllerClient(environment, mapSource, seedCheck);
 
     ShardClient shardClient = new ShardClient(transport, mapSource, timerExecutor);
     shardService =
@@ -136,6 +139,8 @@ public final class ClusterNode {
             () -> {
               node.controllerService.start();
               node.membership.start(node.replicas::getReports);
+              node.seedCheck.getSupersession().thenAccept(node.membership::discardIdentity);
+              node.seedCheck.start();
             });
     return node;
   }

@@ -90,6 +90,10 @@ final class WriteValidator {
     if (index == null) {
       return false;
     }
+    if (index.settings().isWriteBlocked()) {
+      throw ErrorType.INDEX_BLOCKED.createException(
+          "index [%s] blocked by: [FORBIDDEN/8/index write (api)];", index.name());
+    }
     String id = request.id() != null ? request.id() : idGenerator.generateId();
     DocumentIds.validate(id);
     WriteOperation operation = createOperation(id, request, index.schema().mapping());

@@ -19,6 +19,11 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
   /** Accepted and without effect, because every acknowledged write is visible. */
   private static final String REFRESH_INTERVAL_KEY = "index.refresh_interval";
 
+  public static final String WRITE_BLOCK_KEY = "index.blocks.write";
+
+  private static final List<String> TRUE = List.of("true");
+  private static final List<String> FALSE = List.of("false");
+
   /** Parses settings that are flat or nested, with or without the {@code index.} prefix. */
   public static IndexSettings parse(JsonNode settings) {
     if (!settings.isObject()) {
@@ -36,7 +41,9 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
     SortedMap<String, List<String>> merged = new TreeMap<>(values);
     for (String key : update.values.keySet()) {
       if (key.startsWith(AnalysisSettings.KEY_PREFIX)
-          || !(key.equals(REFRESH_INTERVAL_KEY) || IndexSetting.forKey(key).isUpdatable())) {
+          || !(key.equals(REFRESH_INTERVAL_KEY)
+              || key.equals(WRITE_BLOCK_KEY)
+              || IndexSetting.forKey(key).isUpdatable())) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "setting [%s] can be set only when the index is created", key);
       }
@@ -55,6 +62,11 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
   /** Like {@link #getValue}, for the settings whose range fits in an int. */
   public int getIntValue(IndexSetting setting) {
     return Math.toIntExact(getValue(setting));
+  }
+
+  /** Returns whether the index refuses writes of documents. */
+  public boolean isWriteBlocked() {
+    return TRUE.equals(values.get(WRITE_BLOCK_KEY));
   }
 
   public AnalysisSettings getAnalysis() {
@@ -80,7 +92,12 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
   }
 
   private static void validateSetting(String key, List<String> value) {
-    if (!key.startsWith(AnalysisSettings.KEY_PREFIX) && !key.equals(REFRESH_INTERVAL_KEY)) {
+    if (key.equals(WRITE_BLOCK_KEY)) {
+      if (!value.isEmpty() && !value.equals(TRUE) && !value.equals(FALSE)) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "setting [%s] must be true or false, got %s", key, value);
+      }
+    } else if (!key.startsWith(AnalysisSettings.KEY_PREFIX) && !key.equals(REFRESH_INTERVAL_KEY)) {
       IndexSetting setting = IndexSetting.forKey(key);
       if (!value.isEmpty()) {
         setting.parseValue(value);

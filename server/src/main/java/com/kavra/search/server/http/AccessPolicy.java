@@ -37,8 +37,8 @@ public record AccessPolicy(@Nullable ApiKeys apiKeys, Set<String> allowedHosts) 
             .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Returns the caller's role, or fails with 401 or 403. */
-  Role admit(HttpRequest request) {
+  /** Returns the caller, or fails with 401 or 403. */
+  Caller admit(HttpRequest request) {
     HttpHeaders headers = request.headers();
     String host = headers.get(HttpHeaderNames.HOST, "");
     checkOrigin(request, host);
@@ -46,7 +46,7 @@ public record AccessPolicy(@Nullable ApiKeys apiKeys, Set<String> allowedHosts) 
       return apiKeys.authenticate(headers.get(HttpHeaderNames.AUTHORIZATION));
     }
     checkHost(host);
-    return Role.ADMIN;
+    return Caller.ANONYMOUS_ADMIN;
   }
 
   private static void checkOrigin(HttpRequest request, String host) {

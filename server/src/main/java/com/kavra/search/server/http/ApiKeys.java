@@ -24,11 +24,11 @@ import tools.jackson.databind.JsonNode;
  * quotes a credential. Immutable.
  */
 public final class ApiKeys {
-  private final Map<String, Role> rolesByDigest;
+  private final Map<String, Caller> callersByDigest;
 
-  /** Takes the role of each key by its {@link #computeDigest digest}. */
-  public ApiKeys(Map<String, Role> rolesByDigest) {
-    this.rolesByDigest = Map.copyOf(rolesByDigest);
+  /** Takes the holder of each key by its {@link #computeDigest digest}. */
+  public ApiKeys(Map<String, Caller> callersByDigest) {
+    this.callersByDigest = Map.copyOf(callersByDigest);
   }
 
   /** Reads a JSON array of objects with {@code name}, {@code role} and {@code sha256}. */
@@ -43,7 +43,7 @@ public final class ApiKeys {
     if (!entries.isArray() || entries.isEmpty()) {
       throw new IOException(file + " must hold an array with at least one key");
     }
-    Map<String, Role> rolesByDigest = new HashMap<>();
+    Map<String, Caller> callersByDigest = new HashMap<>();
     for (int index = 0; index < entries.size(); index++) {
       String role = entries.get(index).path("role").asString("");
       String digest = entries.get(index).path("sha256").asString("").toLowerCase(Locale.ROOT);
@@ -52,9 +52,13 @@ public final class ApiKeys {
             "entry %d of %s needs a role (search, write or admin) and a sha256 of 64 hex digits"
                 .formatted(index + 1, file));
       }
-      rolesByDigest.put(digest, Role.valueOf(role.toUpperCase(Locale.ROOT)));
+      callersByDigest.put(
+          digest,
+          new Caller(
+              entries.get(index).path("name").asString("entry " + (index + 1)),
+              Role.valueOf(role.toUpperCase(Locale.ROOT))));
     }
-    return new ApiKeys(rolesByDigest);
+    return new ApiKeys(callersByDigest);
   }
 
   /** Returns the SHA-256 of the UTF-8 bytes of {@code key}, in lower-case hexadecimal. */
@@ -67,19 +71,19 @@ public final class ApiKeys {
     }
   }
 
-  /** Returns the role of the key in an {@code Authorization} header, or fails with 401. */
-  Role authenticate(@Nullable String authorization) {
+  /** Returns the holder of the key in an {@code Authorization} header, or fails with 401. */
+  Caller authenticate(@Nullable String authorization) {
     String key = authorization == null ? null : extractKey(authorization);
     if (key == null) {
       throw ErrorType.UNAUTHENTICATED.createException(
           "an API key is required: send it as [Authorization: ApiKey KEY], as a bearer token, or as"
               + " the password of basic authentication");
     }
-    Role role = rolesByDigest.get(computeDigest(key));
-    if (role == null) {
+    Caller caller = callersByDigest.get(computeDigest(key));
+    if (caller == null) {
       throw ErrorType.UNAUTHENTICATED.createException("the API key is not valid");
     }
-    return role;
+    return caller;
   }
 
   private static @Nullable String extractKey(String authorization) {

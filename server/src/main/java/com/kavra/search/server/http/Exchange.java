@@ -112,6 +112,8 @@ final class Exchange {
       byte[] bytes = body.finish(head.isGzip());
       if (isReadOnly()) {
         memoryAccount.reserve(Json.estimateParsedBytes(bytes));
+      } else if (head.isAdministrative()) {
+        AuditLog.logRequest(head, channel, bytes);
       }
       future =
           head.endpoint()
@@ -130,6 +132,9 @@ final class Exchange {
    * its core's cache, but not a write, because one thread completes all of those.
    */
   private void finishRequest(RestResponse response) {
+    if (head.isAdministrative()) {
+      AuditLog.logResponse(head, channel, response.status());
+    }
     if (response.isSlow() || patternBytes * response.expectedBytes() > MAX_INLINE_BYTE_PRODUCT) {
       offloadRendering(response);
     } else if (isReadOnly()) {

@@ -170,14 +170,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     receiving = request;
     unanswered.add(request);
     try {
+      RequestHead checkedHead = RequestHead.check(head, server.router(), server.config());
       request.exchange =
           new Exchange(
               server,
               channel,
-              RequestHead.check(head, server.router(), server.config()),
+              checkedHead,
               request.memoryAccount,
               response -> completeRequest(request, response));
-      isAdmitted = true;
+      isAdmitted |= checkedHead.caller().role() != Role.PUBLIC;
     } catch (KavraException e) {
       // A client that waits for 100 Continue may or may not send the body after an error.
       if (request.expectsContinue) {
@@ -319,6 +320,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (request.isHeadMethod) {
       response.content().skipBytes(response.content().readableBytes());
     }
+    server.responseCounts().recordResponse(response.status().code());
     writtenBytes += response.content().readableBytes();
     lastWrite =
         channel

@@ -44,7 +44,8 @@ public final class HttpServer implements AutoCloseable {
   private final ChannelGroup connections;
   private final Channel listener;
 
-  private HttpServer(HttpServerConfig config, Router router, Scheduler scheduler)
+  private HttpServer(
+      HttpServerConfig config, Router router, Scheduler scheduler, ResponseCounts responseCounts)
       throws IOException {
     int halfOfCores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     eventLoops =
@@ -69,15 +70,17 @@ public final class HttpServer implements AutoCloseable {
             scheduler.getMemoryBudget(),
             scheduler,
             largeWriteExecutor,
-            new AtomicBoolean());
+            new AtomicBoolean(),
+            responseCounts);
     connections = new DefaultChannelGroup(eventLoops.next());
     listener = bind(config.address());
   }
 
   /** Returns a server that is listening. */
-  public static HttpServer start(HttpServerConfig config, Router router, Scheduler scheduler)
+  public static HttpServer start(
+      HttpServerConfig config, Router router, Scheduler scheduler, ResponseCounts responseCounts)
       throws IOException {
-    return new HttpServer(config, router, scheduler);
+    return new HttpServer(config, router, scheduler, responseCounts);
   }
 
   public InetSocketAddress getAddress() {

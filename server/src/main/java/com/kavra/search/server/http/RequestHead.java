@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param bodyLength the declared length, or -1 for a chunked body
  */
 record RequestHead(
+    Caller caller,
     String method,
     RequestTarget target,
     Router.Endpoint endpoint,
@@ -28,7 +29,9 @@ record RequestHead(
 
   /** Authenticates, routes and validates {@code request}, or fails with a 4xx. */
   static RequestHead check(HttpRequest request, Router router, HttpServerConfig config) {
-    Role role = config.access().admit(request);
+    Caller caller =
+        router.isPublic(request.uri()) ? Caller.UNAUTHENTICATED : config.access().admit(request);
+    Role role = caller.role();
     String method = request.method().name();
     RequestTarget target = RequestTarget.parse(request.uri());
     Router.Endpoint endpoint = router.resolve(method, target);
@@ -54,12 +57,16 @@ record RequestHead(
       checkContentType(headers.get(HttpHeaderNames.CONTENT_TYPE));
     }
     boolean isGzip = isGzip(headers.get(HttpHeaderNames.CONTENT_ENCODING));
-    return new RequestHead(method, target, endpoint, bodyLength, isGzip);
+    return new RequestHead(caller, method, target, endpoint, bodyLength, isGzip);
   }
 
   /** Returns whether the request changes nothing, so that it may run beside others like it. */
   boolean isReadOnly() {
-    return endpoint.route().role() == Role.SEARCH;
+    return Role.SEARCH.includes(endpoint.route().role());
+  }
+
+  boolean isAdministrative() {
+    return endpoint.route().role() == Role.ADMIN;
   }
 
   private static String formatRole(Role role) {

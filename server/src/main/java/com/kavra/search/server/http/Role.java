@@ -2,6 +2,8 @@ package com.kavra.search.server.http;
 
 /** What an API key may do. Each role includes those before it. */
 public enum Role {
+  /** Requests that need no API key, change nothing and reveal no data. */
+  PUBLIC,
   /** Requests that change nothing. */
   SEARCH,
   /** Document writes. */

@@ -1,6 +1,7 @@
 package com.kavra.search.server.http;
 
 import com.kavra.search.model.ErrorType;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +30,13 @@ public final class Router {
   }
 
   private final Node root = new Node();
+  private final List<String> publicPaths = new ArrayList<>();
 
   /** Serves {@code route} with {@code handler}. */
   public void register(Route route, RestHandler handler) {
+    if (route.role() == Role.PUBLIC) {
+      publicPaths.addAll(route.paths());
+    }
     for (String path : route.paths()) {
       List<String> template = RequestTarget.parse(path).segments();
       Node node = root;
@@ -44,6 +49,11 @@ public final class Router {
         }
       }
     }
+  }
+
+  /** Returns whether {@code uri} is exactly the path of a {@link Role#PUBLIC} route. */
+  boolean isPublic(String uri) {
+    return publicPaths.contains(uri);
   }
 
   /** Returns the endpoint for a request, or fails with 400 or 405. */

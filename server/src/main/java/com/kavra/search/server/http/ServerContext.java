@@ -18,4 +18,5 @@ record ServerContext(
     MemoryBudget budget,
     Scheduler scheduler,
     Executor largeWriteExecutor,
-    AtomicBoolean isDraining) {}
+    AtomicBoolean isDraining,
+    ResponseCounts responseCounts) {}

@@ -13,6 +13,7 @@ import com.kavra.search.server.admin.ClusterEndpoints;
 import com.kavra.search.server.console.ConsoleRoutes;
 import com.kavra.search.server.http.HttpServer;
 import com.kavra.search.server.http.HttpServerConfig;
+import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.metrics.MonitoringApi;
 import com.kavra.search.server.metrics.StatisticsCollector;
@@ -96,7 +97,10 @@ final class NodeInstance implements Closeable {
 
     httpServer =
         HttpServer.start(
-            httpConfig, createRouter(node.name(), clusterNode, scheduler, cache), scheduler);
+            httpConfig,
+            createRouter(node.name(), clusterNode, scheduler, cache),
+            scheduler,
+            new ResponseCounts());
     closer.register(httpServer::close);
     LOGGER.info(
         "Node [{}] {} serves HTTP on port {} and its transport on port {}",

@@ -35,9 +35,9 @@ class HttpSecurityTest {
       new AccessPolicy(
           new ApiKeys(
               Map.of(
-                  ApiKeys.computeDigest("search-key"), Role.SEARCH,
-                  ApiKeys.computeDigest("write-key"), Role.WRITE,
-                  ApiKeys.computeDigest("admin-key"), Role.ADMIN)),
+                  ApiKeys.computeDigest("search-key"), new Caller("search", Role.SEARCH),
+                  ApiKeys.computeDigest("write-key"), new Caller("write", Role.WRITE),
+                  ApiKeys.computeDigest("admin-key"), new Caller("admin", Role.ADMIN))),
           Set.of());
 
   private final AtomicInteger handledCount = new AtomicInteger();
@@ -197,6 +197,11 @@ class HttpSecurityTest {
     router.register(Route.of(Role.SEARCH, "GET", "/search"), handler);
     router.register(Route.of(Role.WRITE, "POST", "/write").withBody(), handler);
     router.register(Route.of(Role.ADMIN, "POST", "/admin"), handler);
-    server = HttpServer.start(config, router, new InlineScheduler(MemoryBudget.createUnlimited()));
+    server =
+        HttpServer.start(
+            config,
+            router,
+            new InlineScheduler(MemoryBudget.createUnlimited()),
+            new ResponseCounts());
   }
 }

@@ -65,7 +65,8 @@ class HttpServerTest {
         HttpServer.start(
             new HttpServerConfig(address, AccessPolicy.LOCAL, null, limits),
             router,
-            new InlineScheduler(budget));
+            new InlineScheduler(budget),
+            new ResponseCounts());
     connection = new RawConnection(server);
   }
 

@@ -24,6 +24,7 @@ import com.kavra.search.server.http.HttpServer;
 import com.kavra.search.server.http.HttpServerConfig;
 import com.kavra.search.server.http.InlineScheduler;
 import com.kavra.search.server.http.RawConnection;
+import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.search.SearchEndpoints;
@@ -73,7 +74,8 @@ class RestLayerCpuTest {
         HttpServer.start(
             HttpServerConfig.of(address, AccessPolicy.LOCAL),
             router,
-            new InlineScheduler(MemoryBudget.createUnlimited()))) {
+            new InlineScheduler(MemoryBudget.createUnlimited()),
+            new ResponseCounts())) {
       measure(server, "search", "POST /listings/_search", SEARCH, 1);
       measure(server, "update", "POST /listings/_update/1000000", "{\"doc\":{\"price\":19.99}}", 1);
       measure(server, "bulk item", "POST /listings/_bulk", bulk, BULK_SIZE);

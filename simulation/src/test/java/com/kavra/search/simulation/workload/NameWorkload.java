@@ -1,32 +1,32 @@
 package com.kavra.search.simulation.workload;
 
-import com.kavra.search.cluster.ClusterAdmin;
-import com.kavra.search.model.codec.Json;
-import com.kavra.search.model.document.WriteAction;
-import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import com.kavra.search.model.document.WriteCondition;
-import com.kavra.search.model.document.WriteRequest;
-import com.kavra.search.model.document.WriteOutcome;
-import java.util.List;
-import com.kavra.search.model.KavraException;
-import com.kavra.search.cluster.search.get.GetRequest;
-import com.kavra.search.replication.simulated.Simulator;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
-import com.kavra.search.simulation.cluster.SimulatedCluster;
-import com.kavra.search.model.ErrorType;
-import java.util.concurrent.CompletableFuture;
-import com.kavra.search.cluster.AliasAction;
-import com.kavra.search.simulation.cluster.SimulatedNode;
-import com.kavra.search.model.search.ParsedSearch;
-import com.kavra.search.replication.simulated.SimulatedProcess;
-import java.util.function.Function;
-import com.kavra.search.cluster.search.get.GetResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.search.get.GetRequest;
+import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.replication.simulated.SimulatedProcess;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.engine.Listing;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * Gives one name to a series of indices, by deleting and creating them or by swapping an alias,
@@ -80,7 +80,8 @@ public final class NameWorkload {
         () -> {
           lastReplacedNumber = number - 1;
           retryUntilDone(
-              node -> writeMarker(node, number, new WriteAction.Index(Listing.createSource(0, null))),
+              node ->
+                  writeMarker(node, number, new WriteAction.Index(Listing.createSource(0, null))),
               () -> {
                 lastWrittenNumber = number;
                 simulator.schedule(INDEX_LIFETIME, () -> replaceIndex(number + 1));
@@ -105,7 +106,9 @@ public final class NameWorkload {
     List<AliasAction> actions = new ArrayList<>();
     if (number > 0) {
       AliasAction.Type type =
-          replacement == Replacement.SWAP_ALIAS ? AliasAction.Type.REMOVE : AliasAction.Type.REMOVE_INDEX;
+          replacement == Replacement.SWAP_ALIAS
+              ? AliasAction.Type.REMOVE
+              : AliasAction.Type.REMOVE_INDEX;
       actions.add(new AliasAction(type, getIndexName(number - 1), name));
       actions.add(new AliasAction(AliasAction.Type.ADD, getIndexName(number), name));
     }
@@ -122,16 +125,21 @@ public final class NameWorkload {
   }
 
   /** An error that only an earlier attempt's success explains counts as success. */
-  private void retryUntilDone(Function<SimulatedNode, CompletableFuture<?>> operation, Runnable nextStep) {
+  private void retryUntilDone(
+      Function<SimulatedNode, CompletableFuture<?>> operation, Runnable nextStep) {
     SimulatedNode node = selectNode();
     SimulatedProcess process = node.getProcess();
     CompletableFuture<Boolean> isDone =
         operation
             .apply(node)
-            .handle((_, failure) ->
-                failure == null
-                    || EnumSet.of(ErrorType.INDEX_NOT_FOUND, ErrorType.NOT_FOUND, ErrorType.ALREADY_EXISTS)
-                        .contains(KavraException.from(failure).getType()));
+            .handle(
+                (_, failure) ->
+                    failure == null
+                        || EnumSet.of(
+                                ErrorType.INDEX_NOT_FOUND,
+                                ErrorType.NOT_FOUND,
+                                ErrorType.ALREADY_EXISTS)
+                            .contains(KavraException.from(failure).getType()));
     runWhen(
         () -> isDone.isDone() || process.isCrashed(),
         () -> {
@@ -169,13 +177,19 @@ public final class NameWorkload {
           case 1 -> searchMarker(node, name + "*", number);
           case 2 -> getMarker(node, number);
           default ->
-              writeMarker(node, number, new WriteAction.Update(Listing.createSource(random.nextInt(), null), null, false));
+              writeMarker(
+                  node,
+                  number,
+                  new WriteAction.Update(
+                      Listing.createSource(random.nextInt(), null), null, false));
         };
     answer.whenComplete(
         (isFound, failure) -> {
           if (failure == null || KavraException.from(failure).getType().getHttpStatus() == 404) {
             // As an event of its own, so that no future can swallow a violation.
-            simulator.schedule(Duration.ZERO, () -> checkAnswer(node, number, wasReplaced, failure == null && isFound));
+            simulator.schedule(
+                Duration.ZERO,
+                () -> checkAnswer(node, number, wasReplaced, failure == null && isFound));
           }
         });
   }
@@ -184,14 +198,22 @@ public final class NameWorkload {
     if (isFound ? wasReplaced : number > lastReplacingNumber) {
       throw new AssertionError(
           "%s: %s %s index %d of [%s]"
-              .formatted(replacement, node, isFound ? "served the replaced" : "missed the current", number, name));
+              .formatted(
+                  replacement,
+                  node,
+                  isFound ? "served the replaced" : "missed the current",
+                  number,
+                  name));
     }
   }
 
-  private CompletableFuture<Boolean> writeMarker(SimulatedNode node, int number, WriteAction action) {
+  private CompletableFuture<Boolean> writeMarker(
+      SimulatedNode node, int number, WriteAction action) {
     return node.getClusterNode()
         .getWriteCoordinator()
-        .write(List.of(new WriteRequest(name, getMarkerId(number), action, WriteCondition.NONE)), WRITE_TIMEOUT)
+        .write(
+            List.of(new WriteRequest(name, getMarkerId(number), action, WriteCondition.NONE)),
+            WRITE_TIMEOUT)
         .thenApply(
             outcomes ->
                 switch (outcomes.getFirst()) {
@@ -213,11 +235,15 @@ public final class NameWorkload {
                 });
   }
 
-  private static CompletableFuture<Boolean> searchMarker(SimulatedNode node, String expression, int number) {
+  private static CompletableFuture<Boolean> searchMarker(
+      SimulatedNode node, String expression, int number) {
     return node.getClusterNode()
         .getSearchService()
         .search(expression, SEARCH)
-        .thenApply(response -> response.hits().stream().anyMatch(hit -> hit.document().id().equals(getMarkerId(number))));
+        .thenApply(
+            response ->
+                response.hits().stream()
+                    .anyMatch(hit -> hit.document().id().equals(getMarkerId(number))));
   }
 
   private SimulatedNode selectNode() {

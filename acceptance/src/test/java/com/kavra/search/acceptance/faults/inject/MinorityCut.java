@@ -1,12 +1,13 @@
 package com.kavra.search.acceptance.faults.inject;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import tools.jackson.databind.JsonNode;
-import com.kavra.search.cli.local.LocalNode;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cli.local.LocalNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
 
 /** Cuts the nodes outside the metadata group off from it. They keep reaching each other. */
 public final class MinorityCut {
@@ -15,7 +16,8 @@ public final class MinorityCut {
   /** Holds the cut for {@code duration}, and heals it. */
   public static void inject(ProxiedCluster cluster, Duration duration) {
     JsonNode status = cluster.getClients().getFirst().get("/_kavra/cluster").requireSuccess();
-    List<String> voterNames = status.required("metadata_voters").valueStream().map(JsonNode::asString).toList();
+    List<String> voterNames =
+        status.required("metadata_voters").valueStream().map(JsonNode::asString).toList();
     List<ProxyNetwork.Link> links = new ArrayList<>();
     for (LocalNode source : cluster.getNodes()) {
       for (LocalNode target : cluster.getNodes()) {

@@ -1,15 +1,14 @@
 package com.kavra.search.acceptance.faults.workload;
 
-import java.util.function.Predicate;
-import java.util.Queue;
-import com.kavra.search.client.RestResponse;
-import com.kavra.search.client.RestClient;
-import java.util.List;
-import java.util.random.RandomGenerator;
-import java.util.ArrayDeque;
-import java.io.UncheckedIOException;
-
 import com.kavra.search.acceptance.faults.history.Exchange;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 
 /**
  * Gives one name to a series of indices, and checks each answer about their marker documents.
@@ -19,7 +18,8 @@ import com.kavra.search.acceptance.faults.history.Exchange;
  * once that is acknowledged. One thread is the operator; any may be a client.
  */
 final class NameWorkload {
-  private static final String DEFINITION = "{\"settings\":{\"partitions_per_generation\":2},\"aliases\":{%s}}";
+  private static final String DEFINITION =
+      "{\"settings\":{\"partitions_per_generation\":2},\"aliases\":{%s}}";
   private static final String SWAP =
       "{\"actions\":[%s,{\"add\":{\"index\":\"%s\",\"alias\":\"%s\"}}]}";
 
@@ -86,13 +86,16 @@ final class NameWorkload {
     boolean isAnswered = response.isSuccess() || response.status() == 404;
     if (isFound ? wasReplaced : isAnswered && number > lastReplacingNumber) {
       recorder.recordInvalidResponse(
-          "%s index %d of [%s]".formatted(isFound ? "served the replaced" : "missed the current", number, name),
+          "%s index %d of [%s]"
+              .formatted(isFound ? "served the replaced" : "missed the current", number, name),
           new Exchange(nodeIndex, startNanos, recorder.getElapsedNanos()),
           response);
     }
   }
 
-  /** Deletes the indices that may be left. Call it after the operator and the clients have stopped. */
+  /**
+   * Deletes the indices that may be left. Call it after the operator and the clients have stopped.
+   */
   void deleteIndices(RestClient client) {
     for (int number = lastWrittenNumber - 1; number <= lastWrittenNumber + 1; number++) {
       client.delete("/" + getIndexName(number) + "?ignore_unavailable=true").requireSuccess();
@@ -107,7 +110,8 @@ final class NameWorkload {
     String aliases = isAlias && number == 0 ? "\"" + name + "\":{}" : "";
     Predicate<RestClient> create =
         client -> isDone(client.put("/" + getIndexName(number), DEFINITION.formatted(aliases)));
-    Predicate<RestClient> deletePrevious = client -> isDone(client.delete("/" + getIndexName(number - 1)));
+    Predicate<RestClient> deletePrevious =
+        client -> isDone(client.delete("/" + getIndexName(number - 1)));
     Predicate<RestClient> replace =
         client -> {
           lastReplacingNumber = number - 1;
@@ -118,7 +122,9 @@ final class NameWorkload {
         };
     Predicate<RestClient> writeMarker =
         client -> {
-          if (client.put("/%s/_doc/marker-%d?timeout=1s".formatted(name, number), "{\"value\":0}").isSuccess()) {
+          if (client
+              .put("/%s/_doc/marker-%d?timeout=1s".formatted(name, number), "{\"value\":0}")
+              .isSuccess()) {
             lastWrittenNumber = number;
           }
           return lastWrittenNumber == number;
@@ -127,14 +133,17 @@ final class NameWorkload {
       operatorSteps.addAll(List.of(create, writeMarker));
     } else {
       operatorSteps.addAll(
-          isAlias ? List.of(create, replace, writeMarker, deletePrevious) : List.of(replace, create, writeMarker));
+          isAlias
+              ? List.of(create, replace, writeMarker, deletePrevious)
+              : List.of(replace, create, writeMarker));
     }
   }
 
   private boolean swapAlias(RestClient client, int number) {
     String removal =
         number % 2 == 0
-            ? "{\"remove\":{\"index\":\"%s\",\"alias\":\"%s\"}}".formatted(getIndexName(number - 1), name)
+            ? "{\"remove\":{\"index\":\"%s\",\"alias\":\"%s\"}}"
+                .formatted(getIndexName(number - 1), name)
             : "{\"remove_index\":{\"index\":\"%s\"}}".formatted(getIndexName(number - 1));
     return isDone(client.post("/_aliases", SWAP.formatted(removal, getIndexName(number), name)));
   }

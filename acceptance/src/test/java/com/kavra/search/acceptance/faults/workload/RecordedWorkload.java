@@ -1,8 +1,7 @@
 package com.kavra.search.acceptance.faults.workload;
 
-import static java.util.stream.Collectors.joining;
-
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.util.stream.Collectors.joining;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.faults.history.Command;
@@ -40,8 +39,9 @@ public final class RecordedWorkload {
   private static final int SCAN_KEY_COUNT = 500;
   private static final Duration CLIENT_INTERVAL = Duration.ofMillis(15);
   private static final Duration OPERATOR_INTERVAL = Duration.ofMillis(250);
-  private static final Duration NAME_OPERATOR_INTERVAL = Duration.ofSeconds(1); private static final Duration NAME_CLIENT_INTERVAL = Duration.ofMillis(100);
-private static final Duration FILLER_INTERVAL = Duration.ofMillis(100);
+  private static final Duration NAME_OPERATOR_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration NAME_CLIENT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration FILLER_INTERVAL = Duration.ofMillis(100);
   private static final Duration LARGE_BULK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
@@ -60,7 +60,8 @@ private static final Duration FILLER_INTERVAL = Duration.ofMillis(100);
   private final String indexName;
   private final SplittableRandom seedRandom;
   private final RandomOperator operator;
-  private final FillerLoader fillerLoader; private final List<NameWorkload> nameWorkloads;
+  private final FillerLoader fillerLoader;
+  private final List<NameWorkload> nameWorkloads;
   private volatile int lastWrittenKey;
   private volatile boolean isStopped;
 
@@ -71,7 +72,10 @@ private static final Duration FILLER_INTERVAL = Duration.ofMillis(100);
         nodeClients.stream().map(client -> client.withTimeout(CLIENT_TIMEOUT)).toList();
     operator = new RandomOperator(clients, indexName, seedRandom.split());
     fillerLoader = new FillerLoader(clients, indexName, seedRandom.split());
-nameWorkloads = List.of(new NameWorkload(clients, "recreated-" + indexName, /* isAlias= */ false, recorder), new NameWorkload(clients, "alias-" + indexName, /* isAlias= */ true, recorder));
+    nameWorkloads =
+        List.of(
+            new NameWorkload(clients, "recreated-" + indexName, /* isAlias= */ false, recorder),
+            new NameWorkload(clients, "alias-" + indexName, /* isAlias= */ true, recorder));
     for (int i = 0; i < clients.size(); i++) {
       writeClients.add(new WriteClient(i, clients.get(i), indexName, recorder));
       readClients.add(new ReadClient(i, clients.get(i), indexName, recorder));
@@ -99,7 +103,8 @@ nameWorkloads = List.of(new NameWorkload(clients, "recreated-" + indexName, /* i
     RandomGenerator bulkRandom = seedRandom.split();
     startLoop(LARGE_BULK_INTERVAL, () -> sendLargeBulk(bulkRandom));
     startLoop(OPERATOR_INTERVAL, operator::runStep);
-    startLoop(FILLER_INTERVAL, fillerLoader::sendBulk); nameWorkloads.forEach(this::startNameWorkload);
+    startLoop(FILLER_INTERVAL, fillerLoader::sendBulk);
+    nameWorkloads.forEach(this::startNameWorkload);
   }
 
   /** Stops the clients, and waits for their last requests. */
@@ -119,7 +124,8 @@ nameWorkloads = List.of(new NameWorkload(clients, "recreated-" + indexName, /* i
   }
 
   public void deleteIndex() {
-    getAdminClient().delete("/" + indexName).requireSuccess(); nameWorkloads.forEach(workload -> workload.deleteIndices(getAdminClient()));
+    getAdminClient().delete("/" + indexName).requireSuccess();
+    nameWorkloads.forEach(workload -> workload.deleteIndices(getAdminClient()));
   }
 
   public History getHistory() {
@@ -128,7 +134,10 @@ nameWorkloads = List.of(new NameWorkload(clients, "recreated-" + indexName, /* i
 
   /** Returns the numbers of operations. Call it after {@link #stop}. */
   public String summarize() {
-    return getHistory().summarize() + ", " + operator.summarize() + nameWorkloads.stream().map(NameWorkload::summarize).collect(joining(", ", ", ", ""));
+    return getHistory().summarize()
+        + ", "
+        + operator.summarize()
+        + nameWorkloads.stream().map(NameWorkload::summarize).collect(joining(", ", ", ", ""));
   }
 
   private RestClient getAdminClient() {
@@ -136,14 +145,15 @@ nameWorkloads = List.of(new NameWorkload(clients, "recreated-" + indexName, /* i
   }
 
   private void startNameWorkload(NameWorkload workload) {
-RandomGenerator operatorRandom = seedRandom.split();
-startLoop(NAME_OPERATOR_INTERVAL, () -> workload.runOperatorStep(operatorRandom));
-for (ReadClient client : readClients) {
-RandomGenerator random = seedRandom.split();
-startLoop(NAME_CLIENT_INTERVAL, () -> workload.sendRequest(client.nodeIndex(), random));
-}}
+    RandomGenerator operatorRandom = seedRandom.split();
+    startLoop(NAME_OPERATOR_INTERVAL, () -> workload.runOperatorStep(operatorRandom));
+    for (ReadClient client : readClients) {
+      RandomGenerator random = seedRandom.split();
+      startLoop(NAME_CLIENT_INTERVAL, () -> workload.sendRequest(client.nodeIndex(), random));
+    }
+  }
 
-private void startLoop(Duration interval, Runnable step) {
+  private void startLoop(Duration interval, Runnable step) {
     Runnable loop =
         () -> {
           while (!isStopped) {

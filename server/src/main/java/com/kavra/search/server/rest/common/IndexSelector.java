@@ -23,7 +23,7 @@ public record IndexSelector(String expression, boolean ignoreUnavailable) {
       List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
 
   /** Matches nothing, because no index or alias starts with an underscore. */
-  private static final String NO_INDICES = "_*";
+  public static final String NO_INDICES = "_*";
 
   /** Reads the path variable {@code index}, all indices by default, and {@link #PARAMETERS}. */
   public static IndexSelector of(RestRequest request) {

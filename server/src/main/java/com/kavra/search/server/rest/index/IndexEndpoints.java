@@ -1,6 +1,7 @@
 package com.kavra.search.server.rest.index;
 
 import static com.kavra.search.server.rest.common.Parameters.CONTROLLER_TIMEOUTS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
@@ -8,6 +9,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.MappingRenderer;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Creates, describes, changes and deletes indices. */
@@ -63,6 +66,7 @@ public final class IndexEndpoints {
     router.register(
         createRoute(Role.ADMIN, "PUT", "/_settings", "/{index}/_settings").withBody(),
         this::putSettings);
+    router.register(createRoute(Role.ADMIN, "PUT", "/{index}/_block/write"), this::blockWrites);
     router.register(
         createRoute(Role.SEARCH, "GET POST", "/_refresh", "/{index}/_refresh"), this::refresh);
   }
@@ -126,7 +130,11 @@ public final class IndexEndpoints {
   private CompletableFuture<RestResponse> deleteIndices(RestRequest request) {
     return IndexSelector.of(request)
         .fetchExpression(mapSource)
-        .thenCompose(admin::deleteIndices)
+        .thenCompose(
+            expression ->
+                expression.equals(IndexSelector.NO_INDICES)
+                    ? completedFuture(null)
+                    : admin.deleteIndices(expression))
         .thenApply(_ -> Responses.ACKNOWLEDGED);
   }
 
@@ -148,6 +156,32 @@ public final class IndexEndpoints {
         .fetchExpression(mapSource)
         .thenCompose(expression -> admin.updateSettings(expression, settings))
         .thenApply(_ -> Responses.ACKNOWLEDGED);
+  }
+
+  private CompletableFuture<RestResponse> blockWrites(RestRequest request) {
+    JsonNode settings = Json.MAPPER.createObjectNode().put(IndexSettings.WRITE_BLOCK_KEY, true);
+    IndexSelector selector = IndexSelector.of(request);
+    return selector
+        .fetchExpression(mapSource)
+        .thenCompose(expression -> admin.updateSettings(expression, settings))
+        .thenApply(
+            _ -> {
+              ObjectNode body =
+                  Json.MAPPER
+                      .createObjectNode()
+                      .put("acknowledged", true)
+                      .put("shards_acknowledged", true);
+              ArrayNode indices = body.putArray("indices");
+              selector
+                  .resolve(mapSource.getMap())
+                  .forEach(
+                      index ->
+                          indices
+                              .addObject()
+                              .put("name", index.name())
+                              .put("blocked", index.settings().isWriteBlocked()));
+              return RestResponse.ofValue(body);
+            });
   }
 
   /** An unknown name fails with 404, which is also the answer to {@code HEAD}. */

@@ -1,0 +1,60 @@
+package com.kavra.search.cluster.controller;
+
+import com.google.common.base.Splitter;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.search.NamePatterns;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Resolves index names and patterns, never through an alias. An exact name also finds an unopened
+ * index.
+ */
+final class ConcreteIndices {
+  private ConcreteIndices() {}
+
+  /** Returns the indices that {@code expression} names one by one. Throws a 400 for a pattern. */
+  static List<IndexId> resolveForDeletion(ClusterMap map, String expression) {
+    if (Splitter.on(',').splitToStream(expression).anyMatch(IndexNameResolver::isPattern)) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "Wildcard expressions or all indices are not allowed: name each index to delete, got [%s]",
+          expression);
+    }
+    return resolveExpression(map, expression).stream().map(IndexMetadata::id).toList();
+  }
+
+  static List<IndexMetadata> resolveExpression(ClusterMap map, String expression) {
+    Map<IndexId, IndexMetadata> resolved = new LinkedHashMap<>();
+    for (String term : Splitter.on(',').split(expression)) {
+      String pattern = term.equals("_all") ? "*" : term;
+      if (pattern.startsWith("-")) {
+        resolved
+            .values()
+            .removeIf(index -> NamePatterns.matches(pattern.substring(1), index.name()));
+        continue;
+      }
+      List<IndexMetadata> matches =
+          map.getIndices().stream()
+              .filter(
+                  index ->
+                      index.open()
+                          ? NamePatterns.matches(pattern, index.name())
+                          : pattern.equals(index.name()))
+              .toList();
+      if (matches.isEmpty() && !IndexNameResolver.isPattern(pattern)) {
+        throw map.getNameResolver().findIndices(pattern).isEmpty()
+            ? IndexNameResolver.createNotFoundException(pattern)
+            : ErrorType.ILLEGAL_ARGUMENT.createException(
+                "The provided expression [%s] matches an alias, specify the corresponding concrete indices instead.",
+                pattern);
+      }
+      matches.forEach(index -> resolved.put(index.id(), index));
+    }
+    return List.copyOf(resolved.values());
+  }
+}
