@@ -26,7 +26,7 @@ public record ClusterStatus(
   /**
    * The state of one shard.
    *
-   * @param activeReplicas the voters that are reachable and up to date
+   * @param activeReplicas the voters and search replicas that are reachable and up to date
    * @param expectedReplicaCount the copies that the index's settings ask for
    * @param sizeBytes the size of one replica's partitions
    */

@@ -50,6 +50,16 @@ public interface ReplicatedGroup<R> {
    */
   CompletableFuture<List<NodeId>> changeVoters(long changeNumber, List<NodeId> newVoters);
 
+  /** Returns whether {@link #setLearners} has an effect. */
+  boolean supportsLearners();
+
+  /**
+   * Sets the nodes that receive the log without voting, whenever this replica leads. Each must have
+   * opened the group as a joiner. A learner applies every entry and passes read barriers, and no
+   * acknowledgement waits for it. Voters in the list are ignored, so an outdated list is safe.
+   */
+  void setLearners(List<NodeId> learners);
+
   /** On the leader, makes the voter {@code target} the leader. */
   CompletableFuture<Void> transferLeadership(NodeId target);
 

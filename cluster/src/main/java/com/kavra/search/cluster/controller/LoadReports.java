@@ -3,6 +3,7 @@ package com.kavra.search.cluster.controller;
 import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.planner.GenerationSizes;
+import com.kavra.search.cluster.planner.SearchReplicaPlanner;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The latest report of each node. Soft state: a new controller rebuilds it within one poll.
  * Confined to the control executor.
  */
-final class LoadReports {
+final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
   private final Map<NodeId, Map<ShardId, ReplicaReport>> reportsByNode = new HashMap<>();
   private final Map<NodeId, List<GroupId>> lostLogsByNode = new HashMap<>();
 
@@ -53,30 +54,50 @@ final class LoadReports {
                 Collectors.toMap(ReplicaReport::shardId, ReplicaReport::appliedIndex, Math::max));
   }
 
-  /** Returns the host that reported leading {@code shard} in the highest term, if any. */
+  /** Returns the leader of {@code shard} that some host reported for the highest term, if any. */
   @Nullable NodeId findLeader(ShardInfo shard) {
     NodeId leader = null;
     long highestTerm = -1;
     for (NodeId host : shard.membership().getHosts()) {
       ReplicaReport report = findReport(host, shard.id());
-      if (report != null && report.leader() && report.term() > highestTerm) {
-        leader = host;
+      if (report != null
+          && report.leader() != null
+          && shard.membership().isHostedBy(report.leader())
+          && report.term() > highestTerm) {
+        leader = report.leader();
         highestTerm = report.term();
       }
     }
     return leader;
   }
 
-  /** Returns the voters of {@code shard} that answer polls, are serving, and do not lag. */
+  /** Returns whether a replica answers polls, is serving, and does not lag. */
+  @Override
+  public boolean isActive(NodeId nodeId, ShardId shardId) {
+    ReplicaReport report = findReport(nodeId, shardId);
+    return report != null
+        && report.serving()
+        && report.appliedIndex() >= requiredAppliedIndexes.getOrDefault(shardId, 0L);
+  }
+
+  List<NodeId> getActiveVoters(ShardInfo shard) {
+    return shard.getVoters().stream().filter(voter -> isActive(voter, shard.id())).toList();
+  }
+
   List<NodeId> getActiveReplicas(ShardInfo shard) {
-    long requiredIndex = requiredAppliedIndexes.getOrDefault(shard.id(), 0L);
-    return shard.getVoters().stream()
-        .filter(
-            voter -> {
-              ReplicaReport report = findReport(voter, shard.id());
-              return report != null && report.serving() && report.appliedIndex() >= requiredIndex;
-            })
-        .toList();
+    return shard.getServingReplicas().stream().filter(host -> isActive(host, shard.id())).toList();
+  }
+
+  /**
+   * Returns whether {@code shard} has a leader and may have an active majority. A voter that the
+   * controller cannot poll counts, because a leader without a majority steps down.
+   */
+  boolean isAvailable(ShardInfo shard) {
+    return findLeader(shard) != null
+        && shard.getVoters().stream()
+                .filter(voter -> isActive(voter, shard.id()) || !reportsByNode.containsKey(voter))
+                .count()
+            > shard.getVoters().size() / 2;
   }
 
   boolean hasStalledReplica(ShardInfo shard) {
@@ -86,7 +107,8 @@ final class LoadReports {
   }
 
   /** Returns whether the node has lost the log of a group, and has not deleted that replica yet. */
-  boolean hasLostLog(NodeId nodeId, GroupId groupId) {
+  @Override
+  public boolean hasLostLog(NodeId nodeId, GroupId groupId) {
     return lostLogsByNode.getOrDefault(nodeId, List.of()).contains(groupId);
   }
 

@@ -1,10 +1,13 @@
 package com.kavra.search.cluster.controller;
 
+import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.planner.GenerationSizes;
+import com.kavra.search.cluster.planner.LayoutContext;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.LeaderBalancer;
 import com.kavra.search.cluster.planner.MoveScheduler;
 import com.kavra.search.cluster.planner.PartitionBalancer;
+import com.kavra.search.cluster.planner.SearchReplicaPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
@@ -44,6 +47,7 @@ final class Rebalancer {
   private final ControllerContext context;
   private final Map<ShardId, Long> emptySinceNanos = new HashMap<>();
   private Set<NodeId> activeNodes = Set.of();
+  private LayoutContext layoutContext;
   private long firstNodeChangeNanos;
   private long lastNodeChangeNanos;
 
@@ -54,16 +58,21 @@ final class Rebalancer {
 
   Rebalancer(ControllerContext context) {
     this.context = context;
+    layoutContext = createLayoutContext(context);
     firstNodeChangeNanos = context.getNanos();
     lastNodeChangeNanos = firstNodeChangeNanos;
   }
 
   void reconcile(ClusterMap map) {
     lastAssessment = null;
+    layoutContext = createLayoutContext(context);
     trackNodeChanges(map);
     context.commitIfNeeded(
         "start voter changes",
         current -> VoterPlanner.startVoterChanges(current, context.reports()::hasLostLog));
+    context.commitIfNeeded(
+        "change search replicas",
+        current -> SearchReplicaPlanner.planChanges(current, context.reports()));
     context.commitIfNeeded("remove empty shards", this::planShardRemovals);
     if (isWaitingForNodes()) {
       return;
@@ -71,7 +80,7 @@ final class Rebalancer {
     for (IndexMetadata index : map.getIndices()) {
       context.commitIfNeeded("rebalance " + index.id(), current -> planIndex(current, index.id()));
     }
-    LeaderBalancer.planTransfers(map, context.reports()::getActiveReplicas)
+    LeaderBalancer.planTransfers(map, context.reports()::getActiveVoters)
         .forEach(
             (shardId, target) ->
                 context
@@ -94,19 +103,32 @@ final class Rebalancer {
     return lastAssessment.isRebalancing();
   }
 
+  private static LayoutContext createLayoutContext(ControllerContext context) {
+    long clusterBytes =
+        context.getMap().getShards().stream()
+            .flatMap(shard -> context.reports().getShardLoads(shard).stream())
+            .mapToLong(GenerationLoad::sizeBytes)
+            .sum();
+    return new LayoutContext(clusterBytes, context.metadataGroup().supportsLearners());
+  }
+
   private boolean hasPlacementWork(ClusterMap map) {
     GroupMembership metadataGroup = map.getMetadataGroup();
     return !map.getMoves().isEmpty()
         || metadataGroup.isChanging()
         || !metadataGroup.voters().equals(VoterPlanner.planMetadataVoters(map))
         || map.getShards().stream()
-            .anyMatch(shard -> shard.state() != ShardState.ACTIVE || !shard.hasPlannedVoters())
+            .anyMatch(
+                shard ->
+                    shard.state() != ShardState.ACTIVE
+                        || !shard.hasPlannedVoters()
+                        || !shard.hasPlannedSearchReplicas())
         || map.getIndices().stream()
             .filter(IndexMetadata::open)
             .anyMatch(
                 index -> {
                   GenerationSizes sizes = context.reports().getGenerationSizes(map, index.id());
-                  return !LayoutPlanner.planLayout(map, index, sizes).isEmpty()
+                  return !LayoutPlanner.planLayout(map, index, sizes, layoutContext).isEmpty()
                       || !PartitionBalancer.planMoves(map, index, sizes).isEmpty();
                 });
   }
@@ -117,7 +139,7 @@ final class Rebalancer {
       return List.of();
     }
     GenerationSizes sizes = context.reports().getGenerationSizes(map, indexId);
-    List<MapChange> layoutChanges = LayoutPlanner.planLayout(map, index, sizes);
+    List<MapChange> layoutChanges = LayoutPlanner.planLayout(map, index, sizes, layoutContext);
     if (!layoutChanges.isEmpty()) {
       return layoutChanges;
     }

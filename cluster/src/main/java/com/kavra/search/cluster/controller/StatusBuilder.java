@@ -47,13 +47,14 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
   private ShardStatus describeShard(ClusterMap map, ShardInfo shard) {
     NodeId leader = context.reports().findLeader(shard);
     List<NodeId> activeReplicas = context.reports().getActiveReplicas(shard);
-    int copyCount = map.getIndex(shard.indexId()).getCopyCount();
+    int copyCount =
+        Math.max(map.getIndex(shard.indexId()).getCopyCount(), shard.getServingReplicas().size());
     boolean holdsPartitions =
         map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id());
     Health health;
     if (!holdsPartitions && shard.state() != ShardState.ACTIVE) {
       health = Health.GREEN;
-    } else if (leader == null || activeReplicas.size() <= shard.getVoters().size() / 2) {
+    } else if (!context.reports().isAvailable(shard)) {
       health = holdsPartitions ? Health.RED : Health.YELLOW;
     } else {
       health =

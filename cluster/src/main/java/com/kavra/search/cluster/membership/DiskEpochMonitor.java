@@ -128,7 +128,7 @@ final class DiskEpochMonitor {
   boolean isConfirmedBy(GroupMembership group) {
     NodeId localNodeId = environment.getLocalNodeId();
     return durableHistory != null
-        && group.getHosts().stream()
+        && group.getVotersAndJoiners().stream()
             .allMatch(host -> host.equals(localNodeId) || confirmations.containsKey(host))
         && (hasConfirmedMajority(group.voters()) || hasConfirmedMajority(group.nextVoters()));
   }

@@ -277,7 +277,7 @@ final class ReplicaReconciler {
     storedMap = map;
     expectedGroups = host.findHostedGroups(map, environment.getLocalNodeId());
     SortedSet<NodeId> peers = new TreeSet<>();
-    expectedGroups.values().forEach(group -> peers.addAll(group.getHosts()));
+    expectedGroups.values().forEach(group -> peers.addAll(group.getVotersAndJoiners()));
     peers.remove(environment.getLocalNodeId());
     epochMonitor.setPeers(peers);
     reconcileReplicas();

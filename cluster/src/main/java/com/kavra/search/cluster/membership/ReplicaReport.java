@@ -1,12 +1,15 @@
 package com.kavra.search.cluster.membership;
 
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the controller needs to know about one shard replica.
  *
+ * @param leader the leader that the replica follows, or itself once it accepts writes
  * @param serving whether the replica runs and has caught up since it was opened
  * @param stalled whether its disk or its writer thread makes no progress
  * @param documentCount as of {@code appliedIndex} or later, unlike {@code generations}, which lag
@@ -15,7 +18,7 @@ import java.util.stream.Stream;
 public record ReplicaReport(
     ShardId shardId,
     long term,
-    boolean leader,
+    @Nullable NodeId leader,
     boolean serving,
     boolean stalled,
     long appliedIndex,

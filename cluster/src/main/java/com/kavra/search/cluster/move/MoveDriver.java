@@ -214,14 +214,13 @@ final class MoveDriver {
   private CompletableFuture<Void> warmUpTarget() {
     Leader leader = context.shardClient().getLeaderDirectory().findCachedLeader(target.shardId());
     return CompletableFuture.allOf(
-        (leader == null ? target.replicas() : leader.voters())
-            .stream()
-                .map(
-                    voter ->
-                        context
-                            .warmer()
-                            .warmPartition(voter, target.shardId(), move.partition(), copiedBytes))
-                .toArray(CompletableFuture<?>[]::new));
+        context.shardClient().getLeaderDirectory().listReplicas(target, leader).stream()
+            .map(
+                voter ->
+                    context
+                        .warmer()
+                        .warmPartition(voter, target.shardId(), move.partition(), copiedBytes))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private void sendChanges(TargetState state) {

@@ -99,20 +99,27 @@ final class PartitionExport {
         .thenComposeAsync(
             leader -> {
               List<NodeId> voters = leader.map(Leader::voters).orElse(target.replicas());
+              List<NodeId> replicas =
+                  context
+                      .shardClient()
+                      .getLeaderDirectory()
+                      .listReplicas(target, leader.orElse(null));
               List<CompletableFuture<Progress>> replies =
-                  voters.stream()
+                  replicas.stream()
                       .map(
-                          voter ->
+                          replica ->
                               context
                                   .transport()
-                                  .send(voter, StageMessage.TYPE, request, STAGE_TIMEOUT)
+                                  .send(replica, StageMessage.TYPE, request, STAGE_TIMEOUT)
                                   .exceptionally(_ -> Progress.FAILING))
                       .toList();
               return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
                   .thenApplyAsync(
                       _ ->
                           evaluateProgress(
-                              voters, replies.stream().map(CompletableFuture::resultNow).toList()),
+                              voters,
+                              replicas,
+                              replies.stream().map(CompletableFuture::resultNow).toList()),
                       executor);
             },
             executor);
@@ -173,27 +180,27 @@ final class PartitionExport {
   }
 
   private Optional<ShardCommand.Import> evaluateProgress(
-      List<NodeId> voters, List<Progress> replies) {
+      List<NodeId> voters, List<NodeId> replicas, List<Progress> replies) {
     long nowNanos = executor.getMonotonicNanos();
     List<NodeId> readyVoters = new ArrayList<>();
     boolean isWaiting = false;
-    for (int i = 0; i < voters.size(); i++) {
-      NodeId voter = voters.get(i);
+    for (int i = 0; i < replicas.size(); i++) {
+      NodeId replica = replicas.get(i);
       StageMessage.State state = replies.get(i).state();
-      if (state == StageMessage.State.DAMAGED) {
-        damageReporters.add(voter);
+      if (state == StageMessage.State.DAMAGED && voters.contains(replica)) {
+        damageReporters.add(replica);
         isDamaged |= damageReporters.size() * 2 >= voters.size();
       }
       if (state == StageMessage.State.FAILING || state == StageMessage.State.DAMAGED) {
         isWaiting |=
-            nowNanos - failingSinceNanos.computeIfAbsent(voter, _ -> nowNanos)
+            nowNanos - failingSinceNanos.computeIfAbsent(replica, _ -> nowNanos)
                 < FAILING_VOTER_TIMEOUT_NANOS;
       } else {
-        failingSinceNanos.remove(voter);
+        failingSinceNanos.remove(replica);
         isWaiting |= state == StageMessage.State.RUNNING;
       }
-      if (state == StageMessage.State.READY) {
-        readyVoters.add(voter);
+      if (state == StageMessage.State.READY && voters.contains(replica)) {
+        readyVoters.add(replica);
       }
       totalBytes = Math.max(totalBytes, replies.get(i).totalBytes());
     }

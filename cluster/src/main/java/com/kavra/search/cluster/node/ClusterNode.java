@@ -13,6 +13,7 @@ import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.metadata.SeedCheck;
 import com.kavra.search.cluster.move.MoveService;
 import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.shard.LearnerUpdater;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.write.WriteCoordinator;
@@ -84,9 +85,9 @@ public final class ClusterNode {
             resources.engineFactory(),
             resources.fileExecutor(),
             settings.shard());
+    LearnerUpdater.start(shardService, mapSource, environment.executor());
     writeCoordinator =
         new WriteCoordinator(
-            transport,
             shardClient,
             mapSource,
             admin,

@@ -120,7 +120,7 @@ final class LocalReplicas implements ReplicaHost {
   }
 
   List<ReplicaReport> getReports() {
-    return shardService.getReports().stream().map(LocalReplicas::summarizeReport).toList();
+    return shardService.getReports().stream().map(this::summarizeReport).toList();
   }
 
   /** Asks the most advanced follower of each group that this node leads to take over. */
@@ -160,16 +160,18 @@ final class LocalReplicas implements ReplicaHost {
     executors.shutDownExecutor(requireNonNull(writerExecutors.remove(shardId)));
   }
 
-  private static ReplicaReport summarizeReport(ShardReport report) {
+  private ReplicaReport summarizeReport(ShardReport report) {
     Map<Integer, List<PartitionId>> partitionsByGeneration =
         report.partitions().keySet().stream()
             .collect(
                 Collectors.groupingBy(PartitionId::generation, TreeMap::new, Collectors.toList()));
     GroupStatus status = report.group();
+    boolean isElectedButNotReady =
+        environment.getLocalNodeId().equals(status.leader()) && !status.isLeader();
     return new ReplicaReport(
         report.shardId(),
         status.term(),
-        status.isLeader(),
+        isElectedButNotReady ? null : status.leader(),
         status.isRecovered() && status.failure() == null,
         report.isStalled(),
         report.appliedIndex(),

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.planner;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.kavra.search.model.NodeId;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides which shards an index has and where their replicas belong. A layout is planned once for a
@@ -32,20 +34,28 @@ public final class LayoutPlanner {
   /** More shards are created where the mean shard would pass this size. */
   static final long MAX_SHARD_BYTES = 50L << 30;
 
+  /** Nodes that are left over get no copy of an index if using them would add more shards. */
+  private static final int MAX_EXTRA_RING_SHARDS = 4;
+
   private final ClusterMap map;
   private final IndexMetadata index;
   private final List<NodeInfo> candidates;
   private final int copyCount;
+  private final int voterCount;
   private final List<ShardInfo> currentShards;
   private final int minShardCount;
   private final int maxSetCount;
+  private final Map<NodeId, Integer> voteCounts = new HashMap<>();
 
   private LayoutPlanner(
-      ClusterMap map, IndexMetadata index, List<NodeInfo> candidates, GenerationSizes sizes) {
+      ClusterMap map,
+      IndexMetadata index,
+      List<NodeInfo> candidates,
+      GenerationSizes sizes,
+      LayoutContext context) {
     this.map = map;
     this.index = index;
     this.candidates = candidates;
-    copyCount = Math.min(index.getCopyCount(), candidates.size());
     currentShards =
         map.getShards(index.id()).stream()
             .filter(shard -> shard.state() != ShardState.DRAINING)
@@ -57,6 +67,13 @@ public final class LayoutPlanner {
             * generations.stream()
                 .mapToLong(generation -> sizes.getMeanPartitionBytes(generation.number()))
                 .sum();
+    copyCount =
+        CopyCountPolicy.computeCopyCount(
+            index, currentShards, totalBytes, candidates.size(), context);
+    voterCount =
+        context.supportsSearchReplicas()
+            ? Math.min(copyCount, index.settings().getIntValue(IndexSetting.MAX_VOTERS))
+            : copyCount;
     int shardCountForSize =
         (int) Math.min(partitionCount, Math.ceilDiv(totalBytes, MAX_SHARD_BYTES));
     minShardCount =
@@ -78,7 +95,8 @@ public final class LayoutPlanner {
             .limit(Math.max(reachableCount, expectedCopyCount))
             .toList();
     List<MapChange> changes =
-        new LayoutPlanner(map, index, usableNodes, GenerationSizes.EMPTY).planShards();
+        new LayoutPlanner(map, index, usableNodes, GenerationSizes.EMPTY, LayoutContext.NEW_INDEX)
+            .planShards();
     ClusterMap planned = map.applyChanges(changes);
     List<ShardId> owners =
         PartitionBalancer.distributeSlots(planned.getShards(index.id()), index.slotCount());
@@ -90,12 +108,12 @@ public final class LayoutPlanner {
 
   /** Returns the changes to the shards of an open index, or none if its layout is up to date. */
   public static List<MapChange> planLayout(
-      ClusterMap map, IndexMetadata index, GenerationSizes sizes) {
+      ClusterMap map, IndexMetadata index, GenerationSizes sizes, LayoutContext context) {
     List<NodeInfo> candidates = CandidateNodes.selectCandidates(map, index.getCopyCount());
     if (candidates.isEmpty()) {
       return List.of();
     }
-    LayoutPlanner planner = new LayoutPlanner(map, index, candidates, sizes);
+    LayoutPlanner planner = new LayoutPlanner(map, index, candidates, sizes, context);
     boolean isUpToDate =
         planner.computeFingerprint() == map.getPlacement(index.id()).layoutFingerprint()
             && planner.currentShards.size() >= planner.minShardCount;
@@ -110,6 +128,7 @@ public final class LayoutPlanner {
         .forEach(nodeId -> hasher.putLong(nodeId.value()));
     return hasher
         .putInt(copyCount)
+        .putInt(voterCount)
         .putInt(index.settings().getIntValue(IndexSetting.NUMBER_OF_SHARDS))
         .putInt(maxSetCount)
         .hash()
@@ -125,14 +144,16 @@ public final class LayoutPlanner {
     }
     for (ShardInfo shard : unassignedShards) {
       ShardInfo draining =
-          shard.withState(ShardState.DRAINING).withPlannedVoters(shard.membership().nextVoters());
+          shard
+              .withState(ShardState.DRAINING)
+              .withPlannedHosts(shard.membership().nextVoters(), List.of());
       changes.add(new MapChange.PutShard(draining));
     }
     Map<NodeId, Integer> leaderCounts = LeaderBalancer.countLeaders(map);
     int nextShardId = map.getNextShardId().value();
     for (List<NodeId> set : unassignedSets) {
       List<NodeId> founders =
-          set.stream()
+          selectVoters(set, List.of()).stream()
               .sorted(
                   Comparator.comparing((NodeId nodeId) -> !map.isReachable(nodeId))
                       .thenComparing(nodeId -> leaderCounts.getOrDefault(nodeId, 0)))
@@ -141,11 +162,12 @@ public final class LayoutPlanner {
       changes.add(
           new MapChange.PutShard(
               new ShardInfo(
-                  new ShardId(nextShardId++),
-                  index.id(),
-                  ShardState.CREATING,
-                  GroupMembership.create(founders),
-                  set)));
+                      new ShardId(nextShardId++),
+                      index.id(),
+                      ShardState.CREATING,
+                      GroupMembership.create(founders),
+                      founders)
+                  .withPlannedHosts(founders, set)));
     }
     changes.add(
         new MapChange.PutPlacement(index.id(), new IndexPlacement(computeFingerprint(), false)));
@@ -159,15 +181,19 @@ public final class LayoutPlanner {
         .forEach(
             shard ->
                 shard
-                    .plannedVoters()
+                    .getPlannedHosts()
                     .forEach(nodeId -> replicaCounts.merge(nodeId, 1, Integer::sum)));
     List<NodeInfo> leastLoadedFirst =
         candidates.stream()
             .sorted(Comparator.comparingInt(node -> replicaCounts.getOrDefault(node.id(), 0)))
             .toList();
-    List<List<NodeId>> currentSets = currentShards.stream().map(ShardInfo::plannedVoters).toList();
+    List<List<NodeId>> currentSets =
+        currentShards.stream().map(ShardInfo::getPlannedHosts).toList();
+    int maxUsefulSetCount =
+        Math.max(minShardCount, candidates.size() / copyCount + MAX_EXTRA_RING_SHARDS);
     List<List<NodeId>> distinctSets =
-        new NodeGrouping(leastLoadedFirst, copyCount, currentSets).planReplicaSets(maxSetCount);
+        new NodeGrouping(leastLoadedFirst, copyCount, currentSets)
+            .planReplicaSets(Math.min(maxSetCount, maxUsefulSetCount));
     List<List<NodeId>> sets = new ArrayList<>();
     while (sets.size() < minShardCount) {
       sets.addAll(distinctSets);
@@ -187,17 +213,39 @@ public final class LayoutPlanner {
       if (overlap < copyCount && !occupiedShards.contains(shard.id())) {
         continue;
       }
-      List<NodeId> hosts = shard.membership().nextVoters();
+      List<NodeId> hosts =
+          Stream.concat(
+                  shard.membership().nextVoters().stream(),
+                  shard.membership().searchReplicas().serving().stream())
+              .toList();
       Optional<List<NodeId>> match =
           sets.stream().filter(set -> countOverlap(set, hosts) == overlap).findFirst();
       if (match.isPresent()) {
         iterator.remove();
         sets.remove(match.get());
-        if (!match.get().equals(shard.plannedVoters())) {
-          changes.add(new MapChange.PutShard(shard.withPlannedVoters(match.get())));
+        ShardInfo planned = shard.withPlannedHosts(selectVoters(match.get(), hosts), match.get());
+        if (!planned.equals(shard)) {
+          changes.add(new MapChange.PutShard(planned));
         }
       }
     }
+  }
+
+  /**
+   * Chooses the voters of a replica set: {@code currentHosts} first, then those with fewest votes.
+   */
+  private List<NodeId> selectVoters(List<NodeId> set, List<NodeId> currentHosts) {
+    List<NodeId> fewestVotesFirst =
+        set.stream()
+            .sorted(
+                Comparator.comparing((NodeId nodeId) -> !map.isReachable(nodeId))
+                    .thenComparing(nodeId -> voteCounts.getOrDefault(nodeId, 0)))
+            .toList();
+    List<NodeId> voters =
+        new ZoneSpread(set.stream().map(map::getNode).toList(), voterCount)
+            .selectVoters(Iterables.concat(currentHosts, fewestVotesFirst), voterCount);
+    voters.forEach(voter -> voteCounts.merge(voter, 1, Integer::sum));
+    return voters;
   }
 
   private static int countOverlap(List<NodeId> first, List<NodeId> second) {

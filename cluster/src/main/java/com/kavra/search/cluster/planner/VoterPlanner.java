@@ -24,7 +24,7 @@ public final class VoterPlanner {
   private static final int SMALL_METADATA_GROUP_SIZE = 3;
   private static final int LARGE_METADATA_GROUP_SIZE = 5;
   private static final int MIN_NODES_FOR_LARGE_METADATA_GROUP = 9;
-  private static final int MAX_INCOMING_COPIES_PER_NODE = 2;
+  static final int MAX_INCOMING_COPIES_PER_NODE = 2;
 
   private VoterPlanner() {}
 

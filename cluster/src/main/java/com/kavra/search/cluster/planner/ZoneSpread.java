@@ -17,6 +17,9 @@ final class ZoneSpread {
   private final Map<NodeId, NodeInfo> candidates = new LinkedHashMap<>();
   private final int maxVotersPerZone;
 
+  /** How many nodes of a group may be in a zone that another already covers. */
+  private final int maxRepeatedZoneCount;
+
   ZoneSpread(List<NodeInfo> candidates, int voterCount) {
     Map<String, Integer> zoneSizes = new HashMap<>();
     for (NodeInfo node : candidates) {
@@ -33,6 +36,7 @@ final class ZoneSpread {
       limit++;
     }
     maxVotersPerZone = limit;
+    maxRepeatedZoneCount = Math.max(0, voterCount - zoneSizes.size());
   }
 
   boolean isCandidate(NodeId nodeId) {
@@ -49,7 +53,11 @@ final class ZoneSpread {
       return false;
     }
     String zone = getZone(nodeId);
-    return voters.stream().filter(voter -> getZone(voter).equals(zone)).count() < maxVotersPerZone;
+    long sameZoneCount = voters.stream().filter(voter -> getZone(voter).equals(zone)).count();
+    return sameZoneCount == 0
+        || (sameZoneCount < maxVotersPerZone
+            && voters.size() - voters.stream().map(this::getZone).distinct().count()
+                < maxRepeatedZoneCount);
   }
 
   /**

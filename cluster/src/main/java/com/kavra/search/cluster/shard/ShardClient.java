@@ -5,6 +5,7 @@ import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MoveStatus;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
@@ -13,9 +14,11 @@ import com.kavra.search.cluster.shard.protocol.ShardMessages.CommandRequest;
 import com.kavra.search.cluster.shard.protocol.ShardMessages.LeadershipTransferRequest;
 import com.kavra.search.cluster.shard.protocol.ShardMessages.MoveRequest;
 import com.kavra.search.cluster.shard.protocol.ShardMessages.VoterChangeRequest;
+import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -44,18 +47,30 @@ public final class ShardClient {
   /** Long, because a new voter first copies the shard. */
   private static final Duration VOTER_CHANGE_TIMEOUT = Duration.ofSeconds(20);
 
-  private final Transport transport;
+  private final LeaderRelay relay;
   private final SerialExecutor executor;
   private final LeaderDirectory leaderDirectory;
 
   public ShardClient(Transport transport, ClusterMapSource mapSource, SerialExecutor executor) {
-    this.transport = transport;
+    this.relay = new LeaderRelay(transport);
     this.executor = executor;
-    this.leaderDirectory = new LeaderDirectory(transport, mapSource);
+    this.leaderDirectory = new LeaderDirectory(relay, mapSource, executor);
   }
 
   public LeaderDirectory getLeaderDirectory() {
     return leaderDirectory;
+  }
+
+  /** Makes one attempt to apply {@code batch}. Never fails. */
+  public CompletableFuture<LeaderReply<BatchResult>> sendBatch(
+      LeaderRoute route, ShardId shardId, WriteBatch batch, Duration timeout) {
+    return relay
+        .sendRequest(
+            route,
+            ShardMessages.WRITE,
+            new ShardMessages.WriteBatchRequest(shardId, batch),
+            timeout)
+        .exceptionally(LeaderReply::fromFailure);
   }
 
   /** Makes the shard use {@code schema} and refuse requests with older schema epochs. */
@@ -173,7 +188,7 @@ public final class ShardClient {
       Q request,
       Duration attemptTimeout) {
     LeaderCall<R> call =
-        new LeaderCall<>(shard, leader -> transport.send(leader, type, request, attemptTimeout));
+        new LeaderCall<>(shard, route -> relay.sendRequest(route, type, request, attemptTimeout));
     call.startAttempt();
     return call.result;
   }
@@ -181,11 +196,12 @@ public final class ShardClient {
   /** One operation. Only one of its steps runs at a time. */
   private final class LeaderCall<R> {
     final ShardLocation shard;
-    final Function<NodeId, CompletableFuture<LeaderReply<R>>> sender;
+    final Function<LeaderRoute, CompletableFuture<LeaderReply<R>>> sender;
     final CompletableFuture<R> result = new CompletableFuture<>();
     final long deadlineNanos = executor.getMonotonicNanos() + RETRY_PERIOD.toNanos();
 
-    LeaderCall(ShardLocation shard, Function<NodeId, CompletableFuture<LeaderReply<R>>> sender) {
+    LeaderCall(
+        ShardLocation shard, Function<LeaderRoute, CompletableFuture<LeaderReply<R>>> sender) {
       this.shard = shard;
       this.sender = sender;
     }
@@ -193,7 +209,7 @@ public final class ShardClient {
     void startAttempt() {
       Leader cached = leaderDirectory.findCachedLeader(shard.shardId());
       if (cached != null) {
-        sendRequest(cached.node());
+        sendRequest(cached.route());
         return;
       }
       var _ =
@@ -202,21 +218,21 @@ public final class ShardClient {
               .thenAccept(
                   found ->
                       found.ifPresentOrElse(
-                          leader -> sendRequest(leader.node()),
+                          leader -> sendRequest(leader.route()),
                           () -> retryOrFail("no replica is the leader")));
     }
 
-    void sendRequest(NodeId leader) {
+    void sendRequest(LeaderRoute route) {
       var _ =
           sender
-              .apply(leader)
+              .apply(route)
               .exceptionally(LeaderReply::fromFailure)
               .thenAccept(
                   reply -> {
                     switch (reply) {
                       case LeaderReply.Accepted<R>(R value) -> result.complete(value);
                       case LeaderReply.Failed<R> failed -> {
-                        leaderDirectory.invalidateLeader(shard.shardId(), leader);
+                        leaderDirectory.invalidateRoute(shard.shardId(), route);
                         retryOrFail(failed.message());
                       }
                     }

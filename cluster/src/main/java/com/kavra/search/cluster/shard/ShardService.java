@@ -184,6 +184,6 @@ public final class ShardService {
       return LeaderView.NONE;
     }
     GroupStatus status = replica.getGroup().getStatus();
-    return new LeaderView(status.term(), status.isLeader(), status.voters());
+    return new LeaderView(status.term(), status.isLeader(), status.leader(), status.voters());
   }
 }

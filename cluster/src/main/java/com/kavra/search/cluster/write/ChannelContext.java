@@ -3,11 +3,7 @@ package com.kavra.search.cluster.write;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.scheduler.SerialExecutor;
-import com.kavra.search.transport.Transport;
 
 /** What the router and its channels share. */
 record ChannelContext(
-    Transport transport,
-    ShardClient shardClient,
-    ClusterMapSource mapSource,
-    SerialExecutor executor) {}
+    ShardClient shardClient, ClusterMapSource mapSource, SerialExecutor executor) {}

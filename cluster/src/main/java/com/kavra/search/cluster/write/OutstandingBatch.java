@@ -1,9 +1,9 @@
 package com.kavra.search.cluster.write;
 
+import com.kavra.search.cluster.shard.LeaderRoute;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.ItemResult;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
-import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -30,8 +30,8 @@ final class OutstandingBatch {
   /** The attempts that have not been refused. At 0, the batch can never apply (I4). */
   int possiblyAppliedCount;
 
-  /** The node of the latest attempt, or null once that attempt has failed. */
-  @Nullable NodeId awaitedNode;
+  /** The route of the latest attempt, or null once that attempt has failed. */
+  @Nullable LeaderRoute awaitedRoute;
 
   int lastAttemptNumber;
   long lastAttemptNanos;

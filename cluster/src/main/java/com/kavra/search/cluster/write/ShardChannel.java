@@ -2,17 +2,15 @@ package com.kavra.search.cluster.write;
 
 import com.kavra.search.cluster.shard.LeaderDirectory;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
+import com.kavra.search.cluster.shard.LeaderRoute;
 import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
-import com.kavra.search.cluster.shard.protocol.ShardMessages;
-import com.kavra.search.cluster.shard.protocol.ShardMessages.WriteBatchRequest;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -24,6 +22,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One coordinator's write session with one shard: batches writes, finds the leader, and retries.
@@ -64,7 +63,11 @@ final class ShardChannel {
   private long nextSequenceNumber;
   private long lastSessionUseNanos;
   private long lastProbeNanos;
-  private boolean isOpeningSession;
+
+  /** The route on which a session is being opened, if one is. */
+  private @Nullable LeaderRoute openingRoute;
+
+  private long openingStartNanos;
   private boolean isFlushScheduled;
   private boolean isTickScheduled;
 
@@ -113,10 +116,10 @@ final class ShardChannel {
       probeLeader();
     } else if (sessionId == NO_SESSION
         || executor.getMonotonicNanos() - lastSessionUseNanos > MAX_SESSION_IDLE_NANOS) {
-      openSession();
+      openSession(leader.route());
     } else {
       while (!queue.isEmpty()) {
-        sendAttempt(createBatch(), leader.node());
+        sendAttempt(createBatch(), leader.route());
       }
     }
   }
@@ -142,35 +145,33 @@ final class ShardChannel {
     return batch;
   }
 
-  private void sendAttempt(OutstandingBatch batch, NodeId leader) {
+  private void sendAttempt(OutstandingBatch batch, LeaderRoute route) {
     int attemptNumber = ++batch.lastAttemptNumber;
     batch.possiblyAppliedCount++;
-    batch.awaitedNode = leader;
+    batch.awaitedRoute = route;
     batch.lastAttemptNanos = executor.getMonotonicNanos();
     var _ =
         context
-            .transport()
-            .send(
-                leader,
-                ShardMessages.WRITE,
-                new WriteBatchRequest(shardId, batch.batch),
-                ATTEMPT_TIMEOUT)
-            .exceptionally(LeaderReply::fromFailure)
+            .shardClient()
+            .sendBatch(route, shardId, batch.batch, ATTEMPT_TIMEOUT)
             .thenAccept(
-                reply -> executor.execute(() -> handleReply(batch, leader, attemptNumber, reply)));
+                reply -> executor.execute(() -> handleReply(batch, route, attemptNumber, reply)));
   }
 
   private void handleReply(
-      OutstandingBatch batch, NodeId node, int attemptNumber, LeaderReply<BatchResult> reply) {
+      OutstandingBatch batch,
+      LeaderRoute route,
+      int attemptNumber,
+      LeaderReply<BatchResult> reply) {
     if (!outstanding.containsKey(batch.batch.sequenceNumber())) {
       return;
     }
     if (attemptNumber == batch.lastAttemptNumber) {
-      batch.awaitedNode = null;
+      batch.awaitedRoute = null;
     }
     switch (reply) {
       case LeaderReply.Accepted<BatchResult>(BatchResult result) -> handleResult(batch, result);
-      case LeaderReply.Failed<BatchResult> failure -> handleFailure(batch, node, failure);
+      case LeaderReply.Failed<BatchResult> failure -> handleFailure(batch, route, failure);
     }
   }
 
@@ -193,10 +194,10 @@ final class ShardChannel {
   }
 
   private void handleFailure(
-      OutstandingBatch batch, NodeId node, LeaderReply.Failed<BatchResult> failure) {
+      OutstandingBatch batch, LeaderRoute route, LeaderReply.Failed<BatchResult> failure) {
     LeaderReply.Reason reason = failure.reason();
     if (reason == LeaderReply.Reason.NOT_LEADER || reason == LeaderReply.Reason.OUTCOME_UNKNOWN) {
-      leaderDirectory.invalidateLeader(shardId, node);
+      leaderDirectory.invalidateRoute(shardId, route);
       probeLeader();
     }
     if (reason == LeaderReply.Reason.OUTCOME_UNKNOWN || --batch.possiblyAppliedCount > 0) {
@@ -213,18 +214,23 @@ final class ShardChannel {
     }
   }
 
-  private void openSession() {
-    if (isOpeningSession) {
+  /** Starts again when the route changes, because a paused leader fails only at the timeout. */
+  private void openSession(LeaderRoute route) {
+    if (route.equals(openingRoute)) {
       return;
     }
-    isOpeningSession = true;
+    openingRoute = route;
+    openingStartNanos = executor.getMonotonicNanos();
     var _ =
         context
             .shardClient()
             .execute(location, new ShardCommand.OpenSession(), CommandResult.SessionOpened.class)
             .whenCompleteAsync(
                 (opened, failure) -> {
-                  isOpeningSession = false;
+                  if (!route.equals(openingRoute)) {
+                    return;
+                  }
+                  openingRoute = null;
                   if (failure == null) {
                     sessionId = opened.sessionId();
                     lastSessionUseNanos = executor.getMonotonicNanos();
@@ -260,8 +266,8 @@ final class ShardChannel {
   private void resendBatches() {
     Leader leader = leaderDirectory.findCachedLeader(shardId);
     for (OutstandingBatch batch : outstanding.values()) {
-      if (leader != null && !leader.node().equals(batch.awaitedNode)) {
-        sendAttempt(batch, leader.node());
+      if (leader != null && !leader.route().equals(batch.awaitedRoute)) {
+        sendAttempt(batch, leader.route());
       }
     }
   }
@@ -285,14 +291,17 @@ final class ShardChannel {
     for (WriteGroup expired : removeQueuedGroups(group -> group.bulk().isExpired(nowNanos))) {
       expired.fail(
           ErrorType.UNAVAILABLE.createException(
-              "shard %s had no leader with a majority of its replicas within the timeout",
+              "shard %s had no reachable leader with a majority of its voters within the timeout",
               shardId));
     }
-    if (outstanding.values().stream()
-        .anyMatch(
-            batch ->
-                batch.awaitedNode == null
-                    || nowNanos - batch.lastAttemptNanos >= STALL_THRESHOLD_NANOS)) {
+    boolean isOpeningStalled =
+        openingRoute != null && nowNanos - openingStartNanos >= STALL_THRESHOLD_NANOS;
+    if (isOpeningStalled
+        || outstanding.values().stream()
+            .anyMatch(
+                batch ->
+                    batch.awaitedRoute == null
+                        || nowNanos - batch.lastAttemptNanos >= STALL_THRESHOLD_NANOS)) {
       probeLeader();
     }
     flushQueue();
@@ -301,7 +310,7 @@ final class ShardChannel {
 
   private void expireOutstandingGroups(long nowNanos, boolean isShardDeleted) {
     for (OutstandingBatch batch : List.copyOf(outstanding.values())) {
-      boolean isUnanswerable = isShardDeleted && batch.awaitedNode == null;
+      boolean isUnanswerable = isShardDeleted && batch.awaitedRoute == null;
       List<WriteGroup> expired =
           batch.expireGroups(group -> isUnanswerable || group.bulk().isExpired(nowNanos));
       if (!batch.hasWaitingGroup()) {

@@ -9,7 +9,6 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.scheduler.SerialExecutor;
-import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -41,7 +40,6 @@ public final class WriteCoordinator {
    * @param random used only during this call
    */
   public WriteCoordinator(
-      Transport transport,
       ShardClient shardClient,
       ClusterMapSource mapSource,
       ClusterAdmin admin,
@@ -56,7 +54,7 @@ public final class WriteCoordinator {
     validator = new WriteValidator(new DocumentIdGenerator(random));
     router =
         new WriteRouter(
-            new ChannelContext(transport, shardClient, mapSource, executor),
+            new ChannelContext(shardClient, mapSource, executor),
             new SchemaResolver(validator, mapSource, admin, executor));
   }
 

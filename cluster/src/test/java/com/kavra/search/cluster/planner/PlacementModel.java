@@ -19,6 +19,7 @@ import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
@@ -31,7 +32,7 @@ import java.util.random.RandomGenerator;
  * Runs the planner against a map in which every step succeeds at once, and counts the data that the
  * steps would copy. The unit is one replica of one partition.
  */
-final class PlacementModel {
+final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
   static final GenerationSizes EQUAL_SIZES = _ -> 1 << 20;
 
   private static final IndexId INDEX_ID = new IndexId(1);
@@ -40,10 +41,25 @@ final class PlacementModel {
   private final RandomGenerator random;
   private ClusterMap map = ClusterMap.EMPTY;
   private int nextNodeNumber;
+  private long indexBytes;
   private long copiedPartitionCount;
 
   PlacementModel(long seed) {
     random = new SplittableRandom(seed);
+  }
+
+  @Override
+  public boolean isActive(NodeId nodeId, ShardId shardId) {
+    return true;
+  }
+
+  @Override
+  public boolean hasLostLog(NodeId nodeId, GroupId groupId) {
+    return false;
+  }
+
+  void setIndexBytes(long sizeBytes) {
+    indexBytes = sizeBytes;
   }
 
   ClusterMap getMap() {
@@ -141,15 +157,22 @@ final class PlacementModel {
 
   /** Runs one round of planning and completes its steps. Returns whether there were any. */
   boolean runStep() {
-    List<MapChange> layout = LayoutPlanner.planLayout(map, getIndex(), EQUAL_SIZES);
+    List<MapChange> layout =
+        LayoutPlanner.planLayout(
+            map,
+            getIndex(),
+            _ -> indexBytes / getIndex().slotCount(),
+            new LayoutContext(indexBytes, true));
     apply(layout);
-    apply(VoterPlanner.startVoterChanges(map, (_, _) -> false));
+    List<MapChange> searchReplicaChanges = SearchReplicaPlanner.planChanges(map, this);
+    apply(searchReplicaChanges);
+    apply(VoterPlanner.startVoterChanges(map, this::hasLostLog));
     apply(planMoveStarts(new MoveScheduler.Limits(2, Integer.MAX_VALUE)));
     List<MapChange> completions = new ArrayList<>();
     completeVoterChanges(completions);
     completeMoves(completions);
     apply(completions);
-    return !layout.isEmpty() || !completions.isEmpty();
+    return !layout.isEmpty() || !searchReplicaChanges.isEmpty() || !completions.isEmpty();
   }
 
   /** Returns the partition replicas on each node of the map. */
@@ -191,7 +214,7 @@ final class PlacementModel {
       } else if (membership.isChanging()) {
         copiedPartitionCount +=
             (long) countPartitions(shard)
-                * (membership.getHosts().size() - membership.voters().size());
+                * (membership.getHosts().size() - shard.getServingReplicas().size());
         completions.add(
             new MapChange.PutShard(
                 shard.withMembership(membership.withVoters(membership.nextVoters()))));

@@ -117,7 +117,9 @@ class PlacementTest {
     model.createIndex("{}", 1);
     model.addNodes(15, 1);
 
-    model.apply(LayoutPlanner.planLayout(model.getMap(), model.getIndex(), GenerationSizes.EMPTY));
+    model.apply(
+        LayoutPlanner.planLayout(
+            model.getMap(), model.getIndex(), GenerationSizes.EMPTY, LayoutContext.NEW_INDEX));
 
     assertThat(model.getMap().getShards())
         .map(shard -> CreationPacing.isDeferred(model.getMap(), shard))
@@ -194,7 +196,10 @@ class PlacementTest {
 
     model.apply(
         LayoutPlanner.planLayout(
-            model.getMap(), model.getIndex(), _ -> LayoutPlanner.MAX_SHARD_BYTES / 5));
+            model.getMap(),
+            model.getIndex(),
+            _ -> LayoutPlanner.MAX_SHARD_BYTES / 5,
+            LayoutContext.NEW_INDEX));
 
     assertThat(model.getMap().getShards()).hasSize(4);
   }
@@ -258,7 +263,9 @@ class PlacementTest {
     // CPU time, because a busy test machine can stretch the elapsed time without limit.
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startNanos = threads.getCurrentThreadCpuTime();
-    model.apply(LayoutPlanner.planLayout(model.getMap(), model.getIndex(), _ -> 1000));
+    model.apply(
+        LayoutPlanner.planLayout(
+            model.getMap(), model.getIndex(), _ -> 1000, LayoutContext.NEW_INDEX));
     List<PlannedMove> moves =
         PartitionBalancer.planMoves(model.getMap(), model.getIndex(), _ -> 1000);
     Duration elapsed = Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNanos);

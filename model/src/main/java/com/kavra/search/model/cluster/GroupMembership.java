@@ -2,6 +2,7 @@ package com.kavra.search.model.cluster;
 
 import com.kavra.search.model.NodeId;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     none
  * @param changeNumber how many changes have begun, which identifies the one in progress
  * @param leader the last reported leader; only a hint
+ * @param searchReplicas includes a node that is being added as a voter, until it is one
  */
 public record GroupMembership(
     List<NodeId> foundingVoters,
@@ -23,33 +25,52 @@ public record GroupMembership(
     List<NodeId> voters,
     List<NodeId> nextVoters,
     long changeNumber,
-    @Nullable NodeId leader) {
+    @Nullable NodeId leader,
+    SearchReplicas searchReplicas) {
 
   public GroupMembership {
     foundingVoters = List.copyOf(foundingVoters);
     removedFounders = List.copyOf(removedFounders);
     voters = voters.stream().sorted().toList();
     nextVoters = nextVoters.stream().sorted().toList();
+    // Absent from a map of format version 1.
+    searchReplicas = Objects.requireNonNullElse(searchReplicas, SearchReplicas.NONE);
   }
 
   /** Returns the membership of a new group, whose first voter is expected to lead. */
   public static GroupMembership create(List<NodeId> voters) {
     return new GroupMembership(
-        voters, List.of(), voters, voters, 0, voters.isEmpty() ? null : voters.getFirst());
+        voters,
+        List.of(),
+        voters,
+        voters,
+        0,
+        voters.isEmpty() ? null : voters.getFirst(),
+        SearchReplicas.NONE);
   }
 
   public boolean isChanging() {
     return !voters.equals(nextVoters);
   }
 
-  /** Returns whether {@code nodeId} is a voter, or is being added as one. */
+  /** Returns whether {@code nodeId} is one of {@link #getHosts}. */
   public boolean isHostedBy(NodeId nodeId) {
-    return voters.contains(nodeId) || nextVoters.contains(nodeId);
+    return voters.contains(nodeId)
+        || nextVoters.contains(nodeId)
+        || searchReplicas.hosts().contains(nodeId);
   }
 
   /** Returns the voters, followed by the nodes that are being added. */
-  public List<NodeId> getHosts() {
+  public List<NodeId> getVotersAndJoiners() {
     return Stream.concat(voters.stream(), nextVoters.stream()).distinct().toList();
+  }
+
+  /** Returns the voters, the nodes that are being added, and the search replicas. */
+  public List<NodeId> getHosts() {
+    return Stream.of(voters, nextVoters, searchReplicas.hosts())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   /** Returns the hosts, with the last reported leader first. */
@@ -66,7 +87,13 @@ public record GroupMembership(
 
   public GroupMembership withNextVoters(List<NodeId> newNextVoters) {
     return new GroupMembership(
-        foundingVoters, removedFounders, voters, newNextVoters, changeNumber + 1, leader);
+        foundingVoters,
+        removedFounders,
+        voters,
+        newNextVoters,
+        changeNumber + 1,
+        leader,
+        searchReplicas);
   }
 
   /** Returns the membership with {@code newVoters} and no change in progress. */
@@ -77,11 +104,34 @@ public record GroupMembership(
             .toList();
     NodeId remainingLeader = leader != null && newVoters.contains(leader) ? leader : null;
     return new GroupMembership(
-        foundingVoters, newRemovedFounders, newVoters, newVoters, changeNumber, remainingLeader);
+        foundingVoters,
+        newRemovedFounders,
+        newVoters,
+        newVoters,
+        changeNumber,
+        remainingLeader,
+        searchReplicas.retainHosts(host -> !newVoters.contains(host)));
   }
 
   public GroupMembership withLeader(@Nullable NodeId newLeader) {
     return new GroupMembership(
-        foundingVoters, removedFounders, voters, nextVoters, changeNumber, newLeader);
+        foundingVoters,
+        removedFounders,
+        voters,
+        nextVoters,
+        changeNumber,
+        newLeader,
+        searchReplicas);
+  }
+
+  public GroupMembership withSearchReplicas(SearchReplicas newSearchReplicas) {
+    return new GroupMembership(
+        foundingVoters,
+        removedFounders,
+        voters,
+        nextVoters,
+        changeNumber,
+        leader,
+        newSearchReplicas);
   }
 }

@@ -13,7 +13,8 @@ public enum IndexSetting {
   PARTITIONS_PER_GENERATION("partitions_per_generation", 256, 1, PartitionId.MAX_SLOT_COUNT, false),
   PARTITION_MAX_DOCS("partition_max_docs", 10_000_000, 1, Integer.MAX_VALUE, true),
   PARTITION_MAX_BYTES("partition_max_bytes", 10L << 30, 1, 1L << 40, true),
-  NUMBER_OF_REPLICAS("number_of_replicas", 2, 0, 6, true),
+  NUMBER_OF_REPLICAS("number_of_replicas", 2, 0, 63, true),
+  MAX_VOTERS("max_voters", 3, 3, 7, true),
   NUMBER_OF_SHARDS("number_of_shards", 1, 1, 1024, false),
   TOTAL_FIELDS_LIMIT("mapping.total_fields.limit", 1000, 0, 50_000, true);
 

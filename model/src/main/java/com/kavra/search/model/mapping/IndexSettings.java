@@ -59,6 +59,11 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
     return value.isEmpty() ? setting.getDefaultValue() : setting.parseValue(value);
   }
 
+  /** Returns whether {@code setting} was given a value, which may equal its default. */
+  public boolean hasValue(IndexSetting setting) {
+    return !values.getOrDefault(setting.getKey(), List.of()).isEmpty();
+  }
+
   /** Like {@link #getValue}, for the settings whose range fits in an int. */
   public int getIntValue(IndexSetting setting) {
     return Math.toIntExact(getValue(setting));

@@ -118,6 +118,7 @@ final class GroupLeader<R> {
   /** Lets the follower that has applied most take over. */
   private void yieldLeadership() {
     tracker.getFollowerProgress().stream()
+        .filter(progress -> appliedLog.getLogVoters().contains(progress.node()))
         .filter(progress -> progress.appliedIndex() >= appliedLog.getIndex())
         .max(Comparator.comparingLong(FollowerProgress::appliedIndex))
         .ifPresent(progress -> log.transferLeadership(progress.node()));

@@ -112,6 +112,16 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public boolean supportsLearners() {
+    return log.supportsLearners();
+  }
+
+  @Override
+  public void setLearners(List<NodeId> learners) {
+    log.setLearners(learners);
+  }
+
+  @Override
   public CompletableFuture<Void> transferLeadership(NodeId target) {
     return callLeader(
         _ -> log.transferLeadership(target).whenCompleteAsync((_, _) -> {}, context.executor()));
@@ -233,7 +243,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     try {
       checkpointInstaller.installIfReady();
-      if (checkpointInstaller.isApplyBlocked() || isBacklogStalled() || !applyRun()) {
+      if (checkpointInstaller.isApplyBlocked() || isPausedByBacklog() || !applyRun()) {
         return;
       }
       stateMachine.publish(appliedLog.getIndex());
@@ -331,7 +341,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       return;
     }
     appliedLog.publish(recoveryCheck.isRecovered(appliedLog));
-    reportProgress();
+    if (isLogVoter()) {
+      reportProgress();
+    }
     barrier.onPublished();
     updateStatus();
     if (leader != null) {
@@ -341,7 +353,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   private void reportProgress() {
     if (leaderNode != null && leader == null) {
-      long backlogBytes = isBacklogStalled() ? 0 : stateMachine.getBacklogBytes();
+      long backlogBytes = isPausedByBacklog() ? 0 : stateMachine.getBacklogBytes();
       ProgressReport report =
           new ProgressReport(context.groupId(), getAppliedIndex(), backlogBytes);
       context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
@@ -349,11 +361,15 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   /**
-   * Returns whether the backlog waits for a stalled disk. The replica then stops applying and does
-   * not report the backlog, for which the leader would refuse writes.
+   * Returns whether this replica has a backlog for which the leader must not refuse writes: it is
+   * no voter, or its disk has stalled. It then stops applying, and reports none.
    */
-  private boolean isBacklogStalled() {
-    return stateMachine.getBacklogBytes() > 0 && log.isStalled();
+  private boolean isPausedByBacklog() {
+    return stateMachine.getBacklogBytes() > 0 && (!isLogVoter() || log.isStalled());
+  }
+
+  private boolean isLogVoter() {
+    return appliedLog.getIndex() == 0 || appliedLog.getLogVoters().contains(context.getLocalNode());
   }
 
   private void recordProgress(FollowerProgress progress) {

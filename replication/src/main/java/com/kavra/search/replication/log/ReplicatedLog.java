@@ -44,6 +44,14 @@ public interface ReplicatedLog {
 
   CompletableFuture<Void> transferLeadership(NodeId target);
 
+  boolean supportsLearners();
+
+  /**
+   * Sets the nodes that get the committed entries whenever this member leads. May be called on any
+   * thread.
+   */
+  void setLearners(List<NodeId> learners);
+
   /**
    * Reports a durable checkpoint, and allows the log to discard the entries before {@code
    * firstRetainedIndex}, which is at most one past the checkpoint.

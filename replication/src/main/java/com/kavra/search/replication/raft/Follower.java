@@ -6,6 +6,7 @@ import com.kavra.search.replication.raft.RaftMessage.Append;
 import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
 import com.kavra.search.replication.raft.RaftMessage.CheckpointNotice;
 import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
+import com.kavra.search.replication.raft.RaftMessage.MemberKind;
 import com.kavra.search.replication.raft.RaftMessage.TakeOver;
 import com.kavra.search.replication.raft.storage.LogOutline;
 import com.kavra.search.replication.raft.storage.LogStore;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies the log of one leader, or waits for a leader to appear. */
 final class Follower implements Role {
+  private static final int STAGGER_STEPS_PER_TIMEOUT = 5;
+
   private final RaftMember member;
   private final RaftContext context;
   private final LogStore store;
@@ -37,7 +40,10 @@ final class Follower implements Role {
     this.store = member.getStore();
     this.outline = store.getOutline();
     this.leader = leader;
-    this.timeoutNanos = member.drawElectionTimeoutNanos();
+    this.timeoutNanos =
+        leader == null
+            ? member.drawElectionTimeoutNanos()
+            : drawStaggeredTimeoutNanos(member, leader);
   }
 
   @Override
@@ -79,6 +85,23 @@ final class Follower implements Role {
         && nowNanos - lastContactNanos < context.getElectionTimeoutNanos() * 3 / 4;
   }
 
+  /**
+   * The followers of one leader lose it at the same moment. They time out in the order of the
+   * configuration, which avoids both a split vote and a long random wait.
+   */
+  private static long drawStaggeredTimeoutNanos(RaftMember member, NodeId leader) {
+    RaftContext context = member.getContext();
+    long rank =
+        member.getVoters().stream()
+            .filter(voter -> !voter.equals(leader))
+            .takeWhile(voter -> !voter.equals(context.getLocalNode()))
+            .count();
+    long stepNanos = context.getElectionTimeoutNanos() / STAGGER_STEPS_PER_TIMEOUT;
+    return context.getElectionTimeoutNanos()
+        + rank * stepNanos
+        + context.random().nextLong(stepNanos / 4);
+  }
+
   private boolean canLead() {
     return store.getVote().isAdmitted()
         && !member.isStalled()
@@ -98,6 +121,7 @@ final class Follower implements Role {
     }
     List<LogEntry> entries = store.isBacklogged() ? List.of() : append.entries();
     List<LogEntry> newEntries = skipMatchingEntries(entries);
+    boolean isLearner = append.header().receiverKind() == MemberKind.LEARNER;
     if (!newEntries.isEmpty()) {
       long firstNewIndex = newEntries.getFirst().index();
       if (firstNewIndex <= member.getCommitIndex()) {
@@ -106,11 +130,18 @@ final class Follower implements Role {
       if (firstNewIndex <= outline.getLastIndex()) {
         store.truncateFrom(firstNewIndex);
       }
-      store.append(newEntries);
+      if (isLearner) {
+        store.appendDeferred(newEntries);
+      } else {
+        store.append(newEntries);
+      }
+    }
+    if (append.isHeartbeat()) {
+      store.startWriting();
     }
     verifiedIndex = Math.max(verifiedIndex, previousIndex + entries.size());
     member.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
-    if (!store.getVote().isAdmitted() && isCaughtUp(append)) {
+    if (!isLearner && !store.getVote().isAdmitted() && isCaughtUp(append)) {
       Vote vote = store.getVote();
       store.setVote(new Vote(vote.term(), vote.votedFor(), true));
       isResponseDue = true;

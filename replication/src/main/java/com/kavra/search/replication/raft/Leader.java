@@ -47,7 +47,9 @@ final class Leader implements Role {
   private final long firstIndexOfTerm;
   private final Map<NodeId, Replicator> replicators = new TreeMap<>();
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
+  private final LearnerReplicators learners;
   private long round;
+  private long lastHeartbeatRound;
 
   private @Nullable VoterChange voterChange;
   private @Nullable Transfer transfer;
@@ -58,6 +60,7 @@ final class Leader implements Role {
     this.store = member.getStore();
     this.outline = store.getOutline();
     this.term = member.getTerm();
+    this.learners = new LearnerReplicators(member);
     this.firstIndexOfTerm = outline.getLastIndex() + 1;
   }
 
@@ -65,7 +68,7 @@ final class Leader implements Role {
   public void start() {
     for (NodeId voter : member.getVoters()) {
       if (!voter.equals(context.getLocalNode())) {
-        replicators.put(voter, new Replicator(member, voter));
+        replicators.put(voter, new Replicator(member, voter, /* isLearner= */ false));
       }
     }
     appendEntry(new LogEntry.Configuration(term, firstIndexOfTerm, member.getVoters()));
@@ -74,6 +77,7 @@ final class Leader implements Role {
   @Override
   public void stop() {
     replicators.values().forEach(Replicator::stop);
+    learners.stop();
     var failure = new OutcomeUnknownException("the leader of " + context.groupId() + " changed");
     pendingReads.forEach(read -> read.future.completeExceptionally(failure));
     if (voterChange != null) {
@@ -137,7 +141,8 @@ final class Leader implements Role {
       voterChange = new VoterChange(voters, null, future);
       appendEntry(new LogEntry.Configuration(term, outline.getLastIndex() + 1, voters));
     } else {
-      Replicator joiner = new Replicator(member, added.getFirst());
+      learners.removeLearner(added.getFirst());
+      Replicator joiner = new Replicator(member, added.getFirst(), /* isLearner= */ false);
       replicators.put(joiner.getFollower(), joiner);
       voterChange = new VoterChange(voters, joiner, future);
       joiner.sendHeartbeat(round);
@@ -155,9 +160,37 @@ final class Leader implements Role {
       throw createRefusal(Reason.INVALID, "cannot hand over to " + target + ", which is no voter");
     }
     long nowNanos = context.getMonotonicNanos();
-    if (!canHandOverTo(replicator, nowNanos)) {
+    if (!canHandOverTo(replicator, nowNanos) || replicator.getLinkQuality().isLossy()) {
       throw createRefusal(Reason.BUSY, "cannot hand over to " + target + " now");
     }
+    return startTransfer(replicator, nowNanos);
+  }
+
+  private void handOverIfImpaired(long nowNanos) {
+    boolean losesPackets = areAllLinksLossy(nowNanos) && member.mayHandOverForPacketLoss();
+    if (!losesPackets && !store.isDiskAlmostFull() && !member.isStalled()) {
+      return;
+    }
+    replicators.values().stream()
+        .filter(replicator -> canHandOverTo(replicator, nowNanos))
+        .max(Comparator.comparingLong(Replicator::getMatchIndex))
+        .ifPresent(
+            replicator -> startTransfer(replicator, nowNanos).thenRun(member::recordHandover));
+  }
+
+  /** Loss on a single link may be the follower's fault. On several, it is likely this node's. */
+  private boolean areAllLinksLossy(long nowNanos) {
+    List<LinkQuality> links =
+        replicators.values().stream()
+            .filter(
+                replicator ->
+                    nowNanos - replicator.getLastContactNanos() < context.getElectionTimeoutNanos())
+            .map(Replicator::getLinkQuality)
+            .toList();
+    return links.size() > 1 && links.stream().allMatch(LinkQuality::isLossy);
+  }
+
+  private CompletableFuture<Void> startTransfer(Replicator replicator, long nowNanos) {
     CompletableFuture<Void> future = new CompletableFuture<>();
     transfer = new Transfer(replicator, nowNanos + context.getElectionTimeoutNanos(), future);
     advanceTransfer(replicator);
@@ -166,8 +199,13 @@ final class Leader implements Role {
 
   @Override
   public void receiveMessage(NodeId sender, RaftMessage message) {
+    if (!(message instanceof AppendResponse response)) {
+      return;
+    }
     Replicator replicator = replicators.get(sender);
-    if (replicator != null && message instanceof AppendResponse response) {
+    if (replicator == null) {
+      learners.receiveResponse(sender, response);
+    } else {
       replicator.receiveResponse(response);
       advanceCommitIndex();
       replicator.sendUpdates();
@@ -189,14 +227,17 @@ final class Leader implements Role {
       member.changeRole(new Follower(member, null), null);
       return 0;
     }
-    sendHeartbeats();
-    expireOperations(nowNanos, 2 * contactTimeoutNanos);
-    if (store.isDiskAlmostFull() || member.isStalled()) {
-      replicators.values().stream()
-          .filter(replicator -> canHandOverTo(replicator, nowNanos))
-          .max(Comparator.comparingLong(Replicator::getMatchIndex))
-          .ifPresent(replicator -> transferLeadership(replicator.getFollower()));
+    for (Replicator replicator : replicators.values()) {
+      replicator
+          .getLinkQuality()
+          .recordHeartbeat(replicator.getAcknowledgedRound() < lastHeartbeatRound);
     }
+    lastHeartbeatRound = ++round;
+    sendHeartbeats();
+    learners.sendHeartbeats();
+    learners.updateLearners(replicators.keySet());
+    expireOperations(nowNanos, 2 * contactTimeoutNanos);
+    handOverIfImpaired(nowNanos);
     return context.getNanosUntilNextMultiple(context.settings().heartbeatInterval());
   }
 
@@ -218,8 +259,13 @@ final class Leader implements Role {
     long majorityIndex = computeMajorityValue(store.getDurableIndex(), Replicator::getMatchIndex);
     // An entry of an earlier term can still be overwritten, even when a majority has it.
     if (majorityIndex >= firstIndexOfTerm && majorityIndex > member.getCommitIndex()) {
+      boolean isFirstCommit = member.getCommitIndex() < firstIndexOfTerm;
       member.advanceCommitIndex(majorityIndex);
       replicators.values().forEach(Replicator::sendUpdates);
+      if (isFirstCommit) {
+        learners.updateLearners(replicators.keySet());
+      }
+      learners.sendUpdates();
     }
     advanceVoterChange();
   }

@@ -109,6 +109,16 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean supportsLearners() {
+    return true;
+  }
+
+  @Override
+  public void setLearners(List<NodeId> learners) {
+    member.runIfActive(() -> member.setLearners(learners));
+  }
+
+  @Override
   public void probeDisk() {
     member.runIfActive(store::probeDisk);
   }

@@ -8,6 +8,7 @@ import com.kavra.search.replication.raft.RaftMessage.Append;
 import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
 import com.kavra.search.replication.raft.RaftMessage.CheckpointNotice;
 import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
+import com.kavra.search.replication.raft.RaftMessage.MemberKind;
 import com.kavra.search.replication.raft.RaftMessage.VoteRequest;
 import com.kavra.search.replication.raft.RaftMessage.VoteResponse;
 import com.kavra.search.replication.raft.storage.LogOutline;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
 final class RaftMember implements LogStore.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
 
+  /** Limits the handovers of a group in which every node loses packets. */
+  private static final long MIN_HANDOVER_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final RaftContext context;
   private final LogStore store;
   private final LogListener listener;
@@ -44,6 +48,8 @@ final class RaftMember implements LogStore.Listener {
   private long commitIndex;
   private @Nullable NodeId leaderNode;
   private long announcedTerm;
+  private List<NodeId> learners = List.of();
+  private long lastHandoverNanos;
 
   private @Nullable ScheduledTask timer;
   private boolean isVoteResponsePending;
@@ -55,6 +61,7 @@ final class RaftMember implements LogStore.Listener {
     this.listener = listener;
     this.startNanos = context.getMonotonicNanos();
     this.stallDetector = new StallDetector(store, listener);
+    this.lastHandoverNanos = startNanos - MIN_HANDOVER_INTERVAL_NANOS;
     this.commitIndex = checkpointIndex;
     this.role = new Follower(this, null);
   }
@@ -109,6 +116,24 @@ final class RaftMember implements LogStore.Listener {
 
   @Nullable NodeId getLeaderNode() {
     return leaderNode;
+  }
+
+  List<NodeId> getLearners() {
+    return learners;
+  }
+
+  void setLearners(List<NodeId> newLearners) {
+    learners = newLearners;
+  }
+
+  boolean mayHandOverForPacketLoss() {
+    return context.getMonotonicNanos() - lastHandoverNanos >= MIN_HANDOVER_INTERVAL_NANOS;
+  }
+
+  void recordHandover() {
+    lastHandoverNanos = context.getMonotonicNanos();
+    LOGGER.warn(
+        "Handed over {} because of a full or stalled disk, or packet loss", context.groupId());
   }
 
   boolean isStalled() {
@@ -225,7 +250,7 @@ final class RaftMember implements LogStore.Listener {
   }
 
   private void receiveFromLeader(NodeId sender, LeaderHeader header, RaftMessage message) {
-    if (!store.getVote().isAdmitted() && !header.isAddingReceiver()) {
+    if (!store.getVote().isAdmitted() && header.receiverKind() == MemberKind.VOTER) {
       return;
     }
     if (header.term() < getTerm()) {

@@ -20,14 +20,26 @@ sealed interface RaftMessage {
    */
   long term();
 
+  /** What the receiver of a leader's message is to that leader. */
+  enum MemberKind {
+    VOTER,
+    /** Catches up in order to become a voter. */
+    JOINER,
+    /** Receives committed entries, and counts for no majority. */
+    LEARNER
+  }
+
   /** What a leader adds to each message. */
-  record LeaderHeader(long term, long round, boolean isAddingReceiver) {
+  record LeaderHeader(long term, long round, MemberKind receiverKind) {
+    private static final MemberKind[] MEMBER_KINDS = MemberKind.values();
+
     void write(BinaryWriter writer) {
-      writer.writeVarLong(term).writeVarLong(round).writeBoolean(isAddingReceiver);
+      writer.writeVarLong(term).writeVarLong(round).writeEnum(receiverKind);
     }
 
     static LeaderHeader read(BinaryReader reader) {
-      return new LeaderHeader(reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+      return new LeaderHeader(
+          reader.readVarLong(), reader.readVarLong(), reader.readEnum(MEMBER_KINDS));
     }
   }
 

@@ -6,6 +6,7 @@ import com.kavra.search.replication.raft.RaftMessage.Append;
 import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
 import com.kavra.search.replication.raft.RaftMessage.CheckpointNotice;
 import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
+import com.kavra.search.replication.raft.RaftMessage.MemberKind;
 import com.kavra.search.replication.raft.storage.LogOutline;
 import com.kavra.search.replication.raft.storage.LogStore;
 import java.util.ArrayDeque;
@@ -34,8 +35,10 @@ final class Replicator {
   private final LogStore store;
   private final LogOutline outline;
   private final NodeId follower;
+  private final boolean isLearner;
   private final long term;
   private final Deque<SentRange> window = new ArrayDeque<>();
+  private final LinkQuality linkQuality = new LinkQuality();
 
   private long nextIndex;
   private long matchIndex;
@@ -55,14 +58,15 @@ final class Replicator {
 
   private boolean isStopped;
 
-  Replicator(RaftMember member, NodeId follower) {
+  Replicator(RaftMember member, NodeId follower, boolean isLearner) {
+    this.isLearner = isLearner;
     this.member = member;
     this.context = member.getContext();
     this.store = member.getStore();
     this.outline = store.getOutline();
     this.follower = follower;
     this.term = member.getTerm();
-    this.nextIndex = outline.getLastIndex() + 1;
+    this.nextIndex = getLastSendableIndex() + 1;
     this.lastContactNanos = context.getMonotonicNanos();
   }
 
@@ -76,6 +80,10 @@ final class Replicator {
 
   long getAcknowledgedRound() {
     return acknowledgedRound;
+  }
+
+  LinkQuality getLinkQuality() {
+    return linkQuality;
   }
 
   long getLastContactNanos() {
@@ -113,12 +121,12 @@ final class Replicator {
         && !isReadingDisk
         && windowBytes < MAX_WINDOW_BYTES
         && nextIndex > outline.getBaseIndex()
-        && nextIndex <= outline.getLastIndex()) {
+        && nextIndex <= getLastSendableIndex()) {
       if (nextIndex < store.getFirstCachedIndex()) {
         readFromDisk();
       } else {
         sendAppend(
-            store.readFromCache(nextIndex, outline.getLastIndex(), MAX_MESSAGE_BYTES), false);
+            store.readFromCache(nextIndex, getLastSendableIndex(), MAX_MESSAGE_BYTES), false);
       }
     }
     if (!isProbing
@@ -159,6 +167,11 @@ final class Replicator {
     }
   }
 
+  /** A learner gets an entry together with its commit index, which halves its messages. */
+  private long getLastSendableIndex() {
+    return isLearner ? member.getCommitIndex() : outline.getLastIndex();
+  }
+
   /** The follower can use a commit index only up to the entries that it has been sent. */
   private long getKnownCommitIndex() {
     return Math.min(member.getCommitIndex(), nextIndex - 1);
@@ -185,13 +198,15 @@ final class Replicator {
   }
 
   private LeaderHeader createHeader() {
-    return new LeaderHeader(term, sentRound, !member.getVoters().contains(follower));
+    MemberKind votingKind =
+        member.getVoters().contains(follower) ? MemberKind.VOTER : MemberKind.JOINER;
+    return new LeaderHeader(term, sentRound, isLearner ? MemberKind.LEARNER : votingKind);
   }
 
   private void readFromDisk() {
     isReadingDisk = true;
     long firstIndex = nextIndex;
-    long lastIndex = store.getFirstCachedIndex() - 1;
+    long lastIndex = Math.min(store.getFirstCachedIndex() - 1, getLastSendableIndex());
     context
         .diskExecutor()
         .execute(

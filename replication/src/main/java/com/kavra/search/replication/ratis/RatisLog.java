@@ -238,6 +238,14 @@ final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean supportsLearners() {
+    return false;
+  }
+
+  @Override
+  public void setLearners(List<NodeId> learners) {}
+
+  @Override
   public void probeDisk() {}
 
   @Override

@@ -61,6 +61,7 @@ final class GroupFaultTest {
     private final TreeMap<Integer, Long> acknowledgedValues = new TreeMap<>();
     private final Set<Long> refusedValues = new HashSet<>();
     private final List<String> violations = new ArrayList<>();
+    private final boolean hasLearners;
     private long nextValue;
     private long lastChangeNumber = 1;
 
@@ -68,6 +69,7 @@ final class GroupFaultTest {
       ReadBarrierMode mode =
           seed % 8 == 0 ? ReadBarrierMode.READ_INDEX : ReadBarrierMode.LEADERLESS;
       group = new SimulatedGroup(seed, 3, NODE_COUNT, mode);
+      hasLearners = seed % 3 != 0;
       simulator = group.simulator;
       random = simulator.getRandom();
     }
@@ -88,6 +90,9 @@ final class GroupFaultTest {
 
     private void runStep() {
       Node node = group.nodes.get(random.nextInt(NODE_COUNT));
+      if (hasLearners && node.isOpen()) {
+        node.getGroup().setLearners(group.getIds(0, 1, 2, 3, 4));
+      }
       int choice = random.nextInt(100);
       if (choice < 45) {
         appendValue(random.nextInt(4) == 0 ? node : group.findLeader().orElse(node));

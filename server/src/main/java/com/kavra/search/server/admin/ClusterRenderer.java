@@ -98,7 +98,9 @@ final class ClusterRenderer {
 
   private void renderNode(ObjectNode json, NodeInfo node) {
     List<ShardInfo> shards =
-        map.getShards().stream().filter(shard -> shard.getVoters().contains(node.id())).toList();
+        map.getShards().stream()
+            .filter(shard -> shard.getServingReplicas().contains(node.id()))
+            .toList();
     json.put("name", node.name())
         .put("id", node.id().toString())
         .put("zone", node.zone())
@@ -154,13 +156,14 @@ final class ClusterRenderer {
         .put("state", formatEnum(shard.state()))
         .put("health", formatEnum(shardStatus.health()))
         .put("leader", leader == null ? null : getNodeName(leader));
-    putNodeNames(json, "replicas", shard.getVoters());
+    putNodeNames(json, "replicas", shard.getServingReplicas());
+    putNodeNames(json, "search_replicas", shard.membership().searchReplicas().serving());
     putNodeNames(json, "active_replicas", shardStatus.activeReplicas());
     putNodeNames(
         json,
         "joining_replicas",
-        shard.membership().nextVoters().stream()
-            .filter(host -> !shard.getVoters().contains(host))
+        shard.membership().getHosts().stream()
+            .filter(host -> !shard.getServingReplicas().contains(host))
             .toList());
     putSizes(json, List.of(shard));
   }

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 
 /**
  * I8, as far as it lies outside the engine: updates that arrive during a checkpoint, an export or
- * an install are kept. Once settled, every voter holds the last change of each of its documents.
+ * an install are kept. Once settled, every replica holds the last change of each of its documents.
  * The engine's own tests cover flushes and merges.
  */
 final class I8ReplicaContent extends Checker {
@@ -28,7 +28,8 @@ final class I8ReplicaContent extends Checker {
     Set<String> foundIds = new TreeSet<>();
     for (ShardInfo shard : cluster.getNewestMap().getShards()) {
       for (SimulatedNode node : cluster.getServingNodes()) {
-        if (shard.getVoters().contains(node.getId()) && node.findReplica(shard.id()) != null) {
+        if (shard.getServingReplicas().contains(node.getId())
+            && node.findReplica(shard.id()) != null) {
           checkReplica(node, node.findReplica(shard.id()), foundIds);
         }
       }

@@ -53,6 +53,16 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public boolean supportsLearners() {
+    return log.supportsLearners();
+  }
+
+  @Override
+  public void setLearners(List<NodeId> learners) {
+    log.setLearners(learners);
+  }
+
+  @Override
   public void probeDisk() {
     log.probeDisk();
   }

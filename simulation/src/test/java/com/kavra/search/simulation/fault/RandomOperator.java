@@ -10,6 +10,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -23,7 +24,10 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Random moves, aborts, rollovers, joins and drains. Any of the requests may fail. */
+/**
+ * Random moves, aborts, rollovers, joins, drains and changes of the replica count. Any of the
+ * requests may fail.
+ */
 public final class RandomOperator {
   private static final Logger LOGGER = LoggerFactory.getLogger(RandomOperator.class);
   private static final int MAX_NODE_COUNT = 7;
@@ -55,6 +59,10 @@ public final class RandomOperator {
     }
     SimulatedNode node = selectElement(nodes);
     ClusterAdmin admin = node.getClusterNode().getAdmin();
+    if (random.nextInt(10) == 0) {
+      changeReplicaCount(node);
+      return;
+    }
     int choice = random.nextInt(20);
     if (choice < 13) {
       startMove(node);
@@ -70,6 +78,19 @@ public final class RandomOperator {
       LOGGER.info("Draining {}", drained);
       trackRequest(node, admin.drainNodes(List.of(drained.getName())));
     }
+  }
+
+  /** Keeps one node spare, so that the copies still fit after a drain. */
+  private void changeReplicaCount(SimulatedNode node) {
+    int replicaCount = random.nextInt(2, Math.max(3, cluster.getNodes().size() - 1));
+    LOGGER.info("Setting number_of_replicas to {}", replicaCount);
+    trackRequest(
+        node,
+        node.getClusterNode()
+            .getAdmin()
+            .updateSettings(
+                INDEX_NAME,
+                Json.MAPPER.createObjectNode().put("number_of_replicas", replicaCount)));
   }
 
   private void startMove(SimulatedNode node) {

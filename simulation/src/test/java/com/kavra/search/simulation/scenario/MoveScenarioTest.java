@@ -159,10 +159,12 @@ final class MoveScenarioTest {
         .cluster
         .getNetwork()
         .cutOneWay(scenario.getLeader(source).getName(), coordinator.getName());
+    Hold relayedRetries = scenario.holdMessages("shard.write.relayed");
     CompletableFuture<WriteOutcome> write = scenario.workload.indexDocument(coordinator, id);
 
     scenario.movePartition(target);
     assertThat(write).isNotDone();
+    relayedRetries.release();
     scenario.cluster.getNetwork().heal();
 
     assertThat(scenario.awaitSuccess(write).version()).isEqualTo(3);
@@ -209,11 +211,13 @@ final class MoveScenarioTest {
     Hold subRequests = scenario.holdMessages(heldKind);
     CompletableFuture<?> search = scenario.workload.searchAll(scenario.getFollower(target));
     scenario.waitUntilHeld(subRequests);
+    Hold repeatedQueries = scenario.holdMessages("search.query");
     scenario.startMove(target);
     scenario.simulator.waitUntil(() -> scenario.getPhase(source) == PartitionPhase.MOVED);
     assertThat(search).isNotDone();
 
     subRequests.release();
+    repeatedQueries.release();
 
     scenario.simulator.waitFor(search);
   }

@@ -65,7 +65,7 @@ public record ReadPlan(IndexMetadata index, int newestGeneration, List<Route> ro
             routes.add(
                 new Route(
                     new ShardTarget(shardId, PartitionSet.copyOf(partitions), ShardTarget.NO_FENCE),
-                    map.getShard(shardId).getVoters())));
+                    map.getShard(shardId).getServingReplicas())));
     IndexRouting routing = map.getRouting(index.id());
 
     return new ReadPlan(index, routing.getNewestGeneration().number(), List.copyOf(routes));

@@ -113,7 +113,7 @@ final class VersionExchange {
     ClusterMap map = getMap();
     return map.getRouting(indexId).getPartitionsByShard().keySet().stream()
         .limit(1)
-        .flatMap(shardId -> map.getShard(shardId).getVoters().stream())
+        .flatMap(shardId -> map.getShard(shardId).getServingReplicas().stream())
         .filter(nodeId -> map.isReachable(nodeId) && !dispatcher.isSuspected(nodeId))
         .toList();
   }

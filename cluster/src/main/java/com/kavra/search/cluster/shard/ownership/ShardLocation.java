@@ -30,6 +30,6 @@ public record ShardLocation(ShardId shardId, List<NodeId> replicas) {
 
   /** Returns the location that the cluster map records for {@code shard}. */
   public static ShardLocation of(ShardInfo shard) {
-    return new ShardLocation(shard.id(), shard.membership().getHosts());
+    return new ShardLocation(shard.id(), shard.membership().getVotersAndJoiners());
   }
 }

@@ -81,9 +81,11 @@ public final class ShardMessages {
    * What one node knows about a shard's group.
    *
    * @param isLeader whether the answering node accepts appends
+   * @param leader the leader that it follows
    */
-  public record LeaderView(long term, boolean isLeader, List<NodeId> voters) {
+  public record LeaderView(
+      long term, boolean isLeader, @Nullable NodeId leader, List<NodeId> voters) {
     /** The answer of a node that does not host the shard. */
-    public static final LeaderView NONE = new LeaderView(0, false, List.of());
+    public static final LeaderView NONE = new LeaderView(0, false, null, List.of());
   }
 }

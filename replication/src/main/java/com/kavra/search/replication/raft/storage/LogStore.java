@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class LogStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
   private static final long MAX_UNSYNCED_BYTES = 64L << 20;
+  private static final long MAX_DEFERRED_BYTES = 1L << 20;
 
   /** Told about the disk's progress, with the lock held. */
   public interface Listener {
@@ -58,6 +59,8 @@ public final class LogStore {
   /** What {@link #durableIndex} becomes when the running batch ends. Truncation lowers it. */
   private long syncingIndex;
 
+  private long deferredBytes;
+  private boolean isBatchDue;
   private boolean isWriting;
   private long finishedBatchCount;
   private boolean isClosed;
@@ -161,12 +164,37 @@ public final class LogStore {
 
   /** Adds entries that follow the last one. */
   public void append(List<LogEntry> entries) {
+    appendDeferred(entries);
+    startWriting();
+  }
+
+  /**
+   * Like {@link #append}, but small entries wait for the fsync of a later change or of {@link
+   * #startWriting}.
+   */
+  public void appendDeferred(List<LogEntry> entries) {
     long previousTerm = outline.getLastTerm();
     for (LogEntry entry : entries) {
       outline.addEntry(entry);
       cache.addEntry(entry);
+      deferredBytes += entry.getSizeBytes();
     }
-    enqueueOperation(() -> files.append(entries, previousTerm));
+    if (!isClosed) {
+      queuedOperations.add(() -> files.append(entries, previousTerm));
+    }
+    if (deferredBytes >= MAX_DEFERRED_BYTES) {
+      startWriting();
+    }
+  }
+
+  /** Makes every change so far durable soon. */
+  public void startWriting() {
+    deferredBytes = 0;
+    isBatchDue = !queuedOperations.isEmpty();
+    if (isBatchDue && !isWriting) {
+      isWriting = true;
+      diskExecutor.execute(this::writeBatch);
+    }
   }
 
   /** Removes the uncommitted entries from {@code index} on. */
@@ -258,10 +286,7 @@ public final class LogStore {
       return;
     }
     queuedOperations.add(operation);
-    if (!isWriting) {
-      isWriting = true;
-      diskExecutor.execute(this::writeBatch);
-    }
+    startWriting();
   }
 
   private void writeBatch() {
@@ -270,6 +295,7 @@ public final class LogStore {
     synchronized (this) {
       operations = queuedOperations;
       queuedOperations = new ArrayList<>();
+      isBatchDue = false;
       syncingIndex = outline.getLastIndex();
       batchVote = vote;
     }
@@ -298,6 +324,7 @@ public final class LogStore {
     boolean wasClosed = isClosed;
     isClosed = true;
     queuedOperations.clear();
+    isBatchDue = false;
     if (!wasClosed) {
       Objects.requireNonNull(listener).onStorageFailure(cause);
     }
@@ -312,7 +339,7 @@ public final class LogStore {
       cache.evict(durableIndex);
       Objects.requireNonNull(listener).onSynced();
     }
-    if (queuedOperations.isEmpty()) {
+    if (!isBatchDue) {
       isWriting = false;
       return isClosed;
     }

@@ -1,0 +1,12 @@
+package com.kavra.search.cluster.planner;
+
+/**
+ * What the layout of an index depends on, besides the map and its own size.
+ *
+ * @param clusterBytes the size of one copy of all indices
+ * @param supportsSearchReplicas false if the log library makes every copy a voter
+ */
+public record LayoutContext(long clusterBytes, boolean supportsSearchReplicas) {
+  /** For an index that holds no data yet. The first run of the planner corrects its voters. */
+  static final LayoutContext NEW_INDEX = new LayoutContext(0, true);
+}

@@ -1,0 +1,91 @@
+package com.kavra.search.cluster.planner;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.SearchReplicas;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.replication.GroupId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Adds and removes search replicas until they match the layout. They count for no majority, so a
+ * change of the map is all that it takes.
+ */
+public final class SearchReplicaPlanner {
+  /** All of them copy from the shard's leader. */
+  private static final int MAX_COPIES_PER_SHARD = 3;
+
+  /** What the nodes last reported about their replicas. */
+  public interface ReplicaStates {
+    boolean isActive(NodeId nodeId, ShardId shardId);
+
+    boolean hasLostLog(NodeId nodeId, GroupId groupId);
+  }
+
+  private final ClusterMap map;
+  private final ReplicaStates states;
+  private final Multiset<NodeId> incomingCopies = HashMultiset.create();
+
+  private SearchReplicaPlanner(ClusterMap map, ReplicaStates states) {
+    this.map = map;
+    this.states = states;
+    for (ShardInfo shard : map.getShards()) {
+      incomingCopies.addAll(shard.membership().getHosts());
+      shard.getServingReplicas().forEach(incomingCopies::remove);
+    }
+  }
+
+  /** Returns the changes that remove search replicas, start their copies, or let them serve. */
+  public static List<MapChange> planChanges(ClusterMap map, ReplicaStates states) {
+    SearchReplicaPlanner planner = new SearchReplicaPlanner(map, states);
+    List<MapChange> changes = new ArrayList<>();
+    for (ShardInfo shard : map.getShards()) {
+      SearchReplicas next = planner.planShard(shard);
+      if (!next.equals(shard.membership().searchReplicas())) {
+        changes.add(
+            new MapChange.PutShard(
+                shard.withMembership(shard.membership().withSearchReplicas(next))));
+      }
+    }
+    return changes;
+  }
+
+  private SearchReplicas planShard(ShardInfo shard) {
+    Predicate<NodeId> isIntact =
+        host -> !states.hasLostLog(host, ShardService.toGroupId(shard.id()));
+    SearchReplicas retained =
+        shard
+            .membership()
+            .searchReplicas()
+            .retainHosts(isIntact.and(shard.getPlannedHosts()::contains));
+    List<NodeId> hosts = new ArrayList<>(retained.hosts());
+    List<NodeId> serving =
+        hosts.stream()
+            .filter(host -> retained.serving().contains(host) || states.isActive(host, shard.id()))
+            .toList();
+    for (NodeId host : shard.plannedSearchReplicas()) {
+      if (!shard.membership().isHostedBy(host)
+          && map.isReachable(host)
+          && isIntact.test(host)
+          && canStartCopy(shard, host, hosts.size() - serving.size())) {
+        hosts.add(host);
+        incomingCopies.add(host);
+      }
+    }
+    return new SearchReplicas(hosts, serving);
+  }
+
+  private boolean canStartCopy(ShardInfo shard, NodeId host, int runningCopyCount) {
+    return shard.state() == ShardState.CREATING
+        || (runningCopyCount < MAX_COPIES_PER_SHARD
+            && incomingCopies.count(host) < VoterPlanner.MAX_INCOMING_COPIES_PER_NODE);
+  }
+}

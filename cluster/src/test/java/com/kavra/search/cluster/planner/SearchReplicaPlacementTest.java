@@ -1,0 +1,104 @@
+package com.kavra.search.cluster.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.cluster.NodeState;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where copies beyond the voters go, and when added nodes receive them unasked. */
+final class SearchReplicaPlacementTest {
+  private static final long SMALL_INDEX_BYTES = 1L << 30;
+
+  private final PlacementModel model = new PlacementModel(1);
+
+  @ParameterizedTest
+  @CsvSource({"12, 11, 1, 12", "12, 5, 2, 6", "13, 11, 1, 12", "5, 3, 4, 4", "8, 11, 1, 8"})
+  void placesTheRequestedCopiesWithThreeVotersInThreeZones(
+      int nodeCount, int replicaCount, int shardCount, int copyCount) {
+    model.addNodes(nodeCount, 3);
+    model.createIndex("{\"number_of_replicas\": %d}".formatted(replicaCount), 1);
+
+    assertLayout(shardCount, copyCount);
+    assertThat(model.getMap().getShards().iterator().next().getVoters())
+        .map(voter -> model.getMap().getNode(voter).zone())
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void maxVotersRaisesTheVoterCount() {
+    model.addNodes(7, 1);
+    model.createIndex("{\"number_of_replicas\": 6, \"max_voters\": 5}", 1);
+
+    assertThat(model.getMap().getShards())
+        .singleElement()
+        .satisfies(shard -> assertThat(shard.getVoters()).hasSize(5));
+  }
+
+  @Test
+  void nodesThatJoinASmallClusterGetCopiesUntilTheDataGrows() {
+    growToTwelveNodes("{}", SMALL_INDEX_BYTES);
+    assertLayout(1, 12);
+
+    model.setIndexBytes(2 * CopyCountPolicy.MAX_GROUP_BYTES);
+    model.converge();
+    assertLayout(2, 6);
+
+    model.setIndexBytes(10 * CopyCountPolicy.MAX_GROUP_BYTES);
+    model.converge();
+    assertLayout(4, 3);
+  }
+
+  @Test
+  void groupOfTwentyFourNodesIsSplit() {
+    growToTwelveNodes("{}", SMALL_INDEX_BYTES);
+    model.addNodes(12, 1);
+    model.converge();
+
+    assertLayout(2, 12);
+  }
+
+  @Test
+  void partitionsMoveIfTheReplicaCountIsSet() {
+    growToTwelveNodes("{\"number_of_replicas\": 2}", SMALL_INDEX_BYTES);
+    assertLayout(4, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {CopyCountPolicy.MIN_GROUP_BYTES / 2, 4 * CopyCountPolicy.MAX_GROUP_BYTES})
+  void partitionsMoveIfTheIndexIsTinyOrLarge(long indexBytes) {
+    growToTwelveNodes("{}", indexBytes);
+    assertLayout(4, 3);
+  }
+
+  @Test
+  void searchReplicasReplaceDrainedVotersWithoutACopy() {
+    growToTwelveNodes("{}", SMALL_INDEX_BYTES);
+    model.setState(model.getActiveNodes().subList(0, 3), NodeState.DRAINING);
+
+    assertThat(model.converge()).isZero();
+    assertLayout(1, 9);
+  }
+
+  private void growToTwelveNodes(String settingsJson, long indexBytes) {
+    model.addNodes(3, 1);
+    model.createIndex(settingsJson, 1);
+    model.setIndexBytes(indexBytes);
+    model.addNodes(9, 1);
+    model.converge();
+  }
+
+  private void assertLayout(int shardCount, int copyCount) {
+    assertThat(model.getMap().getShards())
+        .hasSize(shardCount)
+        .allSatisfy(
+            shard -> {
+              assertThat(shard.getVoters()).hasSize(3);
+              assertThat(shard.getServingReplicas())
+                  .hasSize(copyCount)
+                  .hasSameElementsAs(shard.membership().getHosts());
+            });
+  }
+}

@@ -1,0 +1,69 @@
+package com.kavra.search.replication.raft;
+
+import com.kavra.search.model.NodeId;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Sends a leader's committed entries to the learners. The log does not record the learners, because
+ * no majority includes one. Guarded by the member's lock.
+ */
+final class LearnerReplicators {
+  private final RaftMember member;
+  private final Map<NodeId, Replicator> replicators = new TreeMap<>();
+
+  LearnerReplicators(RaftMember member) {
+    this.member = member;
+  }
+
+  /** Follows the member's list of learners, leaving out {@code votersAndJoiners}. */
+  void updateLearners(Set<NodeId> votersAndJoiners) {
+    List<NodeId> learners = member.getLearners();
+    replicators.keySet().stream()
+        .filter(node -> !learners.contains(node))
+        .toList()
+        .forEach(this::removeLearner);
+    // A former voter must not receive entries while its removal can still be overwritten.
+    if (member.getStore().getOutline().getVotersIndex() > member.getCommitIndex()) {
+      return;
+    }
+    for (NodeId node : learners) {
+      if (!votersAndJoiners.contains(node)
+          && !node.equals(member.getContext().getLocalNode())
+          && !replicators.containsKey(node)) {
+        Replicator replicator = new Replicator(member, node, /* isLearner= */ true);
+        replicators.put(node, replicator);
+        replicator.sendHeartbeat(/* round= */ 0);
+      }
+    }
+  }
+
+  void removeLearner(NodeId node) {
+    Replicator replicator = replicators.remove(node);
+    if (replicator != null) {
+      replicator.stop();
+    }
+  }
+
+  void sendHeartbeats() {
+    replicators.values().forEach(replicator -> replicator.sendHeartbeat(/* round= */ 0));
+  }
+
+  void sendUpdates() {
+    replicators.values().forEach(Replicator::sendUpdates);
+  }
+
+  void receiveResponse(NodeId sender, RaftMessage.AppendResponse response) {
+    Replicator replicator = replicators.get(sender);
+    if (replicator != null) {
+      replicator.receiveResponse(response);
+      replicator.sendUpdates();
+    }
+  }
+
+  void stop() {
+    replicators.values().forEach(Replicator::stop);
+  }
+}
