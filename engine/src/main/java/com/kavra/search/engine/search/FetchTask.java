@@ -77,7 +77,9 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
         leaf.getId(document),
         request.version() ? leaf.getVersion(document) : 0,
         request.seqNoPrimaryTerm() ? leaf.getSequenceNumber(document) : 0,
-        source != null && request.source().fetch() ? request.source().apply(source) : null,
+        source != null && request.source().fetch()
+            ? request.source().apply(source, CurrentTask::pollPreemption)
+            : null,
         source != null && highlighter != null ? highlighter.highlight(source) : Map.of());
   }
 }

@@ -51,8 +51,10 @@ public record SourceFilter(boolean fetch, List<String> includes, List<String> ex
 
   /**
    * Returns the selected fields of the JSON object {@code source}, with their values as written.
+   *
+   * @param preemptionPoll runs before each pattern is matched, and may throw
    */
-  public byte[] apply(byte[] source) {
-    return isIdentity() ? source : new SourceProjection(this, source).project();
+  public byte[] apply(byte[] source, Runnable preemptionPoll) {
+    return isIdentity() ? source : new SourceProjection(this, source, preemptionPoll).project();
   }
 }

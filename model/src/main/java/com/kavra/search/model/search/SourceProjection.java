@@ -26,13 +26,15 @@ final class SourceProjection {
   private final SourceFilter filter;
   private final byte[] source;
   private final JsonParser parser;
+  private final Runnable preemptionPoll;
 
   /** Never longer than {@code source}: it is {@code source} with ranges left out. */
   private final byte[] output;
 
   private int length;
 
-  SourceProjection(SourceFilter filter, byte[] source) {
+  SourceProjection(SourceFilter filter, byte[] source, Runnable preemptionPoll) {
+    this.preemptionPoll = preemptionPoll;
     this.filter = filter;
     this.source = source;
     this.parser = FACTORY.createParser(ObjectReadContext.empty(), source);
@@ -128,10 +130,11 @@ final class SourceProjection {
   }
 
   /** A field name may itself contain dots, so each of its parents is tried too. */
-  private static boolean matchesPathOrParent(List<String> patterns, String path) {
+  private boolean matchesPathOrParent(List<String> patterns, String path) {
     for (String pattern : patterns) {
       int end = path.length();
       do {
+        preemptionPoll.run();
         if (NamePatterns.matches(pattern, path.substring(0, end))) {
           return true;
         }
