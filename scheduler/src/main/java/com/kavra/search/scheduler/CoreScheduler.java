@@ -7,7 +7,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Network, replication and shard writer threads, which are not managed here, never queue
  *       behind a search and outrank it in the kernel.
- *   <li>Simple searches, on one worker for each core, in slices. A search that uses many times the
- *       mean CPU time is demoted to the next class.
+ *   <li>Simple searches, on one worker for each core, in slices. {@link DemotionPolicy} moves those
+ *       that only look cheap to the next class.
  *   <li>Expensive searches, as {@link ExpensiveWorkMode} and {@link ExpensiveQueue} describe. They
  *       keep about a tenth of a contended core.
  *   <li>Indexing, merging and moves, on threads that keep about a quarter of a contended core. The
@@ -35,9 +34,8 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   /** Waking and parking a worker cost about 10 µs, so a wait this short is left to those awake. */
   private static final long TOLERATED_WAIT_NANOS = 400_000;
 
-  private static final int DEMOTION_MULTIPLE_OF_MEAN = 16;
-  private static final long MIN_DEMOTION_NANOS = Duration.ofMillis(3).toNanos();
-  private static final long MAX_DEMOTION_NANOS = Duration.ofMillis(25).toNanos();
+  /** A longer step was paused, and counts as this long in the estimate of the queue delay. */
+  private static final long MAX_STEP_SAMPLE_NANOS = Duration.ofMillis(25).toNanos();
 
   private static final Duration TARGET_QUEUE_DELAY = Duration.ofMillis(20);
 
@@ -55,13 +53,17 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private final int workerCount;
   private final ClassMetrics simpleMetrics = new ClassMetrics();
   private final ClassMetrics expensiveMetrics = new ClassMetrics();
-  private final MovingAverage simpleCpuNanos = new MovingAverage(SIMPLE_SLICE_NANOS);
+  private final DemotionPolicy demotionPolicy = new DemotionPolicy();
 
   /** The elapsed time for which a step occupies a worker, including preemption and delivery. */
-  private final MovingAverage stepNanos = new MovingAverage(SIMPLE_SLICE_NANOS);
+  private final MovingAverage stepNanos = new MovingAverage(SIMPLE_SLICE_NANOS, 256);
 
   private final LoadShedder loadShedder = new LoadShedder(TARGET_QUEUE_DELAY, System.nanoTime());
-  private final OverrunMonitor overrunMonitor = new OverrunMonitor(this::createBackgroundPacer);
+  private final OverrunMonitor overrunMonitor =
+      new OverrunMonitor(
+          () ->
+              BackgroundPacer.create(
+                  BackgroundPacer.Policy.EXPENSIVE_SEARCH, this::estimateQueueDelayNanos));
   private final MemoryBudget memoryBudget =
       MemoryBudget.createForHeap(Runtime.getRuntime().maxMemory());
   private final ExpensiveQueue expensiveQueue;
@@ -167,8 +169,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public Runnable createBackgroundPacer() {
-    return new BackgroundPacer(
-        this::estimateQueueDelayNanos, System::nanoTime, LockSupport::parkNanos);
+    return BackgroundPacer.create(BackgroundPacer.Policy.INDEXING, this::estimateQueueDelayNanos);
   }
 
   @Override
@@ -251,11 +252,11 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
       return;
     }
     long startNanos = System.nanoTime();
-    entry.runSlice(startNanos, SIMPLE_SLICE_NANOS);
+    long sliceCpuNanos = entry.runSlice(startNanos, SIMPLE_SLICE_NANOS);
     if (entry.hasEnded()) {
-      simpleCpuNanos.addSample(Math.min(entry.getCpuNanos(), MAX_DEMOTION_NANOS));
+      demotionPolicy.recordEndedTask(entry.getCpuNanos());
       entry.deliverOutcome();
-    } else if (entry.getCpuNanos() < getDemotionThresholdNanos()) {
+    } else if (!demotionPolicy.shouldDemote(entry.getCpuNanos(), sliceCpuNanos, entry::getShape)) {
       searchWorkers.requeue(entry, workerIndex);
       if (searchWorkers.getQueuedCount() > 1) {
         searchWorkers.wakeWorker(workerIndex);
@@ -263,19 +264,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     } else {
       demoteTask(entry);
     }
-    stepNanos.addSample(Math.min(System.nanoTime() - startNanos, MAX_DEMOTION_NANOS));
-  }
-
-  /**
-   * Returns the CPU time at which a simple search is demoted. It follows the mean, so that what
-   * misclassified searches take from the simple class is a bounded multiple of their number,
-   * whatever the size of the index.
-   */
-  private long getDemotionThresholdNanos() {
-    return Math.clamp(
-        DEMOTION_MULTIPLE_OF_MEAN * simpleCpuNanos.getMean(),
-        MIN_DEMOTION_NANOS,
-        MAX_DEMOTION_NANOS);
+    stepNanos.addSample(Math.min(System.nanoTime() - startNanos, MAX_STEP_SAMPLE_NANOS));
   }
 
   private void demoteTask(TaskEntry entry) {
@@ -294,10 +283,8 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     }
     TaskEntry entry = turn.entry();
     entry.runSlice(System.nanoTime(), ExpensiveQueue.SLICE_NANOS);
-    if (entry.hasEnded()) {
+    if (!expensiveQueue.finishTurn(turn, System.nanoTime())) {
       enqueueSimple(entry);
-    } else {
-      expensiveQueue.requeue(turn);
     }
   }
 

@@ -1,6 +1,7 @@
 package com.kavra.search.scheduler;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -22,7 +23,28 @@ import org.jspecify.annotations.Nullable;
 final class ExpensiveQueue {
   static final long SLICE_NANOS = 500_000;
 
+  /**
+   * Leaves an admitted search time to finish on every node before its deadline. A rejection wastes
+   * no work, because the search is still queued on the other nodes.
+   */
+  static final long MAX_EXPECTED_WAIT_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** Tasks that arrive this soon after the oldest are taken to be shards of the same search. */
+  private static final long SAME_SEARCH_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final long INITIAL_COMPLETION_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
   private final int admittedCapacity;
+
+  /** The time between two successful tasks, while there are tasks. */
+  private final MovingAverage completionIntervalNanos =
+      new MovingAverage(INITIAL_COMPLETION_INTERVAL_NANOS, 8);
+
+  @GuardedBy("this")
+  private long intervalStartNanos;
+
+  @GuardedBy("this")
+  private int runningCount;
 
   @GuardedBy("this")
   private final PriorityQueue<TaskEntry> admitted = new PriorityQueue<>(TaskEntry.BY_AGE);
@@ -45,7 +67,8 @@ final class ExpensiveQueue {
 
   /** Adds a search that was classified as expensive. Returns false if there is no room. */
   synchronized boolean offerAdmitted(TaskEntry entry) {
-    if (admitted.size() >= admittedCapacity) {
+    startIntervalIfIdle(entry.getSubmitNanos());
+    if (admitted.size() >= admittedCapacity || isWaitTooLong(entry.getSubmitNanos())) {
       return false;
     }
     admitted.add(entry);
@@ -55,6 +78,7 @@ final class ExpensiveQueue {
 
   /** Adds a demoted search. Returns the search that was evicted to make room, if any. */
   synchronized @Nullable TaskEntry addDemoted(TaskEntry entry, long nowNanos) {
+    startIntervalIfIdle(nowNanos);
     demoted.addTask(entry);
     TaskEntry evicted = demoted.evictTask(nowNanos);
     updateSize();
@@ -67,6 +91,7 @@ final class ExpensiveQueue {
       return null;
     }
     demotedTurn = !demotedTurn;
+    runningCount++;
     Turn turn =
         demotedTurn && demoted.getSize() > 0
             ? new Turn(demoted.removeShortest(), false)
@@ -76,15 +101,25 @@ final class ExpensiveQueue {
   }
 
   /**
-   * Takes back a task that needs another slice. It keeps its admission even if the queue filled.
+   * Takes back a task that needs another slice, even if the queue has filled. Returns false if the
+   * task has ended instead.
    */
-  synchronized void requeue(Turn turn) {
+  synchronized boolean finishTurn(Turn turn, long nowNanos) {
+    runningCount--;
+    if (turn.entry().hasSucceeded()) {
+      completionIntervalNanos.addSample(nowNanos - intervalStartNanos);
+      intervalStartNanos = nowNanos;
+    }
+    if (turn.entry().hasEnded()) {
+      return false;
+    }
     if (turn.admitted()) {
       admitted.add(turn.entry());
     } else {
       demoted.addTask(turn.entry());
     }
     updateSize();
+    return true;
   }
 
   /** Ends and removes the waiting tasks that were cancelled, so that they free their snapshots. */
@@ -99,6 +134,26 @@ final class ExpensiveQueue {
   /** Returns the number of waiting tasks, without taking the lock. */
   int getSize() {
     return size;
+  }
+
+  @GuardedBy("this")
+  private void startIntervalIfIdle(long nowNanos) {
+    if (size + runningCount == 0) {
+      intervalStartNanos = nowNanos;
+    }
+  }
+
+  @GuardedBy("this")
+  private boolean isWaitTooLong(long nowNanos) {
+    TaskEntry oldest = admitted.peek();
+    // The interval in progress is a lower bound of the next sample.
+    long intervalNanos =
+        Math.max(
+            completionIntervalNanos.getMean(),
+            (nowNanos - intervalStartNanos) / Math.max(1, runningCount));
+    return oldest != null
+        && nowNanos - oldest.getSubmitNanos() > SAME_SEARCH_NANOS
+        && admitted.size() * intervalNanos > MAX_EXPECTED_WAIT_NANOS;
   }
 
   @GuardedBy("this")

@@ -6,15 +6,23 @@ import java.time.Duration;
  * Decides when a node has more requests of one kind than it can serve.
  *
  * <p>A burst, such as the one after a garbage collection, is queued, because the queue drains by
- * itself. A queue that stays above the target delay for a whole interval is overload. From then on
- * every request that would wait longer than the target is rejected, which keeps the workers busy
- * and the accepted requests fast, until an interval passes without a rejection.
+ * itself. A queue that stays above the target delay for a whole interval is overload, and so is a
+ * long queue during a surge of traffic. From then on every request that would wait longer than the
+ * target is rejected, which keeps the workers busy and the accepted requests fast, until an
+ * interval passes without a rejection.
  *
  * <p>Thread-safe. Updates may race, which moves a transition by one request.
  */
 public final class LoadShedder {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final int SURGE_MULTIPLE_OF_BASELINE = 2;
+  private static final int SURGE_MULTIPLE_OF_TARGET_DELAY = 2;
+
+  /** Beside less traffic than this, any burst would count as a surge. */
+  private static final int MIN_SURGE_BASELINE_PER_SECOND = 100;
+
+  private final ArrivalRate arrivalRate;
   private final long targetDelayNanos;
 
   private volatile boolean aboveTarget;
@@ -24,11 +32,13 @@ public final class LoadShedder {
 
   public LoadShedder(Duration targetDelay, long nowNanos) {
     targetDelayNanos = targetDelay.toNanos();
+    arrivalRate = new ArrivalRate(nowNanos);
     sheddingEndNanos = nowNanos;
   }
 
   /** Returns whether to reject a request that would wait for {@code expectedDelayNanos}. */
   public boolean shouldReject(long expectedDelayNanos, long nowNanos) {
+    arrivalRate.recordArrivals(1, nowNanos);
     if (expectedDelayNanos <= targetDelayNanos) {
       if (aboveTarget) {
         aboveTarget = false;
@@ -42,10 +52,20 @@ public final class LoadShedder {
     }
     lastAboveTargetNanos = nowNanos;
     boolean overloaded =
-        nowNanos - sheddingEndNanos < 0 || nowNanos - aboveTargetSinceNanos >= INTERVAL_NANOS;
+        nowNanos - sheddingEndNanos < 0
+            || nowNanos - aboveTargetSinceNanos >= INTERVAL_NANOS
+            || isSurge(expectedDelayNanos);
     if (overloaded) {
       sheddingEndNanos = nowNanos + INTERVAL_NANOS;
+      arrivalRate.freezeBaseline(nowNanos + INTERVAL_NANOS);
     }
     return overloaded;
+  }
+
+  private boolean isSurge(long expectedDelayNanos) {
+    double baselinePerSecond = arrivalRate.getBaselinePerSecond();
+    return expectedDelayNanos > SURGE_MULTIPLE_OF_TARGET_DELAY * targetDelayNanos
+        && baselinePerSecond >= MIN_SURGE_BASELINE_PER_SECOND
+        && arrivalRate.getRecentPerSecond() > SURGE_MULTIPLE_OF_BASELINE * baselinePerSecond;
   }
 }

@@ -1,6 +1,5 @@
 package com.kavra.search.scheduler;
 
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -10,11 +9,9 @@ import java.util.function.LongSupplier;
  * says which one works. Thread-safe.
  */
 final class LowPriorityWorkers implements AutoCloseable {
-  /** Leaves a thread a tenth of the time. */
-  private static final long YIELD_NANOS = 9 * ExpensiveQueue.SLICE_NANOS;
 
   private final ExpensiveQueue queue;
-  private final LongSupplier simpleQueueDelayNanos;
+  private final ThreadLocal<BackgroundPacer> pacers;
   private final Consumer<TaskEntry> endedTaskConsumer;
   private final int workerCount;
   private final PriorityGovernor governor = new PriorityGovernor(System.nanoTime());
@@ -27,7 +24,11 @@ final class LowPriorityWorkers implements AutoCloseable {
       LongSupplier simpleQueueDelayNanos,
       Consumer<TaskEntry> endedTaskConsumer,
       OverrunMonitor monitor) {
-    this.simpleQueueDelayNanos = simpleQueueDelayNanos;
+    pacers =
+        ThreadLocal.withInitial(
+            () ->
+                BackgroundPacer.create(
+                    BackgroundPacer.Policy.EXPENSIVE_SEARCH, simpleQueueDelayNanos));
     this.workerCount = workerCount;
     this.queue = queue;
     this.endedTaskConsumer = endedTaskConsumer;
@@ -79,19 +80,16 @@ final class LowPriorityWorkers implements AutoCloseable {
       long nowNanos = System.nanoTime();
       governor.recordSlice(nowNanos - startNanos, cpuNanos, nowNanos);
 
-      if (entry.hasEnded()) {
+      if (!queue.finishTurn(turn, nowNanos)) {
         endedTaskConsumer.accept(entry);
-      } else {
-        queue.requeue(turn);
       }
       updateState();
       if (!isActive(workerIndex)) {
         getActivePool().wakeWorker(0);
       }
       // The kernel may leave a weighted thread alone on a core while the workers share the others.
-      if (!idlePriority
-          && simpleQueueDelayNanos.getAsLong() > BackgroundPacer.MAX_QUEUE_DELAY_NANOS) {
-        LockSupport.parkNanos(YIELD_NANOS);
+      if (!idlePriority) {
+        pacers.get().recordWork(ExpensiveQueue.SLICE_NANOS);
       }
     }
 

@@ -30,7 +30,7 @@ public interface SearchTask {
 
   /**
    * Returns a hash that is equal for searches that differ only in their values. Called at most
-   * once, when the task is demoted.
+   * once, when the task has run long.
    */
   default int computeShape() {
     return 0;

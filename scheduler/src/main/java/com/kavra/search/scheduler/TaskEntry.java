@@ -30,7 +30,7 @@ final class TaskEntry implements TimeSlice {
   private ClassMetrics metrics;
   private long sliceEndNanos;
   private long cpuNanos;
-  private int shape;
+  private @Nullable Integer shape;
   private boolean started;
   private boolean ended;
   private @Nullable Throwable failure;
@@ -109,7 +109,6 @@ final class TaskEntry implements TimeSlice {
   void demote(ClassMetrics lowerClassMetrics) {
     metrics.demotedTasks().increment();
     metrics = lowerClassMetrics;
-    shape = task.computeShape();
   }
 
   /** Tells the task how it ended. */
@@ -132,12 +131,19 @@ final class TaskEntry implements TimeSlice {
     return ended;
   }
 
+  boolean hasSucceeded() {
+    return ended && failure == null;
+  }
+
   int getAffinityKey() {
     return affinityKey;
   }
 
-  /** Returns the {@linkplain SearchTask#computeShape shape} of a demoted task. */
+  /** Returns the {@linkplain SearchTask#computeShape shape} of the task. */
   int getShape() {
+    if (shape == null) {
+      shape = task.computeShape();
+    }
     return shape;
   }
 

@@ -19,7 +19,11 @@ final class BackgroundPacerTest {
 
   private double computeWorkingShare(long queueDelayNanos) {
     Runnable pacer =
-        new BackgroundPacer(() -> queueDelayNanos, () -> nowNanos, nanos -> nowNanos += nanos);
+        new BackgroundPacer(
+            BackgroundPacer.Policy.INDEXING,
+            () -> queueDelayNanos,
+            () -> nowNanos,
+            nanos -> nowNanos += nanos);
     int stepCount = 100_000;
     int stepNanos = 1_000;
     for (int step = 0; step < stepCount; step++) {

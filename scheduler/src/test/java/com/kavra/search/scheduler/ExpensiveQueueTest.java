@@ -32,6 +32,22 @@ class ExpensiveQueueTest {
   }
 
   @Test
+  void rejectsAnAdmittedSearchThatWouldWaitTooLong() {
+    ExpensiveQueue slowQueue = new ExpensiveQueue(512, 2);
+    for (long second = 0; second < 60; second++) {
+      for (int i = 0; i < 50; i++) {
+        nextSubmitNanos = (second * 1000 + i * 20L) * MILLISECOND;
+        slowQueue.offerAdmitted(createEntry(0));
+      }
+      ExpensiveQueue.Turn turn = slowQueue.poll();
+      turn.entry().runSlice(nextSubmitNanos, MILLISECOND);
+      slowQueue.finishTurn(turn, nextSubmitNanos);
+    }
+
+    assertThat(slowQueue.getSize()).as("seconds of queued work").isBetween(2, 5);
+  }
+
+  @Test
   void sharesSlicesBetweenAScanAndTheShortestDemotedSearch() {
     TaskEntry scan = createEntry(0);
     TaskEntry shortSearch = createEntry(3);
@@ -122,7 +138,7 @@ class ExpensiveQueueTest {
       ExpensiveQueue.Turn turn = queue.poll();
       turn.entry().addCpuTime(MILLISECOND);
       slices.add(turn.entry());
-      queue.requeue(turn);
+      queue.finishTurn(turn, 0);
     }
     return slices;
   }

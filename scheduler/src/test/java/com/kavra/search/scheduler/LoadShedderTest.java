@@ -20,6 +20,23 @@ class LoadShedderTest {
   }
 
   @Test
+  void rejectsASurgeAtOnceButQueuesTheBurstAfterAPause() {
+    for (long millis = 0; millis < 5_000; millis++) {
+      shedder.shouldReject(0, millis * MILLISECOND);
+    }
+    for (int i = 0; i < 400; i++) {
+      assertThat(shedder.shouldReject(LONG_DELAY, 5_300 * MILLISECOND + i * MILLISECOND / 4))
+          .isFalse();
+    }
+
+    for (int i = 0; i < 1000; i++) {
+      shedder.shouldReject(LONG_DELAY, 5_400 * MILLISECOND + i * MILLISECOND / 10);
+    }
+
+    assertThat(shedder.shouldReject(LONG_DELAY, 5_500 * MILLISECOND)).isTrue();
+  }
+
+  @Test
   void doesNotJoinBurstsAcrossAnIdlePeriod() {
     assertThat(shedder.shouldReject(LONG_DELAY, 0)).isFalse();
     assertThat(shedder.shouldReject(LONG_DELAY, 5_000 * MILLISECOND)).isFalse();

@@ -10,18 +10,19 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Raises one kind of traffic from the base rate to a multiple of the peak rate and lowers it again,
- * in one run with no pause, so that whatever the overload queued counts against the recovery.
- * Confined to one thread.
+ * Raises traffic from the base rate to each of several multiples of the peak rate and lowers it
+ * again, in one run with no pause, so that whatever the overload queued counts against the
+ * recovery. Confined to one thread.
  */
 final class OverloadScenario {
   static final Duration WINDOW = Duration.ofSeconds(1);
 
-  private static final double OVERLOAD_FACTOR = 3;
-  private static final double MIN_THROUGHPUT_SHARE = 0.8;
-  private static final double MAX_RECOVERY_SECONDS = 5;
-  private static final Duration BEFORE_OVERLOAD = Duration.ofSeconds(10);
-  private static final Duration AFTER_OVERLOAD = Duration.ofSeconds(20);
+  private static final List<Double> OVERLOAD_FACTORS = List.of(1.5, 3.0, 10.0);
+  private static final double MIN_THROUGHPUT_SHARE = 0.9;
+  private static final double MAX_ACCEPTED_SEARCH_P99_MILLIS = 100;
+  private static final double MAX_RECOVERY_SECONDS = 2;
+  private static final Duration BEFORE_OVERLOAD = Duration.ofSeconds(5);
+  private static final Duration AFTER_OVERLOAD = Duration.ofSeconds(8);
 
   /** Latency has recovered at the start of this many consecutive windows within the limits. */
   private static final int RECOVERED_WINDOW_COUNT = 3;
@@ -43,19 +44,25 @@ final class OverloadScenario {
   }
 
   void runPhases() {
+    OVERLOAD_FACTORS.forEach(this::runPhase);
+  }
+
+  private void runPhase(double factor) {
+    String name = factor + " times the peak";
     Duration end = BEFORE_OVERLOAD.plus(context.phaseDuration());
     TrafficPlan plan =
         context
             .createPlan(variant, end.plus(AFTER_OVERLOAD))
             .withSurge(
                 new TrafficPlan.Surge(
-                    BEFORE_OVERLOAD, end, OVERLOAD_FACTOR / ScenarioContext.BASE_LOAD_SHARE));
+                    BEFORE_OVERLOAD, end, factor / ScenarioContext.BASE_LOAD_SHARE));
     ClusterSample before = context.cluster().takeSample();
     Phase phase = Phase.runPlan(context, plan, _ -> false);
     ClusterSample after = context.cluster().takeSample();
 
     List<Window> windows = phase.run().windows();
     checkOverload(
+        name,
         windows.stream()
             .filter(
                 window ->
@@ -66,21 +73,20 @@ final class OverloadScenario {
     Traffic total = phase.run().getTraffic(requestClass);
     long otherErrorCount = total.getErrorCount() - total.errors().getOrDefault("429", 0L);
     criteria.add(
-        Criterion.requireAtMost(
-            "overload", "Failures other than 429", (double) otherErrorCount, 0));
+        Criterion.requireAtMost(name, "Failures other than 429", (double) otherErrorCount, 0));
     criteria.add(
         Criterion.requireAtMost(
-            "overload", "Restarted nodes", (double) after.countRestartsSince(before), 0));
+            name, "Restarted nodes", (double) after.countRestartsSince(before), 0));
     criteria.add(
         Criterion.requireAtMost(
-            "overload",
+            name,
             "Rise of the replicas' terms",
             (double) (after.getTermSum() - before.getTermSum()),
             0));
     criteria.add(
         Criterion.requireAtMost(
-            "recovery",
-            "Seconds",
+            name,
+            "Recovery, s",
             computeRecoverySeconds(windows, requestClass, end),
             MAX_RECOVERY_SECONDS));
   }
@@ -101,22 +107,25 @@ final class OverloadScenario {
     return Double.POSITIVE_INFINITY;
   }
 
-  private void checkOverload(List<Traffic> windows) {
+  private void checkOverload(String name, List<Traffic> windows) {
     double seconds = (double) context.phaseDuration().toSeconds();
     double acceptedRate = windows.stream().mapToLong(Traffic::successCount).sum() / seconds;
     double rejectedRate = windows.stream().mapToLong(Traffic::getErrorCount).sum() / seconds;
     double[] p99s =
         windows.stream().mapToDouble(window -> window.latency().p99()).sorted().toArray();
-    criteria.add(Criterion.reportValue("overload", "Accepted a second", acceptedRate));
-    criteria.add(Criterion.reportValue("overload", "Refused a second", rejectedRate));
+    criteria.add(Criterion.reportValue(name, "Accepted a second", acceptedRate));
+    criteria.add(Criterion.reportValue(name, "Refused a second", rejectedRate));
     criteria.add(
-        Criterion.reportValue("overload", "p99 of the median window, ms", p99s[p99s.length / 2]));
+        Criterion.reportValue(name, "p99 of the median window, ms", p99s[p99s.length / 2]));
+    String worstLabel = "p99 of the worst window, ms";
+    double worstP99 = p99s[p99s.length - 1];
+    criteria.add(
+        requestClass == RequestClass.WRITE
+            ? Criterion.reportValue(name, worstLabel, worstP99)
+            : Criterion.requireAtMost(name, worstLabel, worstP99, MAX_ACCEPTED_SEARCH_P99_MILLIS));
     criteria.add(
         Criterion.requireAtLeast(
-            "overload",
-            "Accepted / peak",
-            acceptedRate / context.peakRate(),
-            MIN_THROUGHPUT_SHARE));
+            name, "Accepted / peak", acceptedRate / context.peakRate(), MIN_THROUGHPUT_SHARE));
   }
 
   private static boolean isWithinLimits(Traffic traffic) {

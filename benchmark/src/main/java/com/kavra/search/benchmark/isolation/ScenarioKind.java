@@ -13,6 +13,7 @@ public enum ScenarioKind {
   EXPENSIVE_SEARCHES(Variant.MAIN),
   BACKLOG_DRAIN(Variant.MAIN),
   BACKLOG_RESTART(Variant.MAIN),
+  OVERLOAD(Variant.MAIN),
   SEARCH_OVERLOAD(Variant.SEARCHES_ALONE),
   WRITE_OVERLOAD(Variant.UPDATES_ALONE);
 
@@ -29,7 +30,9 @@ public enum ScenarioKind {
 
   /** Returns the default latency window, which is the resolution of a recovery time. */
   public Duration getWindow() {
-    return peakVariant == Variant.MAIN ? Duration.ofSeconds(5) : OverloadScenario.WINDOW;
+    return peakVariant == Variant.MAIN && this != OVERLOAD
+        ? Duration.ofSeconds(5)
+        : OverloadScenario.WINDOW;
   }
 
   /** Runs the scenario. If a step fails, the result has the criteria so far and a missed one. */
@@ -40,7 +43,7 @@ public enum ScenarioKind {
         case EXPENSIVE_SEARCHES -> new ExpensiveSearchScenario(context, criteria).runPhases();
         case BACKLOG_DRAIN -> new BacklogScenario(context, criteria).runDrainPhases();
         case BACKLOG_RESTART -> new BacklogScenario(context, criteria).runRestartPhases();
-        case SEARCH_OVERLOAD ->
+        case OVERLOAD, SEARCH_OVERLOAD ->
             new OverloadScenario(context, criteria, peakVariant, RequestClass.SIMPLE_SEARCH)
                 .runPhases();
         case WRITE_OVERLOAD ->

@@ -1,5 +1,6 @@
 package com.kavra.search.server.http;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -33,14 +34,33 @@ final class BatchingEventLoopGroup extends MultiThreadIoEventLoopGroup {
   @Override
   protected IoEventLoop newChild(
       Executor executor, IoHandlerFactory ioHandlerFactory, Object... arguments) {
-    LongSupplier queueDelayNanos = (LongSupplier) arguments[0];
-    return new SingleThreadIoEventLoop(this, executor, ioHandlerFactory) {
-      @Override
-      protected int runIo() {
-        long pauseNanos = queueDelayNanos.getAsLong() - RESERVED_QUEUE_NANOS;
-        LockSupport.parkNanos(Math.min(pauseNanos, MAX_PAUSE_NANOS));
-        return super.runIo();
-      }
-    };
+    return new BatchingEventLoop(this, executor, ioHandlerFactory, (LongSupplier) arguments[0]);
+  }
+
+  /** Returns the load of {@code eventLoop}, which belongs to a group of this class. */
+  static EventLoopLoad getLoad(EventLoop eventLoop) {
+    return ((BatchingEventLoop) eventLoop).load;
+  }
+
+  private static final class BatchingEventLoop extends SingleThreadIoEventLoop {
+    private final LongSupplier queueDelayNanos;
+    private final EventLoopLoad load = new EventLoopLoad(System.nanoTime());
+
+    BatchingEventLoop(
+        BatchingEventLoopGroup group,
+        Executor executor,
+        IoHandlerFactory ioHandlerFactory,
+        LongSupplier queueDelayNanos) {
+      super(group, executor, ioHandlerFactory);
+      this.queueDelayNanos = queueDelayNanos;
+    }
+
+    @Override
+    protected int runIo() {
+      load.finishIteration(System.nanoTime());
+      long pauseNanos = queueDelayNanos.getAsLong() - RESERVED_QUEUE_NANOS;
+      LockSupport.parkNanos(Math.min(pauseNanos, MAX_PAUSE_NANOS));
+      return super.runIo();
+    }
   }
 }

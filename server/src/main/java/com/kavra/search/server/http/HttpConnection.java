@@ -171,6 +171,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     unanswered.add(request);
     try {
       RequestHead checkedHead = RequestHead.check(head, server.router(), server.config());
+isAdmitted |= checkedHead.caller().role() != Role.PUBLIC;
+      server
+          .admission()
+          .checkRequest(
+              checkedHead.endpoint().route(), BatchingEventLoopGroup.getLoad(channel.eventLoop()));
+
       request.exchange =
           new Exchange(
               server,
@@ -178,7 +184,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               checkedHead,
               request.memoryAccount,
               response -> completeRequest(request, response));
-      isAdmitted |= checkedHead.caller().role() != Role.PUBLIC;
+
     } catch (KavraException e) {
       // A client that waits for 100 Continue may or may not send the body after an error.
       if (request.expectsContinue) {

@@ -23,8 +23,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -39,7 +37,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_EVENT_LOOP_COUNT = 16;
 
   private final EventLoopGroup eventLoops;
-  private final ThreadPoolExecutor largeWriteExecutor;
+  private final LargeWriteExecutor largeWriteExecutor;
   private final ServerContext context;
   private final ChannelGroup connections;
   private final Channel listener;
@@ -54,15 +52,7 @@ public final class HttpServer implements AutoCloseable {
             new DefaultThreadFactory("http", /* daemon= */ true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
             scheduler::estimateQueueDelayNanos);
-    largeWriteExecutor =
-        new ThreadPoolExecutor(
-            halfOfCores,
-            halfOfCores,
-            30,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("http-large", /* daemon= */ true));
-    largeWriteExecutor.allowCoreThreadTimeOut(true);
+    largeWriteExecutor = new LargeWriteExecutor(halfOfCores);
     context =
         new ServerContext(
             config,
@@ -70,8 +60,7 @@ public final class HttpServer implements AutoCloseable {
             scheduler.getMemoryBudget(),
             scheduler,
             largeWriteExecutor,
-            new AtomicBoolean(),
-            responseCounts);
+new RequestAdmission(scheduler, largeWriteExecutor), new AtomicBoolean(), responseCounts);
     connections = new DefaultChannelGroup(eventLoops.next());
     listener = bind(config.address());
   }
@@ -104,7 +93,7 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
-    largeWriteExecutor.shutdown();
+    largeWriteExecutor.close();
   }
 
   private Channel bind(InetSocketAddress address) throws IOException {

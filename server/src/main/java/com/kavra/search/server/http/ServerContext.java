@@ -8,8 +8,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * What all connections of a server share.
  *
- * @param largeWriteExecutor parses and renders the writes that would stall an event loop; its queue
- *     is bounded by {@code budget}
  * @param isDraining once true, each connection closes after its last response
  */
 record ServerContext(
@@ -18,5 +16,4 @@ record ServerContext(
     MemoryBudget budget,
     Scheduler scheduler,
     Executor largeWriteExecutor,
-    AtomicBoolean isDraining,
-    ResponseCounts responseCounts) {}
+RequestAdmission admission, AtomicBoolean isDraining, ResponseCounts responseCounts) {}

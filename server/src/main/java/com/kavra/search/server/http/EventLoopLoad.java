@@ -1,0 +1,42 @@
+package com.kavra.search.server.http;
+
+import com.kavra.search.scheduler.LoadShedder;
+import java.time.Duration;
+
+/**
+ * Detects that one event loop has more requests than it can read. Those wait in their sockets,
+ * where no queue of the node shows them, for about as long as an iteration of the loop takes.
+ * Confined to the loop.
+ */
+final class EventLoopLoad {
+  private static final Duration TARGET_DELAY = Duration.ofMillis(20);
+
+  /** An iteration with fewer requests is slow for a reason that refusing them cannot cure. */
+  static final int MIN_OVERLOAD_REQUEST_COUNT = 64;
+
+  private final LoadShedder loadShedder;
+  private int requestCount;
+  private long firstRequestNanos;
+  private long previousIterationNanos;
+
+  EventLoopLoad(long nowNanos) {
+    loadShedder = new LoadShedder(TARGET_DELAY, nowNanos);
+  }
+
+  /** Called before the loop polls its sockets. */
+  void finishIteration(long nowNanos) {
+    previousIterationNanos =
+        requestCount < MIN_OVERLOAD_REQUEST_COUNT ? 0 : nowNanos - firstRequestNanos;
+    requestCount = 0;
+  }
+
+  /** Counts a request, and returns whether the loop is too busy for it. */
+  boolean recordRequest(long nowNanos) {
+    if (requestCount++ == 0) {
+      firstRequestNanos = nowNanos;
+    }
+    long currentIterationNanos =
+        requestCount < MIN_OVERLOAD_REQUEST_COUNT ? 0 : nowNanos - firstRequestNanos;
+    return loadShedder.shouldReject(previousIterationNanos / 2 + currentIterationNanos, nowNanos);
+  }
+}

@@ -1,0 +1,39 @@
+package com.kavra.search.server.http;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.scheduler.Scheduler;
+
+/**
+ * Refuses requests by their head when the node is overloaded (P4), which costs little more than
+ * reading them. Monitoring and administration are always admitted. The coordinators have further
+ * limits of their own. Thread-safe.
+ */
+final class RequestAdmission {
+  private final Scheduler scheduler;
+  private final LargeWriteExecutor largeWriteExecutor;
+  private final WriteShedder writeShedder = new WriteShedder(System.nanoTime());
+
+  RequestAdmission(Scheduler scheduler, LargeWriteExecutor largeWriteExecutor) {
+    this.scheduler = scheduler;
+    this.largeWriteExecutor = largeWriteExecutor;
+  }
+
+  /** Throws a 429 unless a request to {@code route} on the calling event loop is admitted. */
+  void checkRequest(Route route, EventLoopLoad eventLoopLoad) {
+    long nowNanos = System.nanoTime();
+    boolean isLoopOverloaded = eventLoopLoad.recordRequest(nowNanos);
+    boolean isRefused =
+        switch (route.role()) {
+          case WRITE ->
+              largeWriteExecutor.isOverloaded(nowNanos)
+                  || writeShedder.shouldReject(
+                      isLoopOverloaded || scheduler.shouldShedLoad(), nowNanos);
+          case SEARCH -> isLoopOverloaded && !route.isMonitoring();
+          default -> false;
+        };
+    if (isRefused) {
+      throw new KavraException(ErrorType.BUSY, "the node has more requests than it can serve");
+    }
+  }
+}
