@@ -19,18 +19,24 @@ import java.util.function.Supplier;
  * <p>Thread-safe. The monitor's thread parks while the workers are idle.
  */
 final class OverrunMonitor implements AutoCloseable {
-  static final int MAX_DETACHED_TASK_COUNT = 8;
+  /** Beyond this many detached tasks, one that has used {@link #EVICTION_CPU_NANOS} is evicted. */
+static final int TARGET_DETACHED_TASK_COUNT = 8;
 
-  /** Includes the threads of evicted tasks, which run until their next poll. */
-  private static final int MAX_DETACHED_THREAD_COUNT = 64;
+/** A step that is only slow because the JVM is cold needs less. */
+private static final long EVICTION_CPU_NANOS = Duration.ofMillis(250).toNanos();
+
+/** Beyond this many, the oldest is evicted whatever it has used. */
+private static final int MAX_DETACHED_TASK_COUNT = 96;
+
+/** Includes the threads of evicted tasks, which run until their next poll. */
+private static final int MAX_DETACHED_THREAD_COUNT = 2 * MAX_DETACHED_TASK_COUNT;
 
   private static final long PERIOD_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Applies while a step is long or a thread is detached, since such requests come in bursts. */
   private static final long SHORT_PERIOD_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** Divides the CPU limit of a step while a thread is detached. */
-  private static final int BURST_LIMIT_DIVISOR = 3;
+  
 
   private static final int IDLE_PERIODS_BEFORE_PARKING = 20;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -50,7 +56,7 @@ final class OverrunMonitor implements AutoCloseable {
       Thread.ofPlatform().name("overrun-monitor").daemon().unstarted(this::monitorWorkers);
 
   /** Oldest first. Confined to the monitor's thread. */
-  private final List<WorkerThread> detachedThreads = new ArrayList<>();
+  private final List<DetachedThread> detachedThreads = new ArrayList<>();
 
   private volatile boolean isParked;
   private volatile boolean isClosed;
@@ -92,7 +98,7 @@ final class OverrunMonitor implements AutoCloseable {
     while (!isClosed) {
       // Announced before the workers are read, so that one of the two sides sees the other.
       isParked = idlePeriodCount >= IDLE_PERIODS_BEFORE_PARKING;
-      detachedThreads.removeIf(detached -> !detached.isAlive());
+      detachedThreads.removeIf(detached -> !detached.thread().isAlive()); evictExcessTask();
       Activity highest = detachedThreads.isEmpty() ? Activity.IDLE : Activity.IN_LONG_STEP;
       for (Observation observation : observations) {
         Activity activity = observation.checkWorker();
@@ -109,17 +115,13 @@ final class OverrunMonitor implements AutoCloseable {
   }
 
   private void evictExcessTask() {
-    List<WorkerThread> running =
-        detachedThreads.stream().filter(detached -> !detached.isEvicted()).toList();
-    if (running.size() > MAX_DETACHED_TASK_COUNT) {
-      running
-          .getFirst()
-          .evictTask(
-              ErrorType.BUSY.createException(
-                  "the node has reached its limit of %d searches that overrun their time slices",
-                  MAX_DETACHED_TASK_COUNT));
-    }
-  }
+    if (detachedThreads.size() <= TARGET_DETACHED_TASK_COUNT) { return; }
+List<DetachedThread> running = detachedThreads.stream().filter(detached -> !detached.thread().isEvicted()).toList();
+if (running.size() > MAX_DETACHED_TASK_COUNT || (running.size() > TARGET_DETACHED_TASK_COUNT && running.getFirst().getStepCpuNanos() >= EVICTION_CPU_NANOS)) {
+ running.getFirst().thread().evictTask(ErrorType.BUSY.createException("the node has reached its limit of %d searches that overrun their time slices", TARGET_DETACHED_TASK_COUNT)); } }
+
+private record DetachedThread(WorkerThread thread, long startCpuNanos) {
+ long getStepCpuNanos() { return THREADS.getThreadCpuTime(thread.threadId()) - startCpuNanos; } }
 
   private enum Activity {
     IDLE,
@@ -153,15 +155,14 @@ final class OverrunMonitor implements AutoCloseable {
       if (!isInStep) {
         return Activity.IDLE;
       }
-      long limitNanos = cpuLimitNanos / (detachedThreads.isEmpty() ? 1 : BURST_LIMIT_DIVISOR);
-      if (THREADS.getThreadCpuTime(workerThread.threadId()) - startCpuNanos >= limitNanos
+      
+      if (THREADS.getThreadCpuTime(workerThread.threadId()) - startCpuNanos >= cpuLimitNanos
           && detachedThreads.size() < MAX_DETACHED_THREAD_COUNT
           && workerThread.tryDetach(stepNumber, pacerFactory.get())) {
         worker.replaceThread();
         lastStepNumber = 0;
-        detachedThreads.add(workerThread);
+        detachedThreads.add(new DetachedThread(workerThread, startCpuNanos));
         overrunCount.increment();
-        evictExcessTask();
       }
       return Activity.IN_LONG_STEP;
     }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class WorkerPool implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerPool.class);
 
-  private static final Duration SEARCH_STEP_CPU_LIMIT = Duration.ofMillis(8);
+  private static final Duration SEARCH_STEP_CPU_LIMIT = Duration.ofMillis(5);
   private static final Duration LOW_PRIORITY_STEP_CPU_LIMIT = Duration.ofMillis(50);
 
   /** What the workers do. */

@@ -38,7 +38,7 @@ class OverrunMonitorTest {
         CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {
       List<FakeTask> tasks =
           Stream.generate(OverrunMonitorTest::createEndlessStep)
-              .limit(OverrunMonitor.MAX_DETACHED_TASK_COUNT + 1)
+              .limit(OverrunMonitor.TARGET_DETACHED_TASK_COUNT + 1)
               .toList();
       tasks.forEach(task -> scheduler.submit(task, SearchClass.SIMPLE, 0));
 
