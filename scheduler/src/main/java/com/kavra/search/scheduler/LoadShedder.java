@@ -17,7 +17,7 @@ public final class LoadShedder {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final int SURGE_MULTIPLE_OF_BASELINE = 2;
-  private static final int SURGE_MULTIPLE_OF_TARGET_DELAY = 2;
+  private static final int SURGE_MULTIPLE_OF_TARGET_DELAY = 4;
 
   /** Beside less traffic than this, any burst would count as a surge. */
   private static final int MIN_SURGE_BASELINE_PER_SECOND = 100;

@@ -20,23 +20,21 @@ import java.util.function.Supplier;
  */
 final class OverrunMonitor implements AutoCloseable {
   /** Beyond this many detached tasks, one that has used {@link #EVICTION_CPU_NANOS} is evicted. */
-static final int TARGET_DETACHED_TASK_COUNT = 8;
+  static final int TARGET_DETACHED_TASK_COUNT = 8;
 
-/** A step that is only slow because the JVM is cold needs less. */
-private static final long EVICTION_CPU_NANOS = Duration.ofMillis(250).toNanos();
+  /** A step that is only slow because the JVM is cold needs less. */
+  private static final long EVICTION_CPU_NANOS = Duration.ofMillis(250).toNanos();
 
-/** Beyond this many, the oldest is evicted whatever it has used. */
-private static final int MAX_DETACHED_TASK_COUNT = 96;
+  /** Beyond this many, the oldest is evicted whatever it has used. */
+  private static final int MAX_DETACHED_TASK_COUNT = 96;
 
-/** Includes the threads of evicted tasks, which run until their next poll. */
-private static final int MAX_DETACHED_THREAD_COUNT = 2 * MAX_DETACHED_TASK_COUNT;
+  /** Includes the threads of evicted tasks, which run until their next poll. */
+  private static final int MAX_DETACHED_THREAD_COUNT = 2 * MAX_DETACHED_TASK_COUNT;
 
   private static final long PERIOD_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Applies while a step is long or a thread is detached, since such requests come in bursts. */
   private static final long SHORT_PERIOD_NANOS = Duration.ofMillis(1).toNanos();
-
-  
 
   private static final int IDLE_PERIODS_BEFORE_PARKING = 20;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -98,7 +96,8 @@ private static final int MAX_DETACHED_THREAD_COUNT = 2 * MAX_DETACHED_TASK_COUNT
     while (!isClosed) {
       // Announced before the workers are read, so that one of the two sides sees the other.
       isParked = idlePeriodCount >= IDLE_PERIODS_BEFORE_PARKING;
-      detachedThreads.removeIf(detached -> !detached.thread().isAlive()); evictExcessTask();
+      detachedThreads.removeIf(detached -> !detached.thread().isAlive());
+      evictExcessTask();
       Activity highest = detachedThreads.isEmpty() ? Activity.IDLE : Activity.IN_LONG_STEP;
       for (Observation observation : observations) {
         Activity activity = observation.checkWorker();
@@ -115,13 +114,29 @@ private static final int MAX_DETACHED_THREAD_COUNT = 2 * MAX_DETACHED_TASK_COUNT
   }
 
   private void evictExcessTask() {
-    if (detachedThreads.size() <= TARGET_DETACHED_TASK_COUNT) { return; }
-List<DetachedThread> running = detachedThreads.stream().filter(detached -> !detached.thread().isEvicted()).toList();
-if (running.size() > MAX_DETACHED_TASK_COUNT || (running.size() > TARGET_DETACHED_TASK_COUNT && running.getFirst().getStepCpuNanos() >= EVICTION_CPU_NANOS)) {
- running.getFirst().thread().evictTask(ErrorType.BUSY.createException("the node has reached its limit of %d searches that overrun their time slices", TARGET_DETACHED_TASK_COUNT)); } }
+    if (detachedThreads.size() <= TARGET_DETACHED_TASK_COUNT) {
+      return;
+    }
+    List<DetachedThread> running =
+        detachedThreads.stream().filter(detached -> !detached.thread().isEvicted()).toList();
+    if (running.size() > MAX_DETACHED_TASK_COUNT
+        || (running.size() > TARGET_DETACHED_TASK_COUNT
+            && running.getFirst().getStepCpuNanos() >= EVICTION_CPU_NANOS)) {
+      running
+          .getFirst()
+          .thread()
+          .evictTask(
+              ErrorType.BUSY.createException(
+                  "the node has reached its limit of %d searches that overrun their time slices",
+                  TARGET_DETACHED_TASK_COUNT));
+    }
+  }
 
-private record DetachedThread(WorkerThread thread, long startCpuNanos) {
- long getStepCpuNanos() { return THREADS.getThreadCpuTime(thread.threadId()) - startCpuNanos; } }
+  private record DetachedThread(WorkerThread thread, long startCpuNanos) {
+    long getStepCpuNanos() {
+      return THREADS.getThreadCpuTime(thread.threadId()) - startCpuNanos;
+    }
+  }
 
   private enum Activity {
     IDLE,
@@ -155,7 +170,7 @@ private record DetachedThread(WorkerThread thread, long startCpuNanos) {
       if (!isInStep) {
         return Activity.IDLE;
       }
-      
+
       if (THREADS.getThreadCpuTime(workerThread.threadId()) - startCpuNanos >= cpuLimitNanos
           && detachedThreads.size() < MAX_DETACHED_THREAD_COUNT
           && workerThread.tryDetach(stepNumber, pacerFactory.get())) {

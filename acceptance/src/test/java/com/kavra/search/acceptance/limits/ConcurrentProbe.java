@@ -1,6 +1,5 @@
 package com.kavra.search.acceptance.limits;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.client.RestClient;
@@ -9,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;

@@ -32,7 +32,8 @@ class SourceFilterTest {
   void keepsSelectedValuesAsWritten(String includes, String excludes, String expected) {
     SourceFilter filter = new SourceFilter(true, splitPatterns(includes), splitPatterns(excludes));
 
-    assertThat(new String(filter.apply(SOURCE.getBytes(UTF_8), () -> {}), UTF_8)).isEqualTo(expected);
+    assertThat(new String(filter.apply(SOURCE.getBytes(UTF_8), () -> {}), UTF_8))
+        .isEqualTo(expected);
   }
 
   private static List<String> splitPatterns(String patterns) {
