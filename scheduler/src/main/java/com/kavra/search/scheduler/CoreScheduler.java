@@ -136,6 +136,11 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public boolean isSheddingLoad() {
+    return loadShedder.isShedding(System.nanoTime());
+  }
+
+  @Override
   public long estimateQueueDelayNanos() {
     return searchWorkers.getQueuedCount() / workerCount * stepNanos.getMean();
   }

@@ -52,7 +52,7 @@ public final class LoadShedder {
     }
     lastAboveTargetNanos = nowNanos;
     boolean overloaded =
-        nowNanos - sheddingEndNanos < 0
+        isShedding(nowNanos)
             || nowNanos - aboveTargetSinceNanos >= INTERVAL_NANOS
             || isSurge(expectedDelayNanos);
     if (overloaded) {
@@ -60,6 +60,11 @@ public final class LoadShedder {
       arrivalRate.freezeBaseline(nowNanos + INTERVAL_NANOS);
     }
     return overloaded;
+  }
+
+  /** Returns whether a request has been rejected within the last interval. */
+  public boolean isShedding(long nowNanos) {
+    return nowNanos - sheddingEndNanos < 0;
   }
 
   private boolean isSurge(long expectedDelayNanos) {

@@ -24,6 +24,11 @@ public interface Scheduler {
     return false;
   }
 
+  /** Returns whether {@link #shouldShedLoad} has returned true within the last second. */
+  default boolean isSheddingLoad() {
+    return false;
+  }
+
   /** Returns how long a simple task would wait for a worker if it were submitted now. */
   default long estimateQueueDelayNanos() {
     return 0;

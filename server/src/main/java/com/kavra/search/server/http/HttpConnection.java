@@ -171,7 +171,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     unanswered.add(request);
     try {
       RequestHead checkedHead = RequestHead.check(head, server.router(), server.config());
-isAdmitted |= checkedHead.caller().role() != Role.PUBLIC;
+      isAdmitted |= checkedHead.caller().role() != Role.PUBLIC;
       server
           .admission()
           .checkRequest(

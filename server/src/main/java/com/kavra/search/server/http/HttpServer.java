@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -36,6 +37,9 @@ public final class HttpServer implements AutoCloseable {
 
   private static final int MAX_EVENT_LOOP_COUNT = 16;
 
+  /** With Netty's 16, the connections of a surge wait for seconds behind a busy event loop. */
+  private static final int MAX_ACCEPTS_PER_POLL = 512;
+
   private final EventLoopGroup eventLoops;
   private final LargeWriteExecutor largeWriteExecutor;
   private final ServerContext context;
@@ -60,7 +64,9 @@ public final class HttpServer implements AutoCloseable {
             scheduler.getMemoryBudget(),
             scheduler,
             largeWriteExecutor,
-new RequestAdmission(scheduler, largeWriteExecutor), new AtomicBoolean(), responseCounts);
+            new RequestAdmission(scheduler, largeWriteExecutor),
+            new AtomicBoolean(),
+            responseCounts);
     connections = new DefaultChannelGroup(eventLoops.next());
     listener = bind(config.address());
   }
@@ -103,6 +109,9 @@ new RequestAdmission(scheduler, largeWriteExecutor), new AtomicBoolean(), respon
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,

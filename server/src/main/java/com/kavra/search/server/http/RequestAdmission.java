@@ -13,6 +13,7 @@ final class RequestAdmission {
   private final Scheduler scheduler;
   private final LargeWriteExecutor largeWriteExecutor;
   private final WriteShedder writeShedder = new WriteShedder(System.nanoTime());
+  private volatile long readSheddingEndNanos = System.nanoTime();
 
   RequestAdmission(Scheduler scheduler, LargeWriteExecutor largeWriteExecutor) {
     this.scheduler = scheduler;
@@ -28,11 +29,17 @@ final class RequestAdmission {
           case WRITE ->
               largeWriteExecutor.isOverloaded(nowNanos)
                   || writeShedder.shouldReject(
-                      isLoopOverloaded || scheduler.shouldShedLoad(), nowNanos);
+                      isLoopOverloaded
+                          || scheduler.isSheddingLoad()
+                          || nowNanos - readSheddingEndNanos < 0,
+                      nowNanos);
           case SEARCH -> isLoopOverloaded && !route.isMonitoring();
           default -> false;
         };
     if (isRefused) {
+      if (route.role() == Role.SEARCH) {
+        readSheddingEndNanos = nowNanos + WriteShedder.OVERLOAD_MEMORY_NANOS;
+      }
       throw new KavraException(ErrorType.BUSY, "the node has more requests than it can serve");
     }
   }

@@ -16,4 +16,6 @@ record ServerContext(
     MemoryBudget budget,
     Scheduler scheduler,
     Executor largeWriteExecutor,
-RequestAdmission admission, AtomicBoolean isDraining, ResponseCounts responseCounts) {}
+    RequestAdmission admission,
+    AtomicBoolean isDraining,
+    ResponseCounts responseCounts) {}

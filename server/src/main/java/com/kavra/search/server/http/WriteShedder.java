@@ -6,7 +6,7 @@ import java.time.Duration;
 /**
  * Decides which write requests an overloaded node refuses. The write path outranks the search
  * workers, so a surge of writes would take all of the CPU. Writes keep their usual rate and some
- * more; beyond that they are refused whenever a search would be. Thread-safe.
+ * more; beyond that they are refused while searches are. Thread-safe.
  */
 final class WriteShedder {
   private static final double GUARANTEED_MULTIPLE_OF_BASELINE = 1.5;
@@ -14,7 +14,7 @@ final class WriteShedder {
   /** Keeps occasional writes from counting as a surge. */
   private static final double MIN_GUARANTEED_PER_SECOND = 20;
 
-  private static final long OVERLOAD_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
+  static final long OVERLOAD_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final ArrivalRate acceptedRate;
 
