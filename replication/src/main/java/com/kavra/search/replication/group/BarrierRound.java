@@ -54,7 +54,10 @@ final class BarrierRound {
   /** Marks as asked, and returns, just enough voters for a majority, {@code preferred} first. */
   List<NodeId> selectFirstPeers(@Nullable NodeId preferred) {
     int peerCount = voters.getMajoritySize() - (voters.current().contains(localNode) ? 1 : 0);
-    int firstPosition = preferred == null ? 0 : Math.max(voters.current().indexOf(preferred), 0);
+    int firstPosition =
+        preferred == null
+            ? Math.floorMod(localNode.hashCode(), Math.max(1, answers.length))
+            : Math.max(voters.current().indexOf(preferred), 0);
     return selectPeers(firstPosition, peerCount);
   }
 

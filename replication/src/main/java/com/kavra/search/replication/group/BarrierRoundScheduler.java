@@ -26,11 +26,15 @@ final class BarrierRoundScheduler {
   private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(4).toNanos();
   private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final int HEDGE_MULTIPLE_OF_MEDIAN = 4;
-  private static final int HEDGE_STEP_DIVISOR = 32;
+  private static final int MEDIAN_STEP_DIVISOR = 32;
   private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
 
-  /** Keeps the open rounds of a barrier below their limit when the network is slow. */
-  private static final int MAX_ROUNDS_PER_ANSWER_TIME = 8;
+  /**
+   * Waiting a fraction of a slow round trip adds little to it, and shares a round among more reads.
+   */
+  private static final int MAX_ROUNDS_PER_ANSWER_TIME = 2;
+
+  private static final long MIN_ANSWER_NANOS = 250_000;
 
   /** A request for one peer's applied index, on behalf of one round. */
   record Question(LeaderlessBarrier barrier, BarrierRound round, NodeId peer) {}
@@ -48,8 +52,8 @@ final class BarrierRoundScheduler {
   private SerialExecutor.@Nullable ScheduledTask scheduledCheck;
   private long activationCount;
 
-  /** Also the interval between checks. Racing updates may be lost, which only slows adaptation. */
-  private volatile long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS;
+  /** Racing updates may be lost, which only slows adaptation. */
+  private volatile long medianAnswerNanos = MIN_ANSWER_NANOS;
 
   BarrierRoundScheduler(
       Transport transport,
@@ -84,7 +88,7 @@ final class BarrierRoundScheduler {
     long intervalNanos =
         Math.max(
             INTERVAL_MULTIPLE_OF_QUEUE_DELAY * readQueueDelayNanos.getAsLong(),
-            hedgeDelayNanos / (HEDGE_MULTIPLE_OF_MEDIAN * MAX_ROUNDS_PER_ANSWER_TIME));
+            medianAnswerNanos / MAX_ROUNDS_PER_ANSWER_TIME);
     return Math.min(intervalNanos, maxIntervalNanos);
   }
 
@@ -107,7 +111,8 @@ final class BarrierRoundScheduler {
     activeBarriers.addAll(barriers);
     activationCount++;
     if (scheduledCheck == null && !activeBarriers.isEmpty()) {
-      scheduledCheck = timerExecutor.schedule(Duration.ofNanos(hedgeDelayNanos), this::checkRounds);
+      scheduledCheck =
+          timerExecutor.schedule(Duration.ofNanos(computeHedgeDelayNanos()), this::checkRounds);
     }
   }
 
@@ -143,22 +148,25 @@ final class BarrierRoundScheduler {
     }
     long nowNanos = timerExecutor.getMonotonicNanos();
     List<Question> questions = new ArrayList<>();
-    barriers.removeIf(barrier -> !barrier.checkRounds(nowNanos, hedgeDelayNanos, questions));
+    barriers.removeIf(
+        barrier -> !barrier.checkRounds(nowNanos, computeHedgeDelayNanos(), questions));
     scheduleCheck(barriers);
     sendQuestions(questions);
   }
 
-  /**
-   * Steps towards a multiple of the median, so that a slow network does not make every round hedge.
-   */
+  /** Follows the median, so that a slow network does not make every round hedge. */
+  private long computeHedgeDelayNanos() {
+    return Math.max(HEDGE_MULTIPLE_OF_MEDIAN * medianAnswerNanos, MIN_HEDGE_DELAY_NANOS);
+  }
+
   private void recordAnswerTime(long answerNanos) {
-    long currentNanos = hedgeDelayNanos;
-    long direction = Long.signum(HEDGE_MULTIPLE_OF_MEDIAN * answerNanos - currentNanos);
-    hedgeDelayNanos =
+    long currentNanos = medianAnswerNanos;
+    long stepNanos = Long.signum(answerNanos - currentNanos) * (currentNanos / MEDIAN_STEP_DIVISOR);
+    medianAnswerNanos =
         Math.clamp(
-            currentNanos + direction * (currentNanos / HEDGE_STEP_DIVISOR),
-            MIN_HEDGE_DELAY_NANOS,
-            MAX_HEDGE_DELAY_NANOS);
+            currentNanos + stepNanos,
+            MIN_ANSWER_NANOS,
+            MAX_HEDGE_DELAY_NANOS / HEDGE_MULTIPLE_OF_MEDIAN);
   }
 
   private void sendQuestions(List<Question> questions) {

@@ -229,6 +229,7 @@ final class FanOut<Q, R> {
     boolean overloaded = response.status() == ReadResponse.Status.OVERLOADED;
     long nowNanos = dispatcher.getNowNanos();
     request.getPeer().recordLoad(response.queueDelayNanos(), overloaded, nowNanos);
+    request.getPeer().recordServingPercent(response.servingPercent());
     List<Claim> requestClaims = removeRequest(request);
     if (requestClaims.isEmpty()) {
       return List.of(request);
@@ -248,6 +249,7 @@ final class FanOut<Q, R> {
       ShardCover cover = response.covers().get(i);
       String failure = cover.failure();
       if (failure != null) {
+        request.getPeer().markReplicaUnavailable(claim.getTarget().shardId(), nowNanos);
         recordClaimFailure(claim, request, failure);
         continue;
       }

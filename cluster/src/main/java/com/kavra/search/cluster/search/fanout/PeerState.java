@@ -2,9 +2,13 @@ package com.kavra.search.cluster.search.fanout;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -18,6 +22,7 @@ final class PeerState {
 
   private static final long LAG_LIFETIME_NANOS = Duration.ofMillis(50).toNanos();
 
+  private static final long MAX_SILENT_LAG_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RECOVERY_PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Counts the work that the node's last report cannot have included. */
@@ -37,6 +42,12 @@ final class PeerState {
   private volatile boolean reportedOverloaded;
   private volatile long overloadExpiryNanos;
   private volatile long lagExpiryNanos;
+  private volatile int responseCountAtLag = -1;
+  private volatile int servingPercent = 100;
+  private final AtomicInteger selectionCount = new AtomicInteger();
+
+  /** For the replicas that recently failed to serve, the time until which they are avoided. */
+  private final Map<ShardId, Long> replicaRetryNanos = new ConcurrentHashMap<>(0);
 
   @GuardedBy("this")
   private List<Long> pendingReleases = new ArrayList<>();
@@ -102,13 +113,40 @@ final class PeerState {
     return reportedOverloaded && nowNanos - overloadExpiryNanos < 0;
   }
 
-  /** Records that a replica on the node was slow to pass a read barrier. */
+  /**
+   * Records that the node was slow. It is avoided briefly, and for longer while it stays silent.
+   */
   void markLagging(long nowNanos) {
     lagExpiryNanos = nowNanos + LAG_LIFETIME_NANOS;
+    responseCountAtLag = responseCount.get();
   }
 
   boolean isLagging(long nowNanos) {
-    return nowNanos - lagExpiryNanos < 0;
+    return nowNanos - lagExpiryNanos
+        < (responseCountAtLag == responseCount.get() ? MAX_SILENT_LAG_NANOS : 0);
+  }
+
+  void recordServingPercent(int newServingPercent) {
+    servingPercent = newServingPercent;
+  }
+
+  /**
+   * Returns whether the node has asked to be spared this read. Some reads always pass, to get a new
+   * report.
+   */
+  boolean shouldSpareNextRead() {
+    return servingPercent < 100
+        && Math.floorMod(HashCommon.mix(selectionCount.incrementAndGet()), 100) > servingPercent;
+  }
+
+  void markReplicaUnavailable(ShardId shardId, long nowNanos) {
+    replicaRetryNanos.values().removeIf(retryNanos -> nowNanos - retryNanos >= 0);
+    replicaRetryNanos.put(shardId, nowNanos + REPORT_LIFETIME_NANOS);
+  }
+
+  boolean isReplicaUnavailable(ShardId shardId, long nowNanos) {
+    Long retryNanos = replicaRetryNanos.get(shardId);
+    return retryNanos != null && nowNanos - retryNanos < 0;
   }
 
   long estimateDelayNanos(long nowNanos) {

@@ -28,6 +28,7 @@ final class ReplicaSelector {
 
   private static final long SHARED_NODE_BONUS_NANOS = Duration.ofMillis(16).toNanos();
   private static final long LAGGING_PENALTY_NANOS = Duration.ofMillis(16).toNanos();
+  private static final long UNREADY_PENALTY_NANOS = Duration.ofMillis(64).toNanos();
   private static final long OVERLOADED_PENALTY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long UNREACHABLE_PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
   private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -73,6 +74,11 @@ final class ReplicaSelector {
         long cost = estimateCost(peer, map, nowNanos);
         cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
         cost -= hasAffinity && i == 0 ? AFFINITY_BONUS_NANOS : 0;
+        if (peer.isReplicaUnavailable(claim.getTarget().shardId(), nowNanos)) {
+          cost += 2 * UNREADY_PENALTY_NANOS;
+        } else if (peer.shouldSpareNextRead()) {
+          cost += UNREADY_PENALTY_NANOS;
+        }
         if (cost < bestCost) {
           bestPeer = peer;
           bestCost = cost;

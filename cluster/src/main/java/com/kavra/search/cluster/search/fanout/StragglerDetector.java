@@ -33,9 +33,14 @@ final class StragglerDetector {
     budget.recordSubRequest();
   }
 
+  /** Returns whether stragglers of {@code scope} are detected. */
+  static boolean isComparable(ReadScope scope) {
+    return scope.getRequestCount() >= MIN_REQUEST_COUNT && !scope.isExpensive();
+  }
+
   /** Marks the stragglers of {@code scope}, which notifies their listeners. */
   void inspectScope(ReadScope scope, long nowNanos) {
-    if (scope.getRequestCount() < MIN_REQUEST_COUNT || scope.isExpensive()) {
+    if (!isComparable(scope)) {
       return;
     }
     List<SubRequest> requestsInFlight = scope.getRequestsInFlight();

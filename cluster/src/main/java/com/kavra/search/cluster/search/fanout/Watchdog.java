@@ -41,6 +41,12 @@ final class Watchdog {
   /** Probes are sent at this age and each time it has doubled, up to the maximum interval. */
   private static final int FIRST_PROBE_TICKS = 2;
 
+  /**
+   * A quarter of all sub-requests reach the usual age, and a wide read hedges its stragglers
+   * anyway.
+   */
+  private static final int WIDE_READ_FIRST_PROBE_TICKS = 4;
+
   private static final int MAX_PROBE_INTERVAL_TICKS = 8;
 
   /** A node that has answered nothing for this long after a probe is suspected. */
@@ -131,9 +137,14 @@ final class Watchdog {
     Map<PeerState, List<SubRequest>> dueProbes = new LinkedHashMap<>();
     for (ReadScope scope : scopes) {
       scope.failIfExpired();
+      boolean isWide = StragglerDetector.isComparable(scope);
       for (SubRequest request : scope.getRequestsInFlight()) {
         inspectRequest(request, scope.isExpensive());
-        if (beginProbeIfDue(request)) {
+        boolean mayProbe =
+            !isWide
+                || request.isStraggling()
+                || request.watch.ageTicks >= WIDE_READ_FIRST_PROBE_TICKS;
+        if (mayProbe && beginProbeIfDue(request)) {
           dueProbes.computeIfAbsent(request.getPeer(), _ -> new ArrayList<>()).add(request);
         }
       }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One node's answer to a {@link ReadRequest}.
  *
  * @param queueDelayNanos how long a new simple search would wait on the node
+ * @param servingPercent the percentage of its usual reads that the node asks for
  * @param pinned whether the node keeps the snapshots until the read is released
  * @param covers one for each target of the request; empty unless the status is ANSWERED
  * @param body the result over the covered partitions; null if there are none
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record ReadResponse<R>(
     Status status,
     long queueDelayNanos,
+    int servingPercent,
     ReadTiming timing,
     boolean pinned,
     List<ShardCover> covers,
@@ -46,7 +48,10 @@ public record ReadResponse<R>(
   static <R> Codec<ReadResponse<R>> createCodec(Codec<R> bodyCodec) {
     return Codec.of(
         (writer, response) -> {
-          writer.writeEnum(response.status).writeVarLong(response.queueDelayNanos);
+          writer
+              .writeEnum(response.status)
+              .writeVarLong(response.queueDelayNanos)
+              .writeVarInt(response.servingPercent);
           ReadTiming.CODEC.write(writer, response.timing);
           writer
               .writeBoolean(response.pinned)
@@ -57,6 +62,7 @@ public record ReadResponse<R>(
             new ReadResponse<>(
                 reader.readEnum(STATUSES),
                 reader.readVarLong(),
+                reader.readVarInt(),
                 ReadTiming.CODEC.read(reader),
                 reader.readBoolean(),
                 reader.readList(ShardCover.CODEC::read),

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.search.SearchRequest;
 import java.util.List;
 
 /**
@@ -15,11 +16,13 @@ import java.util.List;
  */
 record SearchedIndex(
     ReadPlan plan, CompiledSearch compiled, SearchStatistics statistics, long documentCount) {
-  /** A search that is estimated to visit at most this many documents is never expensive. */
+  /** A search that is estimated to visit at most this many documents is not a scan. */
   private static final long MAX_CHEAP_COST = 1_000_000;
 
   /** A search that is estimated to visit more documents than this on each shard is expensive. */
   private static final long EXPENSIVE_COST_PER_SHARD = 10_000_000;
+
+  private static final int MAX_CHEAP_HIT_COUNT = 1000;
 
   static int countShards(List<SearchedIndex> indices) {
     int shardCount = 0;
@@ -44,7 +47,9 @@ record SearchedIndex(
   boolean isExpensive() {
     // A scan of most of the index takes the same CPU from the cluster however small its shards are.
     long limit = Math.min(documentCount / 2, EXPENSIVE_COST_PER_SHARD * getShardCount());
-    return estimateCost() > Math.max(MAX_CHEAP_COST, limit);
+    SearchRequest request = compiled.getRequest();
+    return request.from() + request.size() > MAX_CHEAP_HIT_COUNT
+        || estimateCost() > Math.max(MAX_CHEAP_COST, limit);
   }
 
   /** Returns a hash of the scored terms, which is the same on every coordinator. */

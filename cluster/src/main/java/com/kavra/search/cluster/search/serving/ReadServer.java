@@ -50,6 +50,7 @@ public final class ReadServer {
   private final CoverResolver coverResolver = new CoverResolver();
   private final Map<ReadKey, ActiveRead> reads = new ConcurrentHashMap<>();
   private final AtomicBoolean sweepScheduled = new AtomicBoolean();
+  private volatile int servingPercent = 100;
 
   private record ReadKey(NodeId coordinator, long requestId) {}
 
@@ -101,6 +102,14 @@ public final class ReadServer {
         && (!toleratesQueueing
             || scheduler.estimateQueueDelayNanos()
                 > ReadMessages.MAX_TOLERATED_QUEUE_DELAY.toNanos());
+  }
+
+  /**
+   * Asks coordinators for only {@code share}, from 0 to 1, of the reads that another replica can
+   * serve.
+   */
+  public void setServingShare(double share) {
+    servingPercent = Math.clamp(Math.round(100 * share), 0, 100);
   }
 
   /** Returns the number of reads that are in progress or have pinned snapshots. */
@@ -227,6 +236,7 @@ public final class ReadServer {
     return new ReadResponse<>(
         Status.ANSWERED,
         scheduler.estimateQueueDelayNanos(),
+        servingPercent,
         read.computeTiming(nowNanos),
         pin != null,
         covers,
@@ -235,7 +245,13 @@ public final class ReadServer {
 
   private <R> ReadResponse<R> createEmptyResponse(Status status, List<ShardCover> covers) {
     return new ReadResponse<>(
-        status, scheduler.estimateQueueDelayNanos(), ReadTiming.NONE, false, covers, null);
+        status,
+        scheduler.estimateQueueDelayNanos(),
+        servingPercent,
+        ReadTiming.NONE,
+        false,
+        covers,
+        null);
   }
 
   /** Keeps the snapshots of {@code read} until the future of {@code phase} has completed. */

@@ -134,6 +134,18 @@ class FanOutTest {
   }
 
   @Test
+  void sendsANodeOnlyTheShareOfReadsThatItAsksFor() {
+    ReadNode node = cluster.nodes.get(5);
+    node.server.setServingShare(0.2);
+
+    for (int i = 0; i < 200; i++) {
+      readAndCheck(node);
+    }
+
+    assertThat(node.sliceCount).isBetween(20, 60);
+  }
+
+  @Test
   void hedgesALocalReplicaThatIsBehind() {
     cluster.nodes.get(0).barrierDelay = Duration.ofSeconds(1);
 
