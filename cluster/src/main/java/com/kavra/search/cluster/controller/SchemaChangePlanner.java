@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.controller;
 
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.google.common.base.Splitter;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
@@ -121,16 +123,17 @@ final class SchemaChangePlanner {
       throw IndexNameResolver.createNotFoundException(indexId.toString());
     }
     int fieldLimit = index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT);
-    changeIndex(
-        index,
-        index.settings(),
-        index.schema().mapping().mergeDynamic(update, fieldLimit),
-        index.aliases());
+    Mapping merged = index.schema().mapping().mergeDynamic(update, fieldLimit);
+    IndexAnalyzers.validate(merged, index.schema().analysis());
+    changeIndex(index, index.settings(), merged, index.aliases());
   }
 
   void updateSettings(String expression, IndexSettings update) {
     for (IndexMetadata index : resolveAtLeastOneIndex(expression)) {
-      changeIndex(index, index.settings().merge(update), index.schema().mapping(), index.aliases());
+      Mapping mapping = index.schema().mapping();
+      AnalysisSettings analysis = index.schema().analysis().merge(update);
+      IndexAnalyzers.validateChange(mapping, index.schema().analysis(), analysis);
+      changeIndex(index, index.settings().merge(update), analysis, mapping, index.aliases());
     }
   }
 
@@ -241,13 +244,17 @@ final class SchemaChangePlanner {
 
   private void changeIndex(
       IndexMetadata index, IndexSettings settings, Mapping mapping, List<String> aliases) {
+    changeIndex(index, settings, index.schema().analysis(), mapping, aliases);
+  }
+
+  private void changeIndex(IndexMetadata index, IndexSettings settings, AnalysisSettings analysis, Mapping mapping, List<String> aliases) {
     affectedNames.add(index.name());
     if (!settings.equals(index.settings())
         || !mapping.equals(index.schema().mapping())
         || !aliases.equals(getPlannedAliases(index))) {
       affectedNames.addAll(index.aliases());
       checkShardsReachable(index, _ -> true);
-      putIndex(index.createSuccessor(settings, mapping, aliases));
+      putIndex(index.createSuccessor(settings, analysis, mapping, aliases));
     }
   }
 

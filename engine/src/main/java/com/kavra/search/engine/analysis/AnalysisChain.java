@@ -1,5 +1,6 @@
 package com.kavra.search.engine.analysis;
 
+import java.io.Reader;
 import com.kavra.search.model.ErrorType;
 import java.util.List;
 import java.util.function.Supplier;
@@ -11,25 +12,25 @@ import org.apache.lucene.analysis.core.KeywordTokenizer;
 import org.apache.lucene.analysis.core.LetterTokenizer;
 import org.apache.lucene.analysis.core.WhitespaceTokenizer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
-
-/** A tokenizer followed by token filters. */
+/** Character filters, a tokenizer and token filters. */
 final class AnalysisChain extends Analyzer {
+  private final List<UnaryOperator<Reader>> charFilters;
   private final Supplier<Tokenizer> tokenizerFactory;
   private final List<UnaryOperator<TokenStream>> filters;
 
-  AnalysisChain(String tokenizerName, List<UnaryOperator<TokenStream>> filters) {
-    this.tokenizerFactory =
-        switch (tokenizerName) {
-          case "standard" -> StandardTokenizer::new;
-          case "whitespace" -> WhitespaceTokenizer::new;
-          case "keyword" -> KeywordTokenizer::new;
-          case "letter" -> LetterTokenizer::new;
-          default ->
-              throw ErrorType.ILLEGAL_ARGUMENT.createException(
-                  "unsupported tokenizer [%s]; expected standard, whitespace, keyword or letter",
-                  tokenizerName);
-        };
+  AnalysisChain(List<UnaryOperator<Reader>> charFilters, Supplier<Tokenizer> tokenizerFactory, List<UnaryOperator<TokenStream>> filters) {
+    this.charFilters = List.copyOf(charFilters);
+    this.tokenizerFactory = tokenizerFactory;
     this.filters = List.copyOf(filters);
+  }
+
+  @Override
+  protected Reader initReader(String fieldName, Reader text) {
+    Reader reader = text;
+    for (UnaryOperator<Reader> charFilter : charFilters) {
+      reader = charFilter.apply(reader);
+    }
+    return reader;
   }
 
   @Override
@@ -40,10 +41,5 @@ final class AnalysisChain extends Analyzer {
       stream = filter.apply(stream);
     }
     return new TokenStreamComponents(tokenizer, stream);
-  }
-
-  @Override
-  public int getPositionIncrementGap(String fieldName) {
-    return TextAnalyzer.POSITION_GAP;
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.analysis;
 
+import com.google.common.primitives.Ints;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
@@ -8,15 +9,13 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The parameters of one analyzer or token filter.
+ * The parameters of one analyzer, tokenizer or filter.
  *
  * @param description names the component in error messages, such as {@code filter [my_stop]}
  */
 record ComponentParameters(String description, Definition definition) {
-  /** Returns the parameters of a built-in component, which has only a type. */
-  static ComponentParameters ofType(String description, String type) {
-    return new ComponentParameters(
-        description, new Definition(new TreeMap<>(Map.of("type", List.of(type)))));
+  String getType() {
+    return getString("type", "custom");
   }
 
   /** Throws a 400 if there is a parameter other than {@code type} and {@code names}. */
@@ -46,6 +45,22 @@ record ComponentParameters(String description, Definition definition) {
       throw createError("[" + name + "] must be true or false, got [" + value + "]");
     }
     return value.equals("true");
+  }
+
+  int getInt(String name, int defaultValue, int min, int max) {
+    String text = getString(name, Integer.toString(defaultValue));
+    Integer value = Ints.tryParse(text);
+    if (value == null || value < min || value > max) {
+      throw createError("[%s] must be from %d to %d, got [%s]".formatted(name, min, max, text));
+    }
+    return value;
+  }
+
+  List<String> requireStrings(String name) {
+    if (!hasParameter(name)) {
+      throw createError("[" + name + "] is required");
+    }
+    return getStrings(name);
   }
 
   KavraException createError(String reason) {

@@ -1,5 +1,9 @@
 package com.kavra.search.engine.analysis;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Iterables;
+import com.kavra.search.model.KavraException;
+import java.util.TreeMap;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.kavra.search.model.ErrorType;
@@ -20,178 +24,152 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
 import org.apache.lucene.analysis.en.PorterStemFilter;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
-
-/** The built-in and custom analyzers of an index. Immutable and thread-safe. */
+/** The built-in and custom analyzers and normalizers of an index. Immutable and thread-safe. */
 public final class IndexAnalyzers {
-  private static final List<String> BUILT_IN_NAMES =
-      List.of("standard", "simple", "whitespace", "keyword", "stop", "english");
-
+  private static final Definition KEYWORD = Definition.ofType("keyword");
+  private static final Map<String, Definition> BUILT_IN_NORMALIZERS =
+      Map.of("lowercase", new Definition(new TreeMap<>(Map.of("filter", List.of("lowercase")))));
   private static final IndexAnalyzers BUILT_IN = new IndexAnalyzers(AnalysisSettings.EMPTY);
 
   /** Keyed by identity, since comparing long synonym lists on every search would be slow. */
   private static final LoadingCache<AnalysisSettings, IndexAnalyzers> INSTANCES =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(IndexAnalyzers::new);
 
-  private final Map<String, Definition> filterDefinitions;
   private final Map<String, TextAnalyzer> analyzers = new HashMap<>();
+  private final Map<String, TextAnalyzer> normalizers = new HashMap<>();
 
   private IndexAnalyzers(AnalysisSettings settings) {
-    filterDefinitions = settings.filters();
-    filterDefinitions.keySet().forEach(name -> createChain("standard", List.of(name)).close());
-    for (String name : BUILT_IN_NAMES) {
-      analyzers.put(name, createAnalyzer(ComponentParameters.ofType(describe(name), name)));
+    // A component is validated even if no analyzer uses it.
+    settings.charFilters().keySet().forEach(name -> listTokens(settings, List.of(Definition.ofType(name)), KEYWORD, List.of(), List.of()));
+    settings.tokenizers().keySet().forEach(name -> listTokens(settings, List.of(), Definition.ofType(name), List.of(), List.of()));
+    for (String name : settings.filters().keySet()) {
+      ChainDefinition.resolve(settings, List.of(), Definition.ofType("whitespace"), List.of(Definition.ofType(name)))
+          .createAnalyzer(/* isSingleUse= */ false).getLuceneAnalyzer().close();
     }
-    settings
-        .analyzers()
-        .forEach(
-            (name, definition) ->
-                analyzers.put(
-                    name, createAnalyzer(new ComponentParameters(describe(name), definition))));
+    settings.analyzers().forEach((name, definition) -> analyzers.put(name, createAnalyzer(settings, name, definition)));
     analyzers.putIfAbsent(AnalysisSettings.DEFAULT_ANALYZER_NAME, getAnalyzer("standard"));
+    for (Map<String, Definition> definitions : List.of(BUILT_IN_NORMALIZERS, settings.normalizers())) {
+      definitions.forEach((name, definition) -> normalizers.put(name, createNormalizer(settings, name, definition)));
+    }
   }
 
   /** Returns the analyzers that {@code settings} defines, or throws a 400 if it is invalid. */
   public static IndexAnalyzers forSettings(AnalysisSettings settings) {
-    return settings.analyzers().isEmpty() && settings.filters().isEmpty()
-        ? BUILT_IN
-        : INSTANCES.get(settings);
+    return settings.isEmpty() ? BUILT_IN : INSTANCES.get(settings);
   }
 
   /** Throws a 400 if the analysis settings are invalid or a field names an unknown analyzer. */
   public static void validate(Mapping mapping, AnalysisSettings settings) {
     IndexAnalyzers analyzers = forSettings(settings);
-    for (FieldMapping field : mapping.getFields()) {
-      for (String name : List.of(field.getAnalyzerName(), field.getSearchAnalyzerName())) {
-        if (!analyzers.analyzers.containsKey(name)) {
-          throw ErrorType.MAPPER_PARSING.createException(
-              "analyzer [%s] of field [%s] is neither built in nor defined in index.analysis",
-              name, field.name());
-        }
+    for (FieldMapping field : Iterables.concat(mapping.getFields(), mapping.getOptions().listSampleFields())) {
+      try {
+        analyzers.getIndexAnalyzer(field);
+        analyzers.getSearchAnalyzer(field);
+        analyzers.getPhraseAnalyzer(field);
+      } catch (KavraException e) {
+        throw ErrorType.MAPPER_PARSING.createException("field [%s]: %s", field.name(), e.getMessage());
       }
     }
   }
 
-  /** Returns the analyzer for the values of {@code field}; {@code keyword} unless it is text. */
+  /** Like {@link #validate}, and throws a 400 if a field's values would be indexed differently. */
+  public static void validateChange(Mapping mapping, AnalysisSettings current, AnalysisSettings changed) {
+    for (FieldMapping field : mapping.getFields()) {
+      if (!describeIndexing(field, current).equals(describeIndexing(field, changed))) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "index.analysis can change only what is used for searching, but this changes how field [%s] is indexed;"
+                + " put synonyms in its [search_analyzer]", field.name());
+      }
+    }
+    validate(mapping, changed);
+  }
+
+  /**
+   * Returns the tokens of an unnamed analyzer, for {@code _analyze}. Each component is a definition,
+   * or has only a {@code type} that names one.
+   */
+  public static List<Token> listTokens(
+      AnalysisSettings settings, List<Definition> charFilters, Definition tokenizer, List<Definition> filters, List<String> texts) {
+    TextAnalyzer analyzer = ChainDefinition.resolve(settings, charFilters, tokenizer, filters).createAnalyzer(/* isSingleUse= */ true);
+    try (Analyzer _ = analyzer.getLuceneAnalyzer()) {
+      return analyzer.listTokens(texts);
+    }
+  }
+
+  /** Returns the analyzer for the values of {@code field}. Unless it is text, that gives one token. */
   public TextAnalyzer getIndexAnalyzer(FieldMapping field) {
-    return getAnalyzer(field.type() == FieldType.TEXT ? field.getAnalyzerName() : "keyword");
+    String name = field.options().normalizer();
+    if (name == null) {
+      return getAnalyzer(field.type() == FieldType.TEXT ? field.getAnalyzerName() : "keyword");
+    }
+    return requireDefined(normalizers.get(name), "normalizer", name);
   }
 
   /** Returns the analyzer for query text on {@code field}. */
   public TextAnalyzer getSearchAnalyzer(FieldMapping field) {
     if (field.type() != FieldType.TEXT) {
-      return getAnalyzer("keyword");
+      return getIndexAnalyzer(field);
     }
-    boolean hasOwnAnalyzer =
-        field.options().analyzer() != null || field.options().searchAnalyzer() != null;
+    boolean hasOwnAnalyzer = field.options().analyzer() != null || field.options().searchAnalyzer() != null;
     TextAnalyzer defaultAnalyzer = hasOwnAnalyzer ? null : analyzers.get("default_search");
     return defaultAnalyzer != null ? defaultAnalyzer : getAnalyzer(field.getSearchAnalyzerName());
+  }
+
+  /** Returns the analyzer for a phrase on {@code field}. */
+  public TextAnalyzer getPhraseAnalyzer(FieldMapping field) {
+    String name = field.options().searchQuoteAnalyzer();
+    return name == null ? getSearchAnalyzer(field) : getAnalyzer(name);
+  }
+
+  /** Returns {@code value} after the normalizer of {@code field}, if that has one. */
+  public String normalizeValue(FieldMapping field, String value) {
+    return field.options().normalizer() == null ? value : getIndexAnalyzer(field).listTokens(List.of(value)).getFirst().term();
   }
 
   /** Returns a built-in or custom analyzer, or throws a 400. */
   public TextAnalyzer getAnalyzer(String name) {
     TextAnalyzer analyzer = analyzers.get(name);
+    return analyzer != null ? analyzer : requireDefined(BuiltInAnalyzers.findAnalyzer(name), "analyzer", name);
+  }
+
+  private static TextAnalyzer requireDefined(@Nullable TextAnalyzer analyzer, String kind, String name) {
     if (analyzer == null) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "unknown analyzer [%s]; expected one of %s", name, new TreeSet<>(analyzers.keySet()));
+      throw ErrorType.ILLEGAL_ARGUMENT.createException("%s [%s] is neither built in nor defined in index.analysis", kind, name);
     }
     return analyzer;
   }
 
-  /**
-   * Returns the tokens of an unnamed analyzer, for {@code _analyze}.
-   *
-   * @param filters each is a definition, or has only a {@code type} that names a filter
-   */
-  public List<Token> listTokens(
-      String tokenizerName, List<Definition> filters, List<String> texts) {
-    List<ComponentParameters> parameters = new ArrayList<>();
-    for (Definition filter : filters) {
-      String type = filter.getValue("type", "");
-      parameters.add(
-          filter.parameters().size() == 1
-              ? resolveFilter(type)
-              : new ComponentParameters("filter [" + type + "]", filter));
+  /** Returns the definitions that decide which terms {@code field} has. */
+  private static List<Object> describeIndexing(FieldMapping field, AnalysisSettings settings) {
+    Definition definition = null;
+    if (field.type() == FieldType.TEXT) {
+      String name = field.getAnalyzerName();
+      boolean isImplicit = name.equals(AnalysisSettings.DEFAULT_ANALYZER_NAME) && !settings.analyzers().containsKey(name);
+      definition = settings.analyzers().get(isImplicit ? "standard" : name);
+    } else if (field.options().normalizer() != null) {
+      definition = settings.normalizers().get(field.options().normalizer());
     }
-    try (Analyzer chain = buildChain(tokenizerName, parameters)) {
-      return new TextAnalyzer(chain, /* isPlainStandard= */ false).listTokens(texts);
-    }
+    return definition == null ? List.of() : List.of(definition, ChainDefinition.resolve(settings, definition));
   }
 
-  private TextAnalyzer createAnalyzer(ComponentParameters parameters) {
-    String type = parameters.getString("type", "custom");
-    switch (type) {
-      case "custom" -> parameters.checkSupported("tokenizer", "filter");
-      case "standard", "stop", "english" -> parameters.checkSupported("stopwords");
-      default -> parameters.checkSupported();
+  private static TextAnalyzer createAnalyzer(AnalysisSettings settings, String name, Definition definition) {
+    ComponentParameters parameters = new ComponentParameters("analyzer [" + name + "]", definition);
+    if (!parameters.getType().equals("custom")) {
+      return BuiltInAnalyzers.createAnalyzer(parameters);
     }
-    if (type.equals("standard") && !parameters.hasParameter("stopwords")) {
-      return new TextAnalyzer(
-          new AnalysisChain("standard", List.of(LowerCaseFilter::new)),
-          /* isPlainStandard= */ true);
-    }
-    UnaryOperator<TokenStream> stopFilter = TokenFilters.createStopFilter(parameters);
-    Analyzer chain =
-        switch (type) {
-          case "custom" -> {
-            if (!parameters.hasParameter("tokenizer")) {
-              throw parameters.createError("[tokenizer] is required");
-            }
-            yield createChain(
-                parameters.getString("tokenizer", ""), parameters.getStrings("filter"));
-          }
-          case "standard" ->
-              new AnalysisChain("standard", List.of(LowerCaseFilter::new, stopFilter));
-          case "simple" -> new AnalysisChain("letter", List.of(LowerCaseFilter::new));
-          case "stop" -> new AnalysisChain("letter", List.of(LowerCaseFilter::new, stopFilter));
-          case "whitespace", "keyword" -> new AnalysisChain(type, List.of());
-          case "english" ->
-              new AnalysisChain(
-                  "standard",
-                  List.of(
-                      EnglishPossessiveFilter::new,
-                      LowerCaseFilter::new,
-                      stopFilter,
-                      PorterStemFilter::new));
-          default ->
-              throw parameters.createError(
-                  "unsupported type [" + type + "]; expected custom or one of " + BUILT_IN_NAMES);
-        };
-    return new TextAnalyzer(chain, /* isPlainStandard= */ false);
+    parameters.checkSupported("char_filter", "tokenizer", "filter");
+    parameters.requireStrings("tokenizer");
+    return ChainDefinition.resolve(settings, definition).createAnalyzer(/* isSingleUse= */ false);
   }
 
-  private Analyzer createChain(String tokenizerName, List<String> filterNames) {
-    return buildChain(tokenizerName, filterNames.stream().map(this::resolveFilter).toList());
-  }
-
-  private ComponentParameters resolveFilter(String name) {
-    String description = "filter [" + name + "]";
-    Definition definition = filterDefinitions.get(name);
-    return definition == null
-        ? ComponentParameters.ofType(description, name)
-        : new ComponentParameters(description, definition);
-  }
-
-  private static Analyzer buildChain(String tokenizerName, List<ComponentParameters> definitions) {
-    List<UnaryOperator<TokenStream>> filters = new ArrayList<>();
-    // As in OpenSearch, synonym rules pass through the earlier filters, except other synonyms.
-    List<UnaryOperator<TokenStream>> ruleFilters = new ArrayList<>();
-    for (ComponentParameters definition : definitions) {
-      UnaryOperator<TokenStream> filter =
-          TokenFilters.createFilter(
-              definition, () -> new AnalysisChain(tokenizerName, ruleFilters));
-      filters.add(filter);
-      String type = definition.getString("type", "");
-      if (type.equals("asciifolding")) {
-        // A rule cannot have two tokens at one position, which preserve_original would produce.
-        ruleFilters.add(ASCIIFoldingFilter::new);
-      } else if (!type.startsWith("synonym")) {
-        ruleFilters.add(filter);
+  private static TextAnalyzer createNormalizer(AnalysisSettings settings, String name, Definition definition) {
+    new ComponentParameters("normalizer [" + name + "]", definition).checkSupported("char_filter", "filter");
+    ChainDefinition chain = ChainDefinition.resolve(settings, BUILT_IN_NORMALIZERS.getOrDefault(definition.getValue("type", ""), definition));
+    for (ComponentParameters filter : chain.filters()) {
+      if (!TokenFilters.isNormalizing(filter.getType())) {
+        throw filter.createError("normalizer [" + name + "] may not use it");
       }
     }
-    return new AnalysisChain(tokenizerName, filters);
-  }
-
-  private static String describe(String analyzerName) {
-    return "analyzer [" + analyzerName + "]";
+    return chain.createAnalyzer(/* isSingleUse= */ false);
   }
 }

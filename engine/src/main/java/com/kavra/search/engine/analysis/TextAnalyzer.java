@@ -1,5 +1,8 @@
 package com.kavra.search.engine.analysis;
 
+import org.apache.lucene.util.QueryBuilder;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.FieldOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -16,18 +19,31 @@ import org.apache.lucene.util.BytesRef;
 
 /** One analyzer of an index. Thread-safe. */
 public final class TextAnalyzer {
-  /** The positions that are skipped between two values of an array. */
-  public static final int POSITION_GAP = 100;
+  
+
+  /** The most tokens that {@link #listTokens} returns. N-grams give many for each character. */
+  public static final int MAX_LISTED_TOKEN_COUNT = 100_000;
+
+  private static final int MAX_LISTED_CHAR_COUNT = 4 << 20;
 
   /** Analyzers here treat every field alike, so the name that Lucene asks for is arbitrary. */
   private static final String FIELD_NAME = "text";
 
   private final Analyzer analyzer;
-  private final boolean isPlainStandard;
+  private final Kind kind;
 
-  TextAnalyzer(Analyzer analyzer, boolean isPlainStandard) {
+  /** The analyzers that need special treatment. */
+  enum Kind {
+    GENERAL,
+    /** {@code standard} without parameters, which has a fast path for ASCII text. */
+    PLAIN_STANDARD,
+    /** Has overlapping runs of words, whose paths through the token graph are exponentially many. */
+    SHINGLES
+  }
+
+  TextAnalyzer(Analyzer analyzer, Kind kind) {
     this.analyzer = analyzer;
-    this.isPlainStandard = isPlainStandard;
+    this.kind = kind;
   }
 
   /**
@@ -36,7 +52,7 @@ public final class TextAnalyzer {
    * @return the positions that removed tokens occupied after the last token
    */
   public int analyze(String text, TokenSink sink) {
-    if (isPlainStandard && AsciiStandardAnalyzer.tryAnalyze(text, sink)) {
+    if (kind == Kind.PLAIN_STANDARD && AsciiStandardAnalyzer.tryAnalyze(text, sink)) {
       return 0;
     }
     try (TokenStream stream = analyzer.tokenStream(FIELD_NAME, text)) {
@@ -59,6 +75,7 @@ public final class TextAnalyzer {
     List<Token> tokens = new ArrayList<>();
     int position = -1;
     int baseOffset = 0;
+ long charCount = 0;
     for (String value : values) {
       try (TokenStream stream = analyzer.tokenStream(FIELD_NAME, value)) {
         CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
@@ -68,8 +85,12 @@ public final class TextAnalyzer {
             stream.addAttribute(PositionIncrementAttribute.class);
         PositionLengthAttribute span = stream.addAttribute(PositionLengthAttribute.class);
         stream.reset();
-        while (stream.incrementToken()) {
-          position += increment.getPositionIncrement();
+        while (tokens.size() < MAX_LISTED_TOKEN_COUNT && stream.incrementToken()) {
+ charCount += term.length();
+ if (charCount > MAX_LISTED_CHAR_COUNT) {
+   throw ErrorType.ILLEGAL_ARGUMENT.createException("the tokens of the text have more than %d characters", MAX_LISTED_CHAR_COUNT);
+ }
+ position += increment.getPositionIncrement();
           tokens.add(
               new Token(
                   term.toString(),
@@ -80,7 +101,7 @@ public final class TextAnalyzer {
                   span.getPositionLength()));
         }
         stream.end();
-        position += increment.getPositionIncrement() + POSITION_GAP;
+        position += increment.getPositionIncrement() + FieldOptions.DEFAULT_POSITION_GAP;
         baseOffset += value.length() + 1;
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -89,8 +110,14 @@ public final class TextAnalyzer {
     return tokens;
   }
 
-  /** Returns the Lucene analyzer that defines this one. */
-  public Analyzer getLuceneAnalyzer() {
+  /** Returns a builder of Lucene queries from this analyzer's tokens. */
+  public QueryBuilder createQueryBuilder() {
+    QueryBuilder builder = new QueryBuilder(analyzer);
+    builder.setEnableGraphQueries(kind != Kind.SHINGLES);
+    return builder;
+  }
+
+ Analyzer getLuceneAnalyzer() {
     return analyzer;
   }
 }

@@ -1,5 +1,14 @@
 package com.kavra.search.engine.analysis;
 
+import org.apache.lucene.analysis.TokenFilterFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
+import java.util.HashSet;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import java.util.regex.Pattern;
+import com.google.common.base.CaseFormat;
 import java.io.IOException;
 import java.io.StringReader;
 import java.text.ParseException;
@@ -34,147 +43,175 @@ import org.apache.lucene.analysis.snowball.SnowballFilter;
 import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
-
 /** Builds token filters from their OpenSearch definitions. */
 final class TokenFilters {
-  private static final Set<String> SNOWBALL_LANGUAGES =
-      Set.of(
-          "danish",
-          "dutch",
-          "finnish",
-          "french",
-          "german",
-          "hungarian",
-          "italian",
-          "norwegian",
-          "portuguese",
-          "romanian",
-          "russian",
-          "spanish",
-          "swedish",
-          "turkish");
+  private static final int MAX_SHINGLE_SIZE = 16;
+
+  /** The types without parameters whose name, less its underscores, is that of a Lucene factory. */
+  private static final Pattern PLAIN_TYPE =
+      Pattern.compile(
+          "\\w+_(normalization|stem)|apostrophe|cjk_width|classic|decimal_digit|flatten_graph"
+              + "|keyword_repeat|kstem|remove_duplicates|scandinavian_folding|trim|uppercase");
+
+  /** The types that turn each token into one token, whatever it is, which a normalizer may use. */
+  private static final Pattern NORMALIZING_TYPE =
+      Pattern.compile(
+          "\\w+_normalization|asciifolding|cjk_width|decimal_digit|elision|lowercase|pattern_replace"
+              + "|scandinavian_folding|trim|truncate|uppercase");
+
+  /** The types that put several tokens at one position. */
+  private static final Pattern STACKING_TYPE =
+      Pattern.compile(
+          "(synonym|word_delimiter)(_graph)?|(edge_)?ngram|shingle|common_grams|keyword_repeat|dictionary_decompounder");
+
+  private static final Map<String, String> STEMMER_FACTORIES =
+      Map.of(
+          "english", "porterStem", "porter", "porterStem", "light_english", "kStem", "kstem", "kStem",
+          "possessive_english", "englishPossessive", "portuguese_rslp", "portugueseStem");
 
   private TokenFilters() {}
+
+  static boolean isNormalizing(String type) {
+    return NORMALIZING_TYPE.matcher(type).matches();
+  }
+
+  static boolean stacksTokens(String type) {
+    return STACKING_TYPE.matcher(type).matches();
+  }
 
   /**
    * Returns a factory of the filter, or throws a 400.
    *
    * @param precedingChain supplies the analyzer up to this filter, which synonym rules go through
    */
-  static UnaryOperator<TokenStream> createFilter(
-      ComponentParameters parameters, Supplier<Analyzer> precedingChain) {
-    String type = parameters.getString("type", "");
-    return switch (type) {
-      case "lowercase" -> {
-        parameters.checkSupported();
-        yield LowerCaseFilter::new;
-      }
-      case "asciifolding" -> {
-        parameters.checkSupported("preserve_original");
-        boolean preserveOriginal = parameters.getBoolean("preserve_original", false);
-        yield stream -> new ASCIIFoldingFilter(stream, preserveOriginal);
-      }
+  static UnaryOperator<TokenStream> createFilter(ComponentParameters parameters, Supplier<Analyzer> precedingChain) {
+    return switch (parameters.getType()) {
       case "stop" -> {
         parameters.checkSupported("stopwords", "ignore_case");
-        yield createStopFilter(parameters);
+        yield createStopFilter(parameters, "english");
       }
-      case "stemmer" -> {
-        parameters.checkSupported("language", "name");
-        yield createStemmer(parameters);
+      case "unique" -> {
+        parameters.checkSupported("only_on_same_position");
+        yield parameters.getBoolean("only_on_same_position", false) ? RemoveDuplicatesTokenFilter::new : UniqueFilter::new;
       }
-      case "porter_stem" -> {
-        parameters.checkSupported();
-        yield PorterStemFilter::new;
-      }
-      case "synonym", "synonym_graph" -> {
-        parameters.checkSupported("synonyms", "expand");
-        yield createSynonymFilter(parameters, precedingChain, type.equals("synonym_graph"));
-      }
-      default ->
-          throw parameters.createError(
-              "unsupported type ["
-                  + type
-                  + "]; expected lowercase, asciifolding, stop, stemmer, porter_stem, synonym or"
-                  + " synonym_graph");
+      case "stemmer", "snowball" -> createStemmer(parameters);
+      case "synonym", "synonym_graph" -> SynonymFilters.createFilter(parameters, precedingChain);
+      case "pattern_replace" -> PatternComponents.createFilter(parameters);
+      case "word_delimiter", "word_delimiter_graph" -> createWordDelimiter(parameters);
+      default -> createFromFactory(parameters);
     };
   }
 
-  /** Returns a filter that removes the words of parameter {@code stopwords}, by default English. */
-  static UnaryOperator<TokenStream> createStopFilter(ComponentParameters parameters) {
-    CharArraySet words = new CharArraySet(16, parameters.getBoolean("ignore_case", false));
-    for (String word :
-        parameters.hasParameter("stopwords")
-            ? parameters.getStrings("stopwords")
-            : List.of("_english_")) {
-      switch (word) {
-        case "_none_" -> {}
-        case "_english_" -> words.addAll(EnglishAnalyzer.getDefaultStopSet());
-        case "_dutch_" -> words.addAll(DutchAnalyzer.getDefaultStopSet());
-        case "_french_" -> words.addAll(FrenchAnalyzer.getDefaultStopSet());
-        case "_german_" -> words.addAll(GermanAnalyzer.getDefaultStopSet());
-        case "_italian_" -> words.addAll(ItalianAnalyzer.getDefaultStopSet());
-        case "_portuguese_" -> words.addAll(PortugueseAnalyzer.getDefaultStopSet());
-        case "_spanish_" -> words.addAll(SpanishAnalyzer.getDefaultStopSet());
-        default -> {
-          if (word.length() > 2 && word.startsWith("_") && word.endsWith("_")) {
-            throw parameters.createError("unsupported stop word list [" + word + "]");
-          }
-          words.add(word);
-        }
-      }
-    }
+  static UnaryOperator<TokenStream> createStopFilter(ComponentParameters parameters, String defaultLanguage) {
+    CharArraySet words = Language.parseStopWords(parameters, defaultLanguage);
     return stream -> new StopFilter(stream, words);
   }
 
-  private static UnaryOperator<TokenStream> createStemmer(ComponentParameters parameters) {
-    String language =
-        parameters
-            .getString("language", parameters.getString("name", "english"))
-            .toLowerCase(Locale.ROOT);
-    return switch (language) {
-      case "english", "porter" -> PorterStemFilter::new;
-      case "light_english", "kstem" -> KStemFilter::new;
-      case "minimal_english" -> EnglishMinimalStemFilter::new;
-      case "possessive_english" -> EnglishPossessiveFilter::new;
-      case "porter2" -> stream -> new SnowballFilter(stream, "English");
-      case "light_french" -> FrenchLightStemFilter::new;
-      case "light_german" -> GermanLightStemFilter::new;
-      case "light_italian" -> ItalianLightStemFilter::new;
-      case "light_portuguese" -> PortugueseLightStemFilter::new;
-      case "light_spanish" -> SpanishLightStemFilter::new;
-      default -> {
-        if (!SNOWBALL_LANGUAGES.contains(language)) {
-          throw parameters.createError("unsupported stemmer language [" + language + "]");
-        }
-        String stemmerName = Character.toUpperCase(language.charAt(0)) + language.substring(1);
-        yield stream -> new SnowballFilter(stream, stemmerName);
-      }
+  private static UnaryOperator<TokenStream> createFromFactory(ComponentParameters parameters) {
+    String type = parameters.getType();
+    String factoryName =
+        switch (type) {
+          case "lowercase" -> parameters.getString("language", "") + type;
+          case "reverse" -> "reverseString";
+          case "limit" -> "limitTokenCount";
+          case "keep" -> "keepWord";
+          case "dictionary_decompounder" -> "dictionaryCompoundWord";
+          default -> type.replace("_", "");
+        };
+    FactoryArguments arguments = translateParameters(type, new FactoryArguments(parameters));
+    if (arguments == null || !hasFactory(factoryName)) {
+      throw parameters.createError("unsupported type [" + type + "]");
+    }
+    return arguments.createFilter(factoryName);
+  }
+
+  private static @Nullable FactoryArguments translateParameters(String type, FactoryArguments arguments) {
+    int maxLength = Tokenizers.MAX_TOKEN_LENGTH;
+    return switch (type) {
+      case "reverse" -> arguments;
+      case "lowercase" -> arguments.acceptNames("language");
+      case "asciifolding" -> arguments.passBooleans("preserve_original");
+      case "ngram", "edge_ngram" ->
+          arguments.passInt("min_gram", "minGramSize", 1, maxLength).passInt("max_gram", "maxGramSize", 2, maxLength).passBooleans("preserve_original");
+      case "shingle" ->
+          arguments.passInt("min_shingle_size", "minShingleSize", 2, MAX_SHINGLE_SIZE)
+              .passInt("max_shingle_size", "maxShingleSize", 2, MAX_SHINGLE_SIZE)
+              .passBooleans("output_unigrams", "output_unigrams_if_no_shingles")
+              .passStrings("token_separator", "filler_token");
+      case "cjk_bigram" -> arguments.passBooleans("output_unigrams");
+      case "common_grams" -> arguments.passList("common_words", "words").passBooleans("ignore_case");
+      case "length" -> arguments.passInt("min", "min", 0, maxLength).passInt("max", "max", Integer.MAX_VALUE, Integer.MAX_VALUE);
+      case "truncate" -> arguments.passInt("length", "prefixLength", 10, maxLength);
+      case "limit" -> arguments.passInt("max_token_count", "maxTokenCount", 1, Integer.MAX_VALUE).passBooleans("consume_all_tokens");
+      case "elision" -> arguments.passList("articles", "articles").passBoolean("articles_case", "ignoreCase");
+      case "keep" -> arguments.passList("keep_words", "words").passBoolean("keep_words_case", "ignoreCase");
+      case "keyword_marker" -> arguments.passList("keywords", "protected").passBooleans("ignore_case");
+      case "stemmer_override" -> arguments.passRules("rules", "dictionary", "%s\t%s");
+      case "fingerprint" -> arguments.passStrings("separator").passInt("max_output_size", "maxOutputTokenSize", 255, maxLength);
+      case "dictionary_decompounder" ->
+          arguments.passList("word_list", "dictionary").passStrings("min_word_size", "min_subword_size", "max_subword_size")
+              .passBoolean("only_longest_match", "onlyLongestMatch");
+      default -> PLAIN_TYPE.matcher(type).matches() ? arguments : null;
     };
   }
 
-  @SuppressWarnings("deprecation") // OpenSearch's [synonym] is Lucene's deprecated SynonymFilter.
-  private static UnaryOperator<TokenStream> createSynonymFilter(
-      ComponentParameters parameters, Supplier<Analyzer> precedingChain, boolean isGraph) {
-    if (!parameters.hasParameter("synonyms")) {
-      throw parameters.createError("[synonyms] is required");
+  private static UnaryOperator<TokenStream> createWordDelimiter(ComponentParameters parameters) {
+    FactoryArguments arguments =
+        new FactoryArguments(parameters)
+            .passFlags("generate_word_parts", "generate_number_parts", "preserve_original")
+            .passFlags("catenate_words", "catenate_numbers", "catenate_all")
+            .passFlags("split_on_case_change", "split_on_numerics", "stem_english_possessive")
+            .passList("protected_words", "protected")
+            .passList("type_table", "types");
+    return parameters.getType().equals("word_delimiter")
+        ? arguments.createFilter("wordDelimiter")
+        : arguments.passFlags("ignore_keywords").passBooleans("adjust_offsets").createFilter("wordDelimiterGraph");
+  }
+
+  private static UnaryOperator<TokenStream> createStemmer(ComponentParameters parameters) {
+    FactoryArguments arguments = new FactoryArguments(parameters).acceptNames("language", "name");
+    String language = parameters.getString("language", parameters.getString("name", "english")).toLowerCase(Locale.ROOT);
+    String factoryName = STEMMER_FACTORIES.getOrDefault(language, language.replaceFirst("(light|minimal)_(.*)", "$2$1") + "Stem");
+    // OpenSearch takes Snowball's stemmer for these two, although Lucene has one of its own.
+    boolean prefersSnowball = parameters.getType().equals("snowball") || language.equals("german") || language.equals("portuguese");
+    if (!prefersSnowball && !language.equals("hunspell") && hasFactory(factoryName)) {
+      return arguments.createFilter(factoryName);
     }
-    SynonymMap synonyms;
-    try (Analyzer ruleAnalyzer = precedingChain.get()) {
-      SolrSynonymParser parser =
-          new SolrSynonymParser(
-              /* dedup= */ true, parameters.getBoolean("expand", true), ruleAnalyzer);
-      parser.parse(new StringReader(String.join("\n", parameters.getStrings("synonyms"))));
-      synonyms = parser.build();
-    } catch (IOException | ParseException e) {
-      throw parameters.createError(e.getMessage() + ": " + e.getCause());
+    parameters.checkSupported("language", "name");
+    String stemmerName = language.equals("porter2") ? "English" : CaseFormat.LOWER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, language);
+    if (SnowballFilter.class.getResource("/org/tartarus/snowball/ext/" + stemmerName + "Stemmer.class") == null) {
+      throw parameters.createError("unsupported stemmer language [" + language + "]");
     }
-    if (synonyms.fst == null) {
-      return UnaryOperator.identity();
+    return stream -> new SnowballFilter(stream, stemmerName);
+  }
+
+  private static boolean hasFactory(String name) {
+    return TokenFilterFactory.availableTokenFilters().stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  /** Drops each token that occurred before, and leaves no gap in the positions. */
+  private static final class UniqueFilter extends TokenFilter {
+    private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+    private Set<String> seenTerms = new HashSet<>();
+
+    UniqueFilter(TokenStream input) {
+      super(input);
     }
-    return stream ->
-        isGraph
-            ? new SynonymGraphFilter(stream, synonyms, /* ignoreCase= */ false)
-            : new org.apache.lucene.analysis.synonym.SynonymFilter(
-                stream, synonyms, /* ignoreCase= */ false);
+
+    @Override
+    public boolean incrementToken() throws IOException {
+      while (input.incrementToken()) {
+        if (seenTerms.add(term.toString())) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public void close() throws IOException {
+      super.close();
+      seenTerms = new HashSet<>();
+    }
   }
 }

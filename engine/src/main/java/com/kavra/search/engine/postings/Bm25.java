@@ -10,14 +10,21 @@ public final class Bm25 {
 
   private static final byte[] LENGTH_CODES = encodeLengths();
 
-  private final float averageLength;
+  private final boolean hasNorms;
+private final float averageLength;
   private final float[] inverseNorms = new float[DECODED_LENGTHS.length];
 
   /** Creates the function for a field with these totals, which may be 0 while statistics lag. */
   public Bm25(long documentCount, long tokenCount) {
+    this(documentCount, tokenCount, /* hasNorms= */ true);
+  }
+
+  /** Without norms, every document counts as having length 1, as in Lucene. */
+  public Bm25(long documentCount, long tokenCount, boolean hasNorms) {
+    this.hasNorms = hasNorms;
     averageLength = computeAverageLength(documentCount, tokenCount);
     for (int i = 0; i < inverseNorms.length; i++) {
-      inverseNorms[i] = computeInverseNorm(i, averageLength);
+      inverseNorms[i] = computeInverseNorm(hasNorms ? i : 1, averageLength);
     }
   }
 
@@ -48,6 +55,9 @@ public final class Bm25 {
    * of the saturation under this function, rounding errors included.
    */
   public float getSaturationBoundFactor(float otherAverageLength) {
+    if (!hasNorms) {
+      return inverseNorms[1] / computeInverseNorm(encodeLength(FieldLengths.MAX_LENGTH), otherAverageLength) * 1.00001f;
+    }
     return Math.max(1, averageLength / otherAverageLength) * 1.00001f;
   }
 

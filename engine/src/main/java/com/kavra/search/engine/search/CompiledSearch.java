@@ -26,14 +26,16 @@ public final class CompiledSearch {
   private final QueryPlan postFilter;
   private final @Nullable EncodedRange sortedRange;
   private final List<AggregationPlan> aggregations;
-  private final WeightTable weights = new WeightTable();
+  private final WeightTable weights;
   private final @Nullable Highlighter highlighter;
 
   private CompiledSearch(
       SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis) {
-    this.request = request;
+    request.checkWindow(schema.maxResultWindow());
+this.request = request;
     this.indexId = indexId;
-    QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis);
+    weights = new WeightTable(schema.mapping());
+QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis);
     sort = SortPlan.compile(request, schema.mapping());
     query =
         sort.needsScores() && request.from() + request.size() > 0

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.analysis;
 
+import java.util.Collections;
+import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,7 +27,7 @@ class IndexAnalyzersTest {
   @ValueSource(longs = {1, 2, 3})
   void standardAnalyzerEqualsLuceneOnRandomText(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    TextAnalyzer expected = new TextAnalyzer(new StandardAnalyzer(), false);
+    TextAnalyzer expected = new TextAnalyzer(new StandardAnalyzer(), TextAnalyzer.Kind.GENERAL);
     String frequentCharacters = "abZA019__..,;:''  -#*\"@[`{é";
     for (int round = 0; round < 20_000; round++) {
       StringBuilder text = new StringBuilder();
@@ -46,7 +48,7 @@ class IndexAnalyzersTest {
   void englishAnalyzerEqualsLucene() {
     String text = "The Runner's shoes, and 2 running SOCKS";
     assertThat(analyze(BUILT_IN.getAnalyzer("english"), text))
-        .isEqualTo(analyze(new TextAnalyzer(new EnglishAnalyzer(), false), text));
+        .isEqualTo(analyze(new TextAnalyzer(new EnglishAnalyzer(), TextAnalyzer.Kind.GENERAL), text));
   }
 
   @Test
@@ -62,6 +64,15 @@ class IndexAnalyzersTest {
   }
 
   @Test
+  void chainOfARequestCannotMultiplyItsTokensUnseen() {
+    List<Definition> filters = new ArrayList<>(Collections.nCopies(30, Definition.ofType("keyword_repeat")));
+    filters.add(Definition.ofType("unique"));
+
+    assertThatThrownBy(() -> IndexAnalyzers.listTokens(AnalysisSettings.EMPTY, List.of(), Definition.ofType("standard"), filters, List.of("sofa")))
+        .hasMessageContaining("may produce at most");
+  }
+
+  @Test
   void arrayValuesAreSeparatedByPositionGap() {
     assertThat(BUILT_IN.getAnalyzer("standard").listTokens(List.of("Red", "42")))
         .containsExactly(
@@ -73,9 +84,14 @@ class IndexAnalyzersTest {
       delimiter = '|',
       textBlock =
           """
-          {"analyzer":{"a":{"tokenizer":"ngram"}}} | unsupported tokenizer [ngram]
+          {"analyzer":{"a":{"tokenizer":"icu"}}} | unsupported type [icu]
           {"analyzer":{"a":{"filter":["lowercase"]}}} | [tokenizer] is required
-          {"analyzer":{"a":{"tokenizer":"standard","char_filter":"x"}}} | parameter [char_filter]
+          {"analyzer":{"a":{"tokenizer":"standard","char_filter":"x"}}} | char_filter [x]
+          {"filter":{"f":{"type":"keep","keep_words_path":"words.txt"}}} | parameter [keep_words_path]
+          {"filter":{"f":{"type":"ngram","min_gram":3}}} | filter [f]
+          {"filter":{"f":{"type":"pattern_replace","pattern":"a(?=b)"}}} | RE2
+          {"filter":{"f":{"type":"pattern_replace","pattern":"a","replacement":"$1"}}} | [replacement]
+          {"normalizer":{"n":{"filter":["ngram"]}}} | may not use it
           {"filter":{"f":{"type":"stemmer","language":"klingon"}}} | language [klingon]
           {"filter":{"f":{"type":"synonym","synonyms":["a => b => c"]}}} | filter [f]
           """)

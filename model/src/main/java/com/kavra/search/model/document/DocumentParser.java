@@ -1,5 +1,6 @@
 package com.kavra.search.model.document;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -37,21 +38,17 @@ public final class DocumentParser {
   private final JsonParser parser;
   private final boolean isLenient;
 
-  /** Null if the caller needs to know only whether the mapping lacks a field. */
-  private final @Nullable InferenceContext inference;
+  private final DynamicUpdateBuilder dynamicUpdate;
 
   private final List<FieldValue> values = new ArrayList<>();
 
-  /** The paths of the inferred fields, and whether each has a value with a fraction. */
-  private final Map<String, Boolean> inferredPaths = new HashMap<>();
-
-  private @Nullable MappingBuilder dynamicUpdate;
+  
   private boolean hasOnlyMappedScalars = true;
   private int startOffset;
 
   private DocumentParser(
       Mapping mapping, JsonParser parser, boolean isLenient, @Nullable InferenceContext inference) {
-    this.inference = inference;
+    this.dynamicUpdate = new DynamicUpdateBuilder(mapping, inference);
     this.isLenient = isLenient;
     this.mapping = mapping;
     this.parser = parser;
@@ -77,7 +74,7 @@ public final class DocumentParser {
         parser -> {
           DocumentParser documentParser = new DocumentParser(mapping, parser, false, inference);
           documentParser.parseRoot(json);
-          return Maps.filterValues(documentParser.inferredPaths, Boolean::booleanValue).keySet();
+          return documentParser.dynamicUpdate.getFractionalPaths();
         });
   }
 
@@ -114,7 +111,7 @@ public final class DocumentParser {
         isTrimmed ? json : Arrays.copyOfRange(json, startOffset, endOffset),
         values,
         hasOnlyMappedScalars,
-        dynamicUpdate == null ? null : dynamicUpdate.build());
+        dynamicUpdate.build());
   }
 
   private void parseMembers(String objectPath, boolean hasPlainPath) {
@@ -139,7 +136,7 @@ public final class DocumentParser {
 
   private void parseValue(String path, JsonToken token, boolean hasPlainPath) {
     List<FieldMapping> fields = mapping.findFieldsAt(path);
-    if (fields.isEmpty() && !isContentMapped(path)) {
+    if (fields.isEmpty() && !dynamicUpdate.isContentMapped(path)) {
       hasOnlyMappedScalars = false;
       parser.skipChildren();
     } else if (token == JsonToken.START_ARRAY) {
@@ -149,87 +146,84 @@ public final class DocumentParser {
       }
     } else if (token == JsonToken.VALUE_NULL) {
       hasOnlyMappedScalars = false;
+      addNullValues(fields);
+      copyValue(fields);
     } else if (token == JsonToken.START_OBJECT) {
       if (!fields.isEmpty()) {
         throw createValueError(fields.getFirst(), "{...}", "expected a value, got an object");
       }
-      if (mapping.findObject(path) == null) {
-        getDynamicUpdate().addObject(ObjectMapping.create(path));
-        checkFieldLimit();
+      if (dynamicUpdate.enterObject(path)) {
+        parseMembers(path, hasPlainPath);
+      } else {
+        hasOnlyMappedScalars = false;
+        parser.skipChildren();
       }
-      parseMembers(path, hasPlainPath);
     } else if (fields.isEmpty()) {
       hasOnlyMappedScalars = false;
-      inferScalar(path, token);
+      dynamicUpdate.addField(path, token, parser.getString());
     } else {
       addScalar(fields, hasPlainPath);
+      copyValue(fields);
     }
   }
 
-  /** Returns whether {@code path}, which is not a field, holds or will hold mapped fields. */
-  private boolean isContentMapped(String path) {
-    ObjectMapping object = path.isEmpty() ? null : mapping.findObject(path);
-    if (object != null) {
-      return object.enabled();
-    }
-    if (path.isEmpty() || path.charAt(0) == '_') {
-      MappingBuilder.validatePath(path);
-    }
-    DynamicMode mode = mapping.getDynamicMode(path);
-    if (mode == DynamicMode.STRICT) {
-      throw ErrorType.STRICT_DYNAMIC_MAPPING.createException(
-          "mapping set to strict, dynamic introduction of [%s] is not allowed", path);
-    }
-    return mode == DynamicMode.TRUE && (inference != null || dynamicUpdate == null);
-  }
-
-  /** Adds a field to the dynamic update, unless an earlier value has added it. */
-  private void inferScalar(String path, JsonToken token) {
-    if (mapping.findObject(path) != null) {
-      throw ErrorType.MAPPER_PARSING.createException(
-          "object mapping for [%s] tried to parse it as an object, but found a concrete value",
-          path);
-    }
-    MappingBuilder.validatePath(path);
-    for (String prefix = path; !prefix.isEmpty(); prefix = ObjectMapping.getParentPath(prefix)) {
-      if (mapping.findField(prefix) != null) {
-        throw ErrorType.MAPPER_PARSING.createException(
-            "cannot add field [%s], because [%s] is mapped and is not an object", path, prefix);
+  /** Adds the current scalar to the {@code copy_to} targets of the first of {@code fields}. */
+  private void copyValue(List<FieldMapping> fields) {
+    List<String> targets = fields.isEmpty() ? List.of() : fields.getFirst().options().getCopyTargets();
+    for (int i = 0; i < targets.size(); i++) {
+      hasOnlyMappedScalars = false;
+      List<FieldMapping> targetFields = mapping.findFieldsAt(targets.get(i));
+      if (parser.currentToken() == JsonToken.VALUE_NULL) {
+        addNullValues(targetFields);
+      } else if (!targetFields.isEmpty()) {
+        addScalar(targetFields, /* hasPlainPath= */ false);
+      } else if (dynamicUpdate.isContentMapped(targets.get(i))) {
+        dynamicUpdate.addField(targets.get(i), parser.currentToken(), parser.getString());
       }
     }
-    String text = parser.getString();
-    if (!inferredPaths.containsKey(path)) {
-      boolean hasFractions = inference != null && inference.hasFractions(path);
-      DynamicMapper.inferFields(path, token, text, hasFractions)
-          .forEach(getDynamicUpdate()::addField);
-      checkFieldLimit();
-    }
-    inferredPaths.merge(path, token == JsonToken.VALUE_NUMBER_FLOAT, Boolean::logicalOr);
   }
 
-  private void checkFieldLimit() {
-    if (inference != null) {
-      getDynamicUpdate().checkFieldLimit(inference.getFieldLimit());
+  private void addNullValues(List<FieldMapping> fields) {
+    for (FieldMapping field : fields) {
+      String text = field.options().nullValue();
+      if (text != null) {
+        addValue(field, text, 0, /* hasPlainPath= */ false);
+      }
     }
   }
 
   private void addScalar(List<FieldMapping> fields, boolean hasPlainPath) {
     String text = parser.getString();
-    int offset = getTokenOffset();
     int length =
         parser.currentToken() == JsonToken.VALUE_STRING
-            ? (int) parser.currentLocation().getByteOffset() - offset
+            ? (int) parser.currentLocation().getByteOffset() - getTokenOffset()
             : text.length();
     for (FieldMapping field : fields) {
-      if (isIgnored(field, text)) {
-        hasOnlyMappedScalars = false;
-        continue;
+      addValue(field, text, length, hasPlainPath);
+    }
+  }
+
+  private void addValue(FieldMapping field, String text, int length, boolean hasPlainPath) {
+    if (isIgnored(field, text)) {
+      hasOnlyMappedScalars = false;
+      if (field.type().isNumeric()) {
+        addNullValues(List.of(field));
       }
-      if (field.type() == FieldType.KEYWORD) {
-        checkKeywordLength(field, text);
+      return;
+    }
+    if (field.type() == FieldType.KEYWORD) {
+      checkKeywordLength(field, text);
+    }
+    try {
+      checkArgument(
+          field.options().coerces() || parser.currentToken() != JsonToken.VALUE_STRING, "expected a number without quotes, since [coerce] is false");
+      long number = field.type().isNumeric() ? field.encodeValue(text) : 0;
+      values.add(new FieldValue(field, text, number, getTokenOffset() - startOffset, length, hasPlainPath));
+    } catch (IllegalArgumentException e) {
+      if (!field.options().ignoresMalformed()) {
+        throw createValueError(field, text, String.valueOf(e.getMessage()));
       }
-      long number = field.type().isNumeric() ? encodeNumber(field, text) : 0;
-      values.add(new FieldValue(field, text, number, offset - startOffset, length, hasPlainPath));
+      hasOnlyMappedScalars = false;
     }
   }
 
@@ -250,25 +244,10 @@ public final class DocumentParser {
     }
   }
 
-  private static long encodeNumber(FieldMapping field, String text) {
-    try {
-      return field.encodeValue(text);
-    } catch (IllegalArgumentException e) {
-      throw createValueError(field, text, String.valueOf(e.getMessage()));
-    }
-  }
-
   private static KavraException createValueError(FieldMapping field, String text, String cause) {
     return ErrorType.MAPPER_PARSING.createException(
         "failed to parse field [%s] of type [%s] with value [%s]: %s",
         field.name(), field.type(), Ascii.truncate(text, MAX_PREVIEW_CHARS, "..."), cause);
-  }
-
-  private MappingBuilder getDynamicUpdate() {
-    if (dynamicUpdate == null) {
-      dynamicUpdate = new MappingBuilder(Mapping.EMPTY);
-    }
-    return dynamicUpdate;
   }
 
   private int getTokenOffset() {

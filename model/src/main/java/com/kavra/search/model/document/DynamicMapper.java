@@ -1,5 +1,8 @@
 package com.kavra.search.model.document;
 
+import com.google.common.primitives.Longs;
+import com.kavra.search.model.mapping.MappingOptions;
+import tools.jackson.core.io.NumberInput;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
@@ -26,16 +29,23 @@ public final class DynamicMapper {
    *
    * @param hasFractions whether the writes that add the field have a fraction among its values
    */
-  static List<FieldMapping> inferFields(
-      String path, JsonToken token, String text, boolean hasFractions) {
-    return switch (token) {
+  static List<FieldMapping> inferFields(MappingOptions options, String path, JsonToken token, String text, boolean hasFractions) {
+    return switch (detectToken(options, token, text)) {
       case VALUE_NUMBER_INT ->
           List.of(createNumberField(path, hasFractions ? FieldType.DOUBLE : FieldType.LONG));
       case VALUE_NUMBER_FLOAT ->
           List.of(createNumberField(path, fitsFloat(text) ? FieldType.FLOAT : FieldType.DOUBLE));
       case VALUE_TRUE, VALUE_FALSE -> List.of(createField(path, FieldType.BOOLEAN));
-      default -> inferStringFields(path, text);
+      default -> options.detectsDates() ? inferStringFields(path, text) : createTextFields(path);
     };
+  }
+
+  /** Returns {@code token}, or that of a number for a string that is to be read as one. */
+  static JsonToken detectToken(MappingOptions options, JsonToken token, String text) {
+    if (token != JsonToken.VALUE_STRING || !options.detectsNumbers() || !NumberInput.looksLikeValidNumber(text)) {
+      return token;
+    }
+    return Longs.tryParse(text) != null ? JsonToken.VALUE_NUMBER_INT : JsonToken.VALUE_NUMBER_FLOAT;
   }
 
   private static boolean fitsFloat(String text) {
@@ -60,7 +70,11 @@ public final class DynamicMapper {
         return List.of(new FieldMapping(0, path, FieldType.DATE, SLASH_DATE_OPTIONS, null));
       }
     }
-    return List.of(
+    return createTextFields(path);
+}
+
+ private static List<FieldMapping> createTextFields(String path) {
+ return List.of(
         createField(path, FieldType.TEXT),
         new FieldMapping(0, path + ".keyword", FieldType.KEYWORD, KEYWORD_OPTIONS, path));
   }

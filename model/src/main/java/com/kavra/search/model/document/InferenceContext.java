@@ -1,5 +1,6 @@
 package com.kavra.search.model.document;
 
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.HashSet;
@@ -12,7 +13,10 @@ import java.util.Set;
  * if any of the documents has a fraction in that field.
  */
 public final class InferenceContext {
-  private final int fieldLimit;
+  /** More than the depth of a mapping, each level of which may need a round. */
+ private static final int MAX_ROUND_COUNT = 24;
+
+private final int fieldLimit;
   private final Set<String> fractionalPaths = new HashSet<>();
 
   /**
@@ -34,14 +38,21 @@ public final class InferenceContext {
 
   /** Returns {@code mapping} with the fields that {@code json} adds, or throws a 400. */
   public Mapping extendMapping(Mapping mapping, byte[] json) {
+    return extendMapping(mapping, json, 0);
+  }
+
+  private Mapping extendMapping(Mapping mapping, byte[] json, int roundCount) {
     Mapping update = DocumentParser.parse(mapping, json, this).dynamicUpdate();
     if (update == null) {
       return mapping;
     }
     Mapping extended = mapping.mergeDynamic(update, fieldLimit);
-    // A value can contradict the type that an earlier value of the same document chose.
-    DocumentParser.parse(extended, json, this);
-    return extended;
+    if (roundCount == MAX_ROUND_COUNT) {
+      throw ErrorType.MAPPER_PARSING.createException("dynamic templates still add fields after %d rounds: %.200s", roundCount, update);
+    }
+    // A value can contradict the type that an earlier one chose, and a template can add an object
+    // or a copy_to whose content is still unmapped.
+    return extendMapping(extended, json, roundCount + 1);
   }
 
   int getFieldLimit() {

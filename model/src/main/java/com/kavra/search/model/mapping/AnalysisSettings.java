@@ -1,30 +1,40 @@
 package com.kavra.search.model.mapping;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.kavra.search.model.ErrorType;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-
 /**
- * The {@code index.analysis} settings, fixed when the index is created. The engine validates the
- * definitions when it builds the analyzers.
- *
- * @param analyzers the custom analyzers by name
- * @param filters the custom token filters by name
+ * The {@code index.analysis} settings: the custom components of each kind by name. The engine
+ * validates the definitions when it builds the analyzers.
  */
 public record AnalysisSettings(
-    SortedMap<String, Definition> analyzers, SortedMap<String, Definition> filters) {
+    SortedMap<String, Definition> analyzers,
+    SortedMap<String, Definition> filters,
+    // Stored format version 1 lacks the following.
+    @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> tokenizers,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> charFilters,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> normalizers) {
   /** The analyzer of a text field that names none. It is {@code standard} unless defined. */
   public static final String DEFAULT_ANALYZER_NAME = "default";
 
   public static final AnalysisSettings EMPTY =
-      new AnalysisSettings(new TreeMap<>(), new TreeMap<>());
+      new AnalysisSettings(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
 
   static final String KEY_PREFIX = "index.analysis.";
 
-  /** The parameters of an analyzer or filter. A scalar is a list of one value. */
+  private static final int MAX_PARAMETER_COUNT = 32;
+
+  /** The parameters of a component. A scalar is a list of one value. */
   public record Definition(SortedMap<String, List<String>> parameters) {
+    /** Returns the definition of a built-in component, which has only a type. */
+    public static Definition ofType(String type) {
+      return new Definition(new TreeMap<>(Map.of("type", List.of(type))));
+    }
+
     public List<String> getValues(String name) {
       return parameters.getOrDefault(name, List.of());
     }
@@ -35,27 +45,44 @@ public record AnalysisSettings(
     }
   }
 
-  /** Extracts the definitions from flat settings. */
-  static AnalysisSettings fromSettings(Map<String, List<String>> settings) {
-    AnalysisSettings analysis = new AnalysisSettings(new TreeMap<>(), new TreeMap<>());
-    settings.forEach(
-        (key, values) -> {
-          if (key.startsWith(KEY_PREFIX)) {
-            analysis.addParameter(key, values);
-          }
-        });
-    return analysis;
+  public boolean isEmpty() {
+    return analyzers.isEmpty() && filters.isEmpty() && tokenizers.isEmpty() && charFilters.isEmpty() && normalizers.isEmpty();
   }
 
-  private void addParameter(String key, List<String> values) {
+  /** Returns these definitions with the parameters in {@code update} added or replaced. */
+  public AnalysisSettings merge(IndexSettings update) {
+    AnalysisSettings merged =
+        new AnalysisSettings(
+            new TreeMap<>(analyzers), new TreeMap<>(filters), new TreeMap<>(tokenizers), new TreeMap<>(charFilters), new TreeMap<>(normalizers));
+    update.values().forEach(
+        (key, values) -> {
+          if (key.startsWith(KEY_PREFIX)) {
+            merged.setParameter(key, values);
+          }
+        });
+    // Analyzers are cached by the identity of their settings.
+    return merged.equals(this) ? this : merged;
+  }
+
+  private void setParameter(String key, List<String> values) {
     String[] names = key.substring(KEY_PREFIX.length()).split("\\.", 3);
-    if (names.length < 3 || !(names[0].equals("analyzer") || names[0].equals("filter"))) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "unsupported setting [%s]; index.analysis supports [analyzer] and [filter]", key);
+    SortedMap<String, Definition> definitions =
+        switch (names.length < 3 ? "" : names[0]) {
+          case "analyzer" -> analyzers;
+          case "filter" -> filters;
+          case "tokenizer" -> tokenizers;
+          case "char_filter" -> charFilters;
+          case "normalizer" -> normalizers;
+          default ->
+              throw ErrorType.ILLEGAL_ARGUMENT.createException(
+                  "unsupported setting [%s]; index.analysis has analyzer, normalizer, tokenizer, filter and char_filter", key);
+        };
+    Definition existing = definitions.get(names[1]);
+    SortedMap<String, List<String>> parameters = existing == null ? new TreeMap<>() : new TreeMap<>(existing.parameters());
+    parameters.put(names[2], values);
+    if (parameters.size() > MAX_PARAMETER_COUNT) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException("%s [%s] has more than %d parameters", names[0], names[1], MAX_PARAMETER_COUNT);
     }
-    (names[0].equals("analyzer") ? analyzers : filters)
-        .computeIfAbsent(names[1], _ -> new Definition(new TreeMap<>()))
-        .parameters()
-        .put(names[2], values);
+    definitions.put(names[1], new Definition(parameters));
   }
 }

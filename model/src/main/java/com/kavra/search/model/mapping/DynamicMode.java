@@ -7,5 +7,9 @@ public enum DynamicMode {
   /** The field is kept in {@code _source} and is not searchable. */
   FALSE,
   /** The document is refused. */
-  STRICT
+  STRICT,
+  /** The field is added if a dynamic template matches it, and otherwise as {@link #FALSE}. */
+  FALSE_ALLOW_TEMPLATES,
+  /** The field is added if a dynamic template matches it, and otherwise as {@link #STRICT}. */
+  STRICT_ALLOW_TEMPLATES
 }

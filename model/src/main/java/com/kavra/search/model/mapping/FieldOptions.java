@@ -1,5 +1,6 @@
 package com.kavra.search.model.mapping;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.CaseFormat;
@@ -11,7 +12,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The parameters that a mapping gives for a field. Immutable. An accessor is null if not given. */
 public final class FieldOptions {
-  public static final FieldOptions DEFAULTS = new FieldOptions(Json.MAPPER.createObjectNode());
+  public static final int DEFAULT_POSITION_GAP = 100;
+public static final FieldOptions DEFAULTS = new FieldOptions(Json.MAPPER.createObjectNode());
 
   /** Stored with the parameters, but neither accepted from clients nor shown to them. */
   private static final String INFERRED = "inferred";
@@ -22,7 +24,11 @@ public final class FieldOptions {
   private final @Nullable Integer ignoreAbove;
   private final @Nullable Double scalingFactor;
   private final @Nullable String format;
-  private final boolean isInferred;
+  private final @Nullable String normalizer;
+ private final List<String> copyTargets;
+ private final int positionGap;
+private final boolean coerces;
+ private final boolean isInferred;
 
   /** Takes ownership of {@code parameters}, whose values are valid and of their canonical type. */
   FieldOptions(ObjectNode parameters) {
@@ -30,6 +36,10 @@ public final class FieldOptions {
     ignoreAbove = findParameter("ignore_above", JsonNode::asInt);
     scalingFactor = findParameter("scaling_factor", JsonNode::asDouble);
     format = findParameter("format", JsonNode::asString);
+    normalizer = findParameter("normalizer", JsonNode::asString);
+    copyTargets = parameters.path("copy_to").valueStream().map(JsonNode::asString).toList();
+    positionGap = parameters.path("position_increment_gap").asInt(DEFAULT_POSITION_GAP);
+coerces = getBoolean("coerce", true);
     isInferred = parameters.has(INFERRED);
   }
 
@@ -63,6 +73,46 @@ public final class FieldOptions {
     return findParameter("search_analyzer", JsonNode::asString);
   }
 
+  /** For text, the analyzer of phrases. */
+  public @Nullable String searchQuoteAnalyzer() {
+    return findParameter("search_quote_analyzer", JsonNode::asString);
+  }
+
+  /** For text, the positions that are skipped between two values of an array. */
+  public int getPositionGap() {
+    return positionGap;
+  }
+
+  /** For text, whether a match in a longer value scores lower. */
+  public boolean hasNorms() {
+    return getBoolean("norms", true);
+  }
+
+  /** For keyword, the normalizer of values in documents and queries. */
+  public @Nullable String normalizer() {
+    return normalizer;
+  }
+
+  /** The value that is indexed in place of a JSON null. */
+  public @Nullable String nullValue() {
+    return findParameter("null_value", JsonNode::asString);
+  }
+
+  /** Returns the fields that also index this field's values. */
+  public List<String> getCopyTargets() {
+    return copyTargets;
+  }
+
+  /** Returns whether a value of another type stays in the source only, and is no error. */
+  public boolean ignoresMalformed() {
+    return getBoolean("ignore_malformed", false);
+  }
+
+  /** Returns whether a number may be given as a string, or with a fraction that is dropped. */
+  public boolean coerces() {
+    return coerces;
+  }
+
   /** For keyword, the length in chars past which a value is not indexed. */
   public @Nullable Integer ignoreAbove() {
     return ignoreAbove;
@@ -93,6 +143,15 @@ public final class FieldOptions {
 
   public FieldOptions withIgnoreAbove(int length) {
     return new FieldOptions(parameters.deepCopy().put("ignore_above", length));
+  }
+
+  /** Returns the options after {@code update}, or null if it changes how values are indexed. */
+  @Nullable FieldOptions tryUpdate(FieldOptions update) {
+    List<String> updatableKeys = FieldParameter.listUpdatableKeys();
+    if (!toJson().without(updatableKeys).equals(update.toJson().without(updatableKeys))) {
+      return null;
+    }
+    return isInferred ? update.asInferred() : update;
   }
 
   boolean getBoolean(String name, boolean defaultValue) {

@@ -1,21 +1,58 @@
 package com.kavra.search.model.mapping;
 
+import tools.jackson.databind.node.ArrayNode;
+import java.util.stream.Stream;
+import java.util.List;
+import static com.google.common.base.Preconditions.checkArgument;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
-
 /** The parameters of a field in a mapping, apart from {@code type} and {@code fields}. */
 enum FieldParameter {
-  ANALYZER,
-  SEARCH_ANALYZER,
-  IGNORE_ABOVE,
-  SCALING_FACTOR,
-  FORMAT,
-  INDEX,
-  DOC_VALUES;
+  ANALYZER(Effect.INDEXING),
+  NORMALIZER(Effect.INDEXING),
+  POSITION_INCREMENT_GAP(Effect.INDEXING),
+  IGNORE_ABOVE(Effect.INDEXING),
+  IGNORE_MALFORMED(Effect.INDEXING),
+  COERCE(Effect.INDEXING),
+  NULL_VALUE(Effect.INDEXING),
+  COPY_TO(Effect.INDEXING),
+  SCALING_FACTOR(Effect.INDEXING),
+  FORMAT(Effect.INDEXING),
+  INDEX(Effect.INDEXING),
+  DOC_VALUES(Effect.INDEXING),
+  SEARCH_ANALYZER(Effect.SEARCHING),
+  SEARCH_QUOTE_ANALYZER(Effect.SEARCHING),
+  NORMS(Effect.SEARCHING),
+  STORE(Effect.NONE),
+  META(Effect.NONE),
+  SIMILARITY(Effect.NONE),
+  INDEX_OPTIONS(Effect.NONE),
+  INDEX_PHRASES(Effect.NONE),
+  INDEX_PREFIXES(Effect.NONE),
+  TERM_VECTOR(Effect.NONE),
+  FIELDDATA(Effect.NONE),
+  EAGER_GLOBAL_ORDINALS(Effect.NONE);
+
+  private static final int MAX_COPY_TARGET_COUNT = 16;
+
+  /** With the limit on the values of a document, keeps positions within an int. */
+  private static final int MAX_POSITION_GAP = 1000;
+
+  /** What a parameter changes. One without an effect tunes OpenSearch's speed or is a note. */
+  private enum Effect {
+    INDEXING,
+    SEARCHING,
+    NONE
+  }
 
   private final String key = name().toLowerCase(Locale.ROOT);
+  private final Effect effect;
+
+  FieldParameter(Effect effect) {
+    this.effect = effect;
+  }
 
   /** Returns the parameter {@code key}, or null if a field of {@code type} does not have it. */
   static @Nullable FieldParameter find(String key, FieldType type) {
@@ -27,24 +64,53 @@ enum FieldParameter {
     return null;
   }
 
+  /** Returns the parameters that may change on a field that has documents. */
+  static List<String> listUpdatableKeys() {
+    return Stream.of(values()).filter(parameter -> parameter.effect != Effect.INDEXING).map(parameter -> parameter.key).toList();
+  }
+
   /** Returns the canonical form of {@code value}, or throws an unchecked exception. */
-  JsonNode parseValue(JsonNode value) {
+  JsonNode parseValue(JsonNode value, FieldType type) {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     return switch (this) {
-      case ANALYZER, SEARCH_ANALYZER -> nodes.stringNode(value.stringValue());
+      case ANALYZER, SEARCH_ANALYZER, SEARCH_QUOTE_ANALYZER, NORMALIZER, TERM_VECTOR -> nodes.stringNode(value.stringValue());
       case IGNORE_ABOVE -> nodes.numberNode(value.asInt());
       case SCALING_FACTOR -> nodes.numberNode(value.asDouble());
       case FORMAT -> nodes.stringNode(DateFormat.checkPattern(value.stringValue()));
-      case INDEX, DOC_VALUES -> nodes.booleanNode(value.asBoolean());
+      case INDEX, DOC_VALUES, IGNORE_MALFORMED, COERCE, NORMS, STORE, INDEX_PHRASES, FIELDDATA, EAGER_GLOBAL_ORDINALS -> nodes.booleanNode(value.asBoolean());
+      case POSITION_INCREMENT_GAP ->
+          checkValue(nodes.numberNode(value.asInt()), value.asInt() >= 0 && value.asInt() <= MAX_POSITION_GAP, "0 to " + MAX_POSITION_GAP);
+      case NULL_VALUE -> checkValue(value, value.isValueNode(), "a single value");
+      case META, INDEX_PREFIXES -> checkValue(value, value.isObject(), "an object");
+      case SIMILARITY -> checkValue(value, value.stringValue().equals("BM25"), "BM25");
+      // On a text field, [docs] would change scores.
+      case INDEX_OPTIONS ->
+          checkValue(value, value.stringValue().matches(type == FieldType.TEXT ? "freqs|positions|offsets" : "docs|freqs"), "an option with frequencies");
+      case COPY_TO -> {
+        ArrayNode targets = nodes.arrayNode();
+        for (JsonNode target : value.isArray() ? value : List.of(value)) {
+          MappingBuilder.validatePath(target.stringValue());
+          targets.add(target);
+        }
+        yield checkValue(targets, targets.size() <= MAX_COPY_TARGET_COUNT, "at most " + MAX_COPY_TARGET_COUNT + " fields");
+      }
     };
+  }
+
+  private static JsonNode checkValue(JsonNode value, boolean isValid, String expected) {
+    checkArgument(isValid, "expected %s", expected);
+    return value;
   }
 
   private boolean appliesTo(FieldType type) {
     return switch (this) {
-      case INDEX -> true;
-      case DOC_VALUES -> type != FieldType.TEXT;
-      case ANALYZER, SEARCH_ANALYZER -> type == FieldType.TEXT;
-      case IGNORE_ABOVE -> type == FieldType.KEYWORD;
+      case INDEX, COPY_TO, STORE, META -> true;
+      case DOC_VALUES, NULL_VALUE -> type != FieldType.TEXT;
+      case ANALYZER, SEARCH_ANALYZER, SEARCH_QUOTE_ANALYZER, POSITION_INCREMENT_GAP, INDEX_PHRASES, INDEX_PREFIXES, TERM_VECTOR, FIELDDATA -> type == FieldType.TEXT;
+      case NORMS, SIMILARITY, INDEX_OPTIONS, EAGER_GLOBAL_ORDINALS -> !type.isNumeric();
+      case IGNORE_ABOVE, NORMALIZER -> type == FieldType.KEYWORD;
+      case IGNORE_MALFORMED -> type.isNumeric();
+      case COERCE -> type.isNumeric() && type != FieldType.BOOLEAN && type != FieldType.DATE;
       case SCALING_FACTOR -> type == FieldType.SCALED_FLOAT;
       case FORMAT -> type == FieldType.DATE;
     };

@@ -16,7 +16,8 @@ public enum IndexSetting {
   NUMBER_OF_REPLICAS("number_of_replicas", 2, 0, 63, true),
   MAX_VOTERS("max_voters", 3, 3, 7, true),
   NUMBER_OF_SHARDS("number_of_shards", 1, 1, 1024, false),
-  TOTAL_FIELDS_LIMIT("mapping.total_fields.limit", 1000, 0, 50_000, true);
+  MAX_RESULT_WINDOW("max_result_window", 10_000, 1, Integer.MAX_VALUE, true),
+ TOTAL_FIELDS_LIMIT("mapping.total_fields.limit", 1000, 0, 50_000, true);
 
   private static final Pattern VALUE = Pattern.compile("(\\d{1,15})(b|kb|mb|gb)?");
   private static final List<String> BYTE_UNITS = List.of("b", "kb", "mb", "gb");

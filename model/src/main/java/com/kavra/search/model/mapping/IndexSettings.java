@@ -1,5 +1,6 @@
 package com.kavra.search.model.mapping;
 
+import java.util.regex.Pattern;
 import com.kavra.search.model.ErrorType;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,11 @@ import tools.jackson.databind.JsonNode;
 public record IndexSettings(SortedMap<String, List<String>> values) {
   public static final IndexSettings DEFAULTS = new IndexSettings(new TreeMap<>());
 
-  /** Accepted and without effect, because every acknowledged write is visible. */
-  private static final String REFRESH_INTERVAL_KEY = "index.refresh_interval";
+  /** Accepted and without effect. They tune OpenSearch's storage, caches, logs or own limits. */
+  private static final Pattern INEFFECTIVE_KEY =
+      Pattern.compile(
+          "index\\.(refresh_interval|codec|number_of_routing_shards|max_(ngram|shingle)_diff"
+              + "|(translog|merge|search\\.(slowlog|idle)|indexing\\.slowlog|(requests|queries)\\.cache)\\..+)");
 
   public static final String WRITE_BLOCK_KEY = "index.blocks.write";
 
@@ -32,18 +36,17 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
     SortedMap<String, List<String>> values = new TreeMap<>();
     flatten("", settings, values);
     values.forEach(IndexSettings::validateSetting);
-    AnalysisSettings.fromSettings(values);
-    return new IndexSettings(values);
+    IndexSettings parsed = new IndexSettings(values);
+ parsed.getAnalysis();
+ return parsed;
   }
 
   /** Returns these settings changed by {@code update}, in which an empty list resets a setting. */
   public IndexSettings merge(IndexSettings update) {
     SortedMap<String, List<String>> merged = new TreeMap<>(values);
     for (String key : update.values.keySet()) {
-      if (key.startsWith(AnalysisSettings.KEY_PREFIX)
-          || !(key.equals(REFRESH_INTERVAL_KEY)
-              || key.equals(WRITE_BLOCK_KEY)
-              || IndexSetting.forKey(key).isUpdatable())) {
+
+      if (isNumeric(key) && !IndexSetting.forKey(key).isUpdatable()) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "setting [%s] can be set only when the index is created", key);
       }
@@ -75,7 +78,7 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
   }
 
   public AnalysisSettings getAnalysis() {
-    return AnalysisSettings.fromSettings(values);
+    return AnalysisSettings.EMPTY.merge(this);
   }
 
   private static void flatten(String path, JsonNode node, Map<String, List<String>> values) {
@@ -96,13 +99,18 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
     }
   }
 
+  private static boolean isNumeric(String key) {
+    return !key.startsWith(AnalysisSettings.KEY_PREFIX) && !key.equals(WRITE_BLOCK_KEY) && !INEFFECTIVE_KEY.matcher(key).matches();
+  }
+
   private static void validateSetting(String key, List<String> value) {
     if (key.equals(WRITE_BLOCK_KEY)) {
       if (!value.isEmpty() && !value.equals(TRUE) && !value.equals(FALSE)) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "setting [%s] must be true or false, got %s", key, value);
       }
-    } else if (!key.startsWith(AnalysisSettings.KEY_PREFIX) && !key.equals(REFRESH_INTERVAL_KEY)) {
+    } else
+    if (isNumeric(key)) {
       IndexSetting setting = IndexSetting.forKey(key);
       if (!value.isEmpty()) {
         setting.parseValue(value);

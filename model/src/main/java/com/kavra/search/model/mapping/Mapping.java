@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields and objects of an index. Immutable. Fields are only ever appended. */
 public final class Mapping {
-  public static final Mapping EMPTY = new Mapping(List.of(), List.of(ObjectMapping.create("")));
+  public static final Mapping EMPTY = new Mapping(List.of(), List.of(ObjectMapping.create("")), null);
 
   private final List<FieldMapping> fields;
   private final List<ObjectMapping> objects;
+ private final MappingOptions options;
   private final Map<String, FieldMapping> fieldsByName = new HashMap<>();
   private final Map<String, List<FieldMapping>> fieldsBySourcePath = new HashMap<>();
   private final Map<String, ObjectMapping> objectsByPath = new HashMap<>();
@@ -22,7 +23,8 @@ public final class Mapping {
   @JsonCreator
   Mapping(
       @JsonProperty("fields") List<FieldMapping> fields,
-      @JsonProperty("objects") List<ObjectMapping> objects) {
+      @JsonProperty("objects") List<ObjectMapping> objects, @JsonProperty("options") @Nullable MappingOptions options) {
+ this.options = Objects.requireNonNullElse(options, MappingOptions.DEFAULTS);
     this.fields = List.copyOf(fields);
     this.objects = List.copyOf(objects);
     for (FieldMapping field : fields) {
@@ -42,7 +44,11 @@ public final class Mapping {
     return objects;
   }
 
-  public @Nullable FieldMapping findField(String name) {
+  public MappingOptions getOptions() {
+ return options;
+}
+
+public @Nullable FieldMapping findField(String name) {
     FieldMapping field = fieldsByName.get(name);
     return field != null ? field : fieldsByName.get(ObjectMapping.trimName(name));
   }
@@ -81,8 +87,7 @@ public final class Mapping {
    */
   public Mapping merge(Mapping update, int fieldLimit) {
     MappingBuilder builder = new MappingBuilder(this);
-    update.objects.forEach(builder::addObject);
-    update.fields.forEach(builder::addField);
+    builder.addAll(update);
     return builder.checkFieldLimit(fieldLimit).build();
   }
 
@@ -105,12 +110,12 @@ public final class Mapping {
   public boolean equals(@Nullable Object other) {
     return other instanceof Mapping that
         && fields.equals(that.fields)
-        && objects.equals(that.objects);
+        && objects.equals(that.objects) && options.equals(that.options);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(fields, objects);
+    return Objects.hash(fields, objects, options);
   }
 
   @Override

@@ -18,7 +18,10 @@ public final class MappingBuilder {
   private final Map<String, FieldMapping> fields = new LinkedHashMap<>();
   private final Map<String, ObjectMapping> objects = new LinkedHashMap<>();
 
-  public MappingBuilder(Mapping base) {
+  private MappingOptions options;
+
+public MappingBuilder(Mapping base) {
+ options = base.getOptions();
     base.getFields().forEach(field -> fields.put(field.name(), field));
     base.getObjects().forEach(object -> objects.put(object.path(), object));
   }
@@ -79,10 +82,24 @@ public final class MappingBuilder {
           new FieldMapping(fields.size(), name, field.type(), field.options(), field.parentName()));
     } else if (existing.type() != field.type()) {
       throw createConflict(name, existing.type(), field.type());
-    } else if (!existing.options().toJson().equals(field.options().toJson())) {
-      throw createConflict(
-          name, MappingRenderer.renderField(existing), MappingRenderer.renderField(field));
+    } else {
+      FieldOptions updated = existing.options().tryUpdate(field.options());
+      if (updated == null) {
+        throw createConflict(name, MappingRenderer.renderField(existing), MappingRenderer.renderField(field));
+      }
+      fields.put(name, new FieldMapping(existing.ordinal(), name, field.type(), updated, existing.parentName()));
     }
+  }
+
+  /** Adds the objects, fields and options of {@code mapping}. */
+  public void addAll(Mapping mapping) {
+    mapping.getObjects().forEach(this::addObject);
+    mapping.getFields().forEach(this::addField);
+    addOptions(mapping.getOptions());
+  }
+
+  void addOptions(MappingOptions update) {
+    options = options.merge(update);
   }
 
   /** Throws a 400 if there are more than {@code fieldLimit} fields and objects. */
@@ -97,7 +114,7 @@ public final class MappingBuilder {
   }
 
   public Mapping build() {
-    return new Mapping(List.copyOf(fields.values()), List.copyOf(objects.values()));
+    return new Mapping(List.copyOf(fields.values()), List.copyOf(objects.values()), options);
   }
 
   private void addParentOf(String path) {

@@ -19,17 +19,27 @@ public final class MappingParser {
 
   private final MappingBuilder builder = new MappingBuilder(Mapping.EMPTY);
 
-  private MappingParser() {}
+  private final boolean isTypeInferred;
+
+ private MappingParser(boolean isTypeInferred) { this.isTypeInferred = isTypeInferred; }
 
   /** Parses the value of {@code mappings}. */
   public static Mapping parse(JsonNode definition) {
-    MappingParser parser = new MappingParser();
+    MappingParser parser = new MappingParser(/* isTypeInferred= */ false);
     parser.parseObject("", definition);
+    parser.builder.addOptions(MappingOptions.parse((ObjectNode) definition));
+    return parser.builder.build();
+  }
+
+  /** Parses the definition of the field or object at {@code path}. */
+  static Mapping parseMember(String path, JsonNode definition, boolean isTypeInferred) {
+    MappingParser parser = new MappingParser(isTypeInferred);
+    parser.addMember(path, definition);
     return parser.builder.build();
   }
 
   private void parseObject(String path, JsonNode definition) {
-    checkParameters(path, definition, OBJECT_PARAMETERS::contains);
+    checkParameters(path, definition, key -> OBJECT_PARAMETERS.contains(key) || (path.isEmpty() && MappingOptions.KEYS.contains(key)));
     Boolean enabled = parseParameter(path, definition, "enabled", JsonNode::asBoolean);
     builder.addObject(
         new ObjectMapping(
@@ -37,14 +47,16 @@ public final class MappingParser {
             parseParameter(path, definition, "dynamic", MappingParser::parseDynamicMode),
             enabled == null || enabled));
     for (Map.Entry<String, JsonNode> member : getMembers(path, definition, "properties")) {
-      String memberPath = ObjectMapping.joinPath(path, ObjectMapping.trimName(member.getKey()));
-      MappingBuilder.validatePath(memberPath);
-      if (member.getValue().path("type").asString("object").equals("object")
-          || !member.getValue().has("type")) {
-        parseObject(memberPath, member.getValue());
-      } else {
-        parseField(memberPath, member.getValue(), null);
-      }
+      addMember(ObjectMapping.joinPath(path, ObjectMapping.trimName(member.getKey())), member.getValue());
+    }
+  }
+
+  private void addMember(String path, JsonNode definition) {
+    MappingBuilder.validatePath(path);
+    if (definition.path("type").asString("object").equals("object") || !definition.has("type")) {
+      parseObject(path, definition);
+    } else {
+      parseField(path, definition, null);
     }
   }
 
@@ -61,8 +73,8 @@ public final class MappingParser {
     ObjectNode parameters = Json.MAPPER.createObjectNode();
     for (String key : definition.propertyNames()) {
       FieldParameter parameter = FieldParameter.find(key, type);
-      if (parameter != null) {
-        parameters.set(key, parseParameter(name, definition, key, parameter::parseValue));
+      if (parameter != null && !definition.get(key).isNull()) {
+        parameters.set(key, parseParameter(name, definition, key, value -> parameter.parseValue(value, type)));
       }
     }
     FieldOptions options = new FieldOptions(parameters);
@@ -72,7 +84,11 @@ public final class MappingParser {
       throw ErrorType.MAPPER_PARSING.createException(
           "field [%s] needs a positive [scaling_factor], got [%s]", name, scalingFactor);
     }
-    builder.addField(new FieldMapping(0, name, type, options, parentName));
+    FieldMapping field = new FieldMapping(0, name, type, isTypeInferred && parentName == null ? options.asInferred() : options, parentName);
+    if (type.isNumeric()) {
+      parseParameter(name, parameters, "null_value", value -> field.encodeValue(value.asString()));
+    }
+    builder.addField(field);
     for (Map.Entry<String, JsonNode> multiField : getMembers(name, definition, "fields")) {
       parseField(name + "." + multiField.getKey(), multiField.getValue(), name);
     }
@@ -93,6 +109,8 @@ public final class MappingParser {
       case "true" -> DynamicMode.TRUE;
       case "false" -> DynamicMode.FALSE;
       case "strict" -> DynamicMode.STRICT;
+ case "false_allow_templates" -> DynamicMode.FALSE_ALLOW_TEMPLATES;
+ case "strict_allow_templates" -> DynamicMode.STRICT_ALLOW_TEMPLATES;
       default -> throw new IllegalArgumentException("expected true, false or strict");
     };
   }

@@ -22,7 +22,7 @@ public final class MappingRenderer {
         multiFieldParents.put(field.name(), field.parentName());
       }
     }
-    ObjectNode root = renderObject(mapping.getObjects().getFirst());
+    ObjectNode root = renderObject(mapping.getObjects().getFirst()).setAll(mapping.getOptions().toJson());
     definitions.remove("");
     definitions.forEach(
         (path, definition) -> {

@@ -24,6 +24,8 @@ final class NumericEncoding {
           "the type was inferred from an earlier value and cannot hold this fraction;"
               + " map the field as [double] when the index is created");
     }
+    checkArgument(
+        field.options().coerces() || !field.type().isIntegral() || !dropsFraction(FieldType.LONG, text), "expected an integer, since [coerce] is false");
     return encodeRounded(field, text);
   }
 

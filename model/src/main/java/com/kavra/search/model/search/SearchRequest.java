@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.time.Duration;
@@ -36,8 +37,8 @@ public record SearchRequest(
     List<Aggregation> aggregations,
     @Nullable Highlight highlight,
     @Nullable Duration timeout) {
-  /** The largest {@code from + size}. */
-  public static final int MAX_RESULT_WINDOW = 10_000;
+  /** The largest {@code from + size}, whatever {@code index.max_result_window} is. */
+ public static final int MAX_RESULT_WINDOW = 1_000_000;
 
   public static final int DEFAULT_SIZE = 10;
   public static final int DEFAULT_TRACK_TOTAL_HITS = 10_000;
@@ -47,6 +48,17 @@ public record SearchRequest(
 
   /** {@code track_total_hits: true}. */
   public static final int TRACK_ALL_HITS = Integer.MAX_VALUE;
+
+  /** Throws a 400 if {@code from + size} exceeds {@code maxWindow}. */
+  public void checkWindow(int maxWindow) {
+    long window = (long) from + size;
+    if (window > maxWindow) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "Result window is too large, from + size must be less than or equal to: [%d] but was"
+              + " [%d]. Use [search_after] to read further.",
+          maxWindow, window);
+    }
+  }
 
   /** Returns a request for the best {@code size} hits of {@code query}, otherwise the defaults. */
   public static SearchRequest of(SearchQuery query, int size) {

@@ -56,6 +56,7 @@ public final class SearchRequestParser {
         cursor -> {
           SearchRequestParser parser = new SearchRequestParser(cursor);
           SearchRequest request = parser.readRequest();
+ request.checkWindow(SearchRequest.MAX_RESULT_WINDOW);
           return new ParsedSearch(request, json, parser.aggregationMetadata);
         });
   }
@@ -145,13 +146,7 @@ public final class SearchRequestParser {
   }
 
   private void checkPaging() {
-    long window = (long) from + size;
-    if (window > SearchRequest.MAX_RESULT_WINDOW) {
-      throw ILLEGAL_ARGUMENT.createException(
-          "Result window is too large, from + size must be less than or equal to: [%d] but was"
-              + " [%d]. Use [search_after] to read further.",
-          SearchRequest.MAX_RESULT_WINDOW, window);
-    }
+    
     if (searchAfter.isEmpty()) {
       return;
     }

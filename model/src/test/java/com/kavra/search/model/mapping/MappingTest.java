@@ -50,7 +50,8 @@ final class MappingTest {
       textBlock =
           """
           {"type": "geo_point"}                      | geo_point
-          {"type": "keyword", "normalizer": "lower"} | normalizer
+          {"type": "text", "index_options": "docs"}  | index_options
+          {"type": "long", "null_value": "none"}     | null_value
           {"type": "scaled_float"}                   | scaling_factor
           {"type": "date", "format": "bbb"}          | format
           "text"                                     | must be an object

@@ -91,7 +91,7 @@ sealed interface AnalyzedText {
   private static Query buildWithSynonyms(
       TextAnalyzer analyzer, Function<QueryBuilder, Query> queryFactory) {
     try {
-      return queryFactory.apply(new QueryBuilder(analyzer.getLuceneAnalyzer()));
+      return queryFactory.apply(analyzer.createQueryBuilder());
     } catch (IndexSearcher.TooManyClauses | IllegalArgumentException e) {
       throw ErrorType.INVALID_QUERY.createException(
           "the synonyms of the query text have too many combinations: %s", e.getMessage());

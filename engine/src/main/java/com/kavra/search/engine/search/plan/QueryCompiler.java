@@ -20,7 +20,7 @@ public final class QueryCompiler {
   public QueryCompiler(IndexSchema schema, WeightTable weights, long nowMillis) {
     ClauseCounter clauses = new ClauseCounter();
     mapping = schema.mapping();
-    values = new ValueQueryCompiler(mapping, weights, clauses, nowMillis);
+    values = new ValueQueryCompiler(schema, weights, clauses, nowMillis);
     texts = new TextQueryCompiler(schema, values, weights, clauses);
   }
 
@@ -55,10 +55,10 @@ public final class QueryCompiler {
       case SearchQuery.Ids ids -> boost.scoreConstantly(new QueryPlan.InIds(ids.ids()));
       case SearchQuery.Prefix(String field, String prefix, boolean ignoresCase, _) ->
           boost.scoreConstantly(
-              values.compileGlob("prefix", field, Glob.fromLiteral(prefix, true, ignoresCase)));
+              values.compileGlob("prefix", field, prefix, text -> Glob.fromLiteral(text, true, ignoresCase)));
       case SearchQuery.Wildcard(String field, String pattern, boolean ignoresCase, _) ->
           boost.scoreConstantly(
-              values.compileGlob("wildcard", field, Glob.parse(pattern, ignoresCase)));
+              values.compileGlob("wildcard", field, pattern, text -> Glob.parse(text, ignoresCase)));
       case SearchQuery.Bool bool -> compileBool(bool, boost);
       case SearchQuery.ConstantScore constant ->
           boost.scoreConstantly(compileFilter(constant.filter()));

@@ -159,7 +159,7 @@ final class TextQueryCompiler {
         throw e;
       }
     }
-    TextAnalyzer analyzer = getAnalyzer(first.field(), options);
+    TextAnalyzer analyzer = matching.isPhrase() && options.analyzer() == null ? analyzers.getPhraseAnalyzer(first.field()) : getAnalyzer(first.field(), options);
     AnalyzedText analyzed =
         matching.isPhrase()
             ? AnalyzedText.analyzePhrase(analyzer, text)

@@ -1,5 +1,9 @@
 package com.kavra.search.engine.search.plan;
 
+import java.util.function.Function;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.google.common.collect.Lists;
 import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermPattern;
@@ -29,12 +33,14 @@ final class ValueQueryCompiler {
   private static final int MAX_SEPARATE_TERMS = 8;
 
   private final Mapping mapping;
+ private final IndexAnalyzers analyzers;
   private final WeightTable weights;
   private final ClauseCounter clauses;
   private final long nowMillis;
 
-  ValueQueryCompiler(Mapping mapping, WeightTable weights, ClauseCounter clauses, long nowMillis) {
-    this.mapping = mapping;
+  ValueQueryCompiler(IndexSchema schema, WeightTable weights, ClauseCounter clauses, long nowMillis) {
+    this.mapping = schema.mapping();
+ this.analyzers = IndexAnalyzers.forSettings(schema.analysis());
     this.weights = weights;
     this.clauses = clauses;
     this.nowMillis = nowMillis;
@@ -75,9 +81,9 @@ final class ValueQueryCompiler {
     }
     if (ignoresCase) {
       return boost.scoreConstantly(
-          compileGlob("term", fieldName, Glob.fromLiteral(value, false, true)));
+          compileGlob("term", fieldName, value, text -> Glob.fromLiteral(text, false, true)));
     }
-    PostingsKey key = createTermKey(field, value);
+    PostingsKey key = createTermKey(field, analyzers.normalizeValue(field, value));
     if (field.type() == FieldType.KEYWORD || !boost.isScoring()) {
       return boost.scoreConstantly(new QueryPlan.InPostings(key));
     }
@@ -99,7 +105,8 @@ final class ValueQueryCompiler {
     if (field.type().isNumeric()) {
       return compileNumericTerms(field, texts);
     }
-    if (texts.size() > MAX_SEPARATE_TERMS) {
+    texts = Lists.transform(texts, text -> analyzers.normalizeValue(field, text));
+if (texts.size() > MAX_SEPARATE_TERMS) {
       return matchPattern(field, TermPattern.Listed.fromTerms(texts));
     }
     return matchAny(
@@ -120,9 +127,9 @@ final class ValueQueryCompiler {
       return matchPattern(
           field,
           new TermPattern.Between(
-              lower == null ? null : new BytesRef(lower),
+              lower == null ? null : new BytesRef(analyzers.normalizeValue(field, lower)),
               query.includeLower(),
-              upper == null ? null : new BytesRef(upper),
+              upper == null ? null : new BytesRef(analyzers.normalizeValue(field, upper)),
               query.includeUpper()));
     }
     FieldMapping parsingField = query.format() == null ? field : withFormat(field, query.format());
@@ -151,7 +158,7 @@ final class ValueQueryCompiler {
     return matchAny(alternatives);
   }
 
-  QueryPlan compileGlob(String queryName, String fieldName, Glob glob) {
+  QueryPlan compileGlob(String queryName, String fieldName, String pattern, Function<String, Glob> parser) {
     FieldMapping field = findSearchableField(fieldName);
     clauses.addClauses(1);
     if (field == null) {
@@ -162,7 +169,7 @@ final class ValueQueryCompiler {
           "Can only use %s queries on keyword and text fields - not on [%s] which is of type [%s]",
           queryName, fieldName, field.type());
     }
-    return matchPattern(field, new TermPattern.AnyGlob(List.of(glob)));
+    return matchPattern(field, new TermPattern.AnyGlob(List.of(parser.apply(analyzers.normalizeValue(field, pattern)))));
   }
 
   static PostingsKey createTermKey(FieldMapping field, String term) {

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.plan;
 
+import com.kavra.search.model.mapping.Mapping;
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.engine.postings.Bm25;
@@ -17,7 +19,8 @@ public final class WeightTable {
   /** Keeps sums of weights finite. */
   private static final float MAX_WEIGHT = 1e30f;
 
-  private final List<StatisticsKey> keys = new ArrayList<>();
+  private final Mapping mapping;
+private final List<StatisticsKey> keys = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
 
   /**
@@ -26,7 +29,9 @@ public final class WeightTable {
    * @param fieldIndex the index of the field's document count, which its token count follows
    * @param frequencyGroups indexes of document frequencies, of which each group's highest is used
    */
-  private record Entry(int fieldIndex, int[][] frequencyGroups, float boost) {}
+  private record Entry(int fieldIndex, boolean hasNorms, int[][] frequencyGroups, float boost) {}
+
+ public WeightTable(Mapping mapping) { this.mapping = mapping; }
 
   /** Returns the statistics that the weights need. */
   public List<StatisticsKey> getKeys() {
@@ -47,7 +52,7 @@ public final class WeightTable {
       long documentCount = statistics[entry.fieldIndex];
       if (functionsByFieldIndex[entry.fieldIndex] == null) {
         functionsByFieldIndex[entry.fieldIndex] =
-            new Bm25(documentCount, statistics[entry.fieldIndex + 1]);
+            new Bm25(documentCount, statistics[entry.fieldIndex + 1], entry.hasNorms);
       }
       double idf = 0;
       for (int[] group : entry.frequencyGroups) {
@@ -105,7 +110,7 @@ public final class WeightTable {
   private int addEntry(String field, int[][] frequencyGroups, float boost) {
     int fieldIndex = addKey(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field, ""));
     addKey(new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field, ""));
-    entries.add(new Entry(fieldIndex, frequencyGroups, boost));
+    entries.add(new Entry(fieldIndex, requireNonNull(mapping.findField(field)).options().hasNorms(),  frequencyGroups, boost));
     return entries.size() - 1;
   }
 

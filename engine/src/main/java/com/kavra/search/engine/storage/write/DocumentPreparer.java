@@ -146,10 +146,9 @@ public final class DocumentPreparer {
   private void addTokens(FieldMapping field, List<FieldValue> values, FieldTokenSink tokens) {
     boolean isText = field.type() == FieldType.TEXT;
     for (FieldValue value : values) {
-      if (isText) {
-        int trailingPositions =
+      if (isText || field.options().normalizer() != null) { int trailingPositions =
             analyzersByOrdinal.get(field.ordinal()).analyze(value.text(), tokens);
-        tokens.skipPositions(trailingPositions + TextAnalyzer.POSITION_GAP);
+        tokens.skipPositions(trailingPositions + field.options().getPositionGap());
       } else {
         BytesRef keyword = new BytesRef(value.text());
         tokens.addToken(keyword.bytes, keyword.offset, keyword.length, 1);

@@ -1,0 +1,85 @@
+package com.kavra.search.engine.analysis;
+
+import org.apache.lucene.analysis.Analyzer;
+import java.util.Map;
+import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.CharArraySet;
+import java.util.List;
+import org.apache.lucene.analysis.LowerCaseFilter;
+import org.apache.lucene.analysis.miscellaneous.FingerprintFilter;
+import com.kavra.search.model.mapping.AnalysisSettings.Definition;
+import org.apache.lucene.analysis.core.SimpleAnalyzer;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.apache.lucene.analysis.core.StopAnalyzer;
+import org.apache.lucene.analysis.core.KeywordAnalyzer;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import java.util.Set;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
+/** The analyzers of every type but {@code custom}. */
+final class BuiltInAnalyzers {
+  private static final Set<String> GENERAL_TYPES =
+      Set.of("standard", "simple", "whitespace", "keyword", "stop", "pattern", "fingerprint");
+  private static final Map<String, TextAnalyzer> INSTANCES = new ConcurrentHashMap<>();
+
+  private BuiltInAnalyzers() {}
+
+  /** Returns the analyzer of {@code type} with default parameters, or null if there is none. */
+  static @Nullable TextAnalyzer findAnalyzer(String type) {
+    TextAnalyzer analyzer = INSTANCES.get(type);
+    return analyzer == null && (GENERAL_TYPES.contains(type) || Language.findLanguage(type) != null)
+        ? INSTANCES.computeIfAbsent(type, _ -> createAnalyzer(new ComponentParameters(type, Definition.ofType(type))))
+        : analyzer;
+  }
+
+  static TextAnalyzer createAnalyzer(ComponentParameters parameters) {
+    boolean isPlainStandard = parameters.definition().equals(Definition.ofType("standard"));
+    return new TextAnalyzer(
+        createLuceneAnalyzer(parameters), isPlainStandard ? TextAnalyzer.Kind.PLAIN_STANDARD : TextAnalyzer.Kind.GENERAL);
+  }
+
+  private static Analyzer createLuceneAnalyzer(ComponentParameters parameters) {
+    String type = parameters.getType();
+    switch (type) {
+      case "simple", "whitespace", "keyword" -> parameters.checkSupported();
+      case "standard" -> parameters.checkSupported("stopwords", "max_token_length");
+      case "pattern" -> parameters.checkSupported("stopwords", "pattern", "flags", "lowercase");
+      case "stop", "fingerprint", "cjk", "greek", "thai" -> parameters.checkSupported("stopwords");
+      default -> parameters.checkSupported("stopwords", "stem_exclusion");
+    }
+    return switch (type) {
+      case "simple" -> new SimpleAnalyzer();
+      case "whitespace" -> new WhitespaceAnalyzer();
+      case "keyword" -> new KeywordAnalyzer();
+      case "stop" -> new StopAnalyzer(Language.parseStopWords(parameters, "english"));
+      case "standard" -> {
+        StandardAnalyzer analyzer = new StandardAnalyzer(Language.parseStopWords(parameters, "none"));
+        analyzer.setMaxTokenLength(parameters.getInt("max_token_length", 255, 1, Tokenizers.MAX_TOKEN_LENGTH));
+        yield analyzer;
+      }
+      case "pattern" ->
+          new AnalysisChain(
+              List.of(),
+              PatternComponents.createTokenizer(parameters),
+              List.of(
+                  parameters.getBoolean("lowercase", true) ? LowerCaseFilter::new : UnaryOperator.identity(),
+                  TokenFilters.createStopFilter(parameters, "none")));
+      case "fingerprint" ->
+          new AnalysisChain(
+              List.of(),
+              StandardTokenizer::new,
+              List.of(LowerCaseFilter::new, ASCIIFoldingFilter::new, TokenFilters.createStopFilter(parameters, "none"), FingerprintFilter::new));
+      default -> {
+        Language language = Language.findLanguage(type);
+        if (language == null) {
+          throw parameters.createError("unsupported type [" + type + "]");
+        }
+        yield language.analyzerFactory().apply(
+            Language.parseStopWords(parameters, type),
+            new CharArraySet(parameters.getStrings("stem_exclusion"), /* ignoreCase= */ false));
+      }
+    };
+  }
+}

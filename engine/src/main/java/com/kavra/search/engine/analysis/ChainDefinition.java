@@ -1,0 +1,78 @@
+package com.kavra.search.engine.analysis;
+
+import com.kavra.search.model.ErrorType;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.io.Reader;
+import java.util.function.Supplier;
+import java.util.List;
+import com.kavra.search.model.mapping.AnalysisSettings.Definition;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import org.apache.lucene.analysis.TokenStream;
+/** The components of a custom analyzer or a normalizer, with their names resolved. Equal by value. */
+record ChainDefinition(List<ComponentParameters> charFilters, ComponentParameters tokenizer, List<ComponentParameters> filters) {
+  /** Resolves components, each of which is a definition or has only a {@code type} that names one. */
+  static ChainDefinition resolve(AnalysisSettings settings, List<Definition> charFilters, Definition tokenizer, List<Definition> filters) {
+    return new ChainDefinition(
+        charFilters.stream().map(filter -> resolveComponent("char_filter", filter, settings.charFilters())).toList(),
+        resolveComponent("tokenizer", tokenizer, settings.tokenizers()),
+        filters.stream().map(filter -> resolveComponent("filter", filter, settings.filters())).toList());
+  }
+
+  /** Resolves the components that {@code definition} names. A normalizer names no tokenizer. */
+  static ChainDefinition resolve(AnalysisSettings settings, Definition definition) {
+    return resolve(
+        settings,
+        Lists.transform(definition.getValues("char_filter"), Definition::ofType),
+        Definition.ofType(definition.getValue("tokenizer", "keyword")),
+        Lists.transform(definition.getValues("filter"), Definition::ofType));
+  }
+
+  /**
+   * Builds the analyzer, or throws a 400.
+   *
+   * @param isSingleUse whether it serves one request, to which {@link ExpansionLimits} apply
+   */
+  TextAnalyzer createAnalyzer(boolean isSingleUse) {
+    List<UnaryOperator<Reader>> readers = new ArrayList<>();
+    for (ComponentParameters charFilter : charFilters) {
+      readers.add(CharFilters.createCharFilter(charFilter));
+      readers.add(isSingleUse ? ExpansionLimits::limitChars : UnaryOperator.identity());
+    }
+    Supplier<Tokenizer> tokenizerFactory = Tokenizers.createTokenizer(tokenizer);
+    UnaryOperator<TokenStream> limiter = isSingleUse ? ExpansionLimits::limitTokens : UnaryOperator.identity();
+    List<UnaryOperator<TokenStream>> stages = new ArrayList<>(List.of(limiter));
+    // Synonym rules pass through the earlier filters, but cannot have two tokens at one position.
+    List<UnaryOperator<TokenStream>> ruleStages = new ArrayList<>(stages);
+    boolean hasShingles = false;
+    for (ComponentParameters filter : filters) {
+      UnaryOperator<TokenStream> stage = TokenFilters.createFilter(filter, () -> new AnalysisChain(readers, tokenizerFactory, ruleStages));
+      stages.addAll(List.of(stage, limiter));
+      String type = filter.getType();
+      if (!TokenFilters.stacksTokens(type)) {
+        ruleStages.addAll(List.of(type.equals("asciifolding") ? ASCIIFoldingFilter::new : stage, limiter));
+      }
+      hasShingles |= type.equals("shingle") || type.equals("cjk_bigram");
+    }
+    TextAnalyzer analyzer =
+        new TextAnalyzer(new AnalysisChain(readers, tokenizerFactory, stages), hasShingles ? TextAnalyzer.Kind.SHINGLES : TextAnalyzer.Kind.GENERAL);
+    try {
+      // Some components check their arguments only when they are instantiated.
+      analyzer.listTokens(List.of("a"));
+    } catch (IllegalArgumentException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "invalid parameter in %s or %s: %s", tokenizer.description(), Lists.transform(filters, ComponentParameters::description), e.getMessage());
+    }
+    return analyzer;
+  }
+
+  private static ComponentParameters resolveComponent(String kind, Definition definition, Map<String, Definition> definitionsByName) {
+    String type = definition.getValue("type", "");
+    return new ComponentParameters(
+        kind + " [" + type + "]", definition.parameters().size() == 1 ? definitionsByName.getOrDefault(type, definition) : definition);
+  }
+}

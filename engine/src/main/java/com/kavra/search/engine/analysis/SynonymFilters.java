@@ -1,0 +1,78 @@
+package com.kavra.search.engine.analysis;
+
+import org.apache.lucene.analysis.Analyzer;
+import java.io.UncheckedIOException;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.util.CharsRefBuilder;
+import org.apache.lucene.util.CharsRef;
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
+import java.util.function.Supplier;
+import org.apache.lucene.analysis.synonym.SolrSynonymParser;
+import java.io.StringReader;
+import java.io.IOException;
+import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.analysis.TokenStream;
+import static com.google.common.base.Preconditions.checkArgument;
+import java.text.ParseException;
+/** Builds the {@code synonym} and {@code synonym_graph} filters. */
+final class SynonymFilters {
+  /** A rule of n equivalent words has n * (n - 1) pairs. */
+  private static final int MAX_PAIR_COUNT = 5_000_000;
+
+  private SynonymFilters() {}
+
+  @SuppressWarnings("deprecation") // OpenSearch's [synonym] is Lucene's deprecated SynonymFilter.
+  static UnaryOperator<TokenStream> createFilter(ComponentParameters parameters, Supplier<Analyzer> precedingChain) {
+    // Every filter that is used only for searching can be updated.
+    parameters.checkSupported("synonyms", "expand", "lenient", "updateable");
+    SynonymMap synonyms;
+    try (Analyzer ruleAnalyzer = precedingChain.get()) {
+      synonyms = parseRules(parameters, ruleAnalyzer);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (synonyms.fst == null) {
+      return UnaryOperator.identity();
+    }
+    boolean isGraph = parameters.getType().equals("synonym_graph");
+    return stream ->
+        isGraph
+            ? new SynonymGraphFilter(stream, synonyms, /* ignoreCase= */ false)
+            : new org.apache.lucene.analysis.synonym.SynonymFilter(stream, synonyms, /* ignoreCase= */ false);
+  }
+
+  private static SynonymMap parseRules(ComponentParameters parameters, Analyzer ruleAnalyzer) throws IOException {
+    boolean isLenient = parameters.getBoolean("lenient", false);
+    SolrSynonymParser parser =
+        new SolrSynonymParser(/* dedup= */ true, parameters.getBoolean("expand", true), ruleAnalyzer) {
+ private int pairCount;
+
+ /** Leniency leaves out a phrase that the earlier filters reject, and keeps the rest of its rule. */
+          @Override
+          public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
+            try {
+              return super.analyze(text, reuse);
+            } catch (IllegalArgumentException e) {
+              if (!isLenient) {
+                throw e;
+              }
+              return new CharsRef();
+            }
+          }
+
+          @Override
+          public void add(CharsRef input, CharsRef output, boolean includesOriginal) {
+            checkArgument(++pairCount <= MAX_PAIR_COUNT, "the rules expand to more than %s pairs", MAX_PAIR_COUNT);
+            if (input.length > 0 && output.length > 0) {
+              super.add(input, output, includesOriginal);
+            }
+          }
+        };
+    try {
+      parser.parse(new StringReader(String.join("\n", parameters.requireStrings("synonyms"))));
+    } catch (ParseException e) {
+      throw parameters.createError(e.getMessage() + ": " + e.getCause());
+    }
+    return parser.build();
+  }
+}

@@ -1,0 +1,40 @@
+package com.kavra.search.model.codec;
+
+import com.kavra.search.model.ErrorType;
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+
+/**
+ * Compiles the regular expressions of index definitions with RE2. Replicas apply them to committed
+ * documents, where backtracking or a stack overflow in {@code java.util.regex} would stop a shard.
+ */
+public final class RegularExpressions {
+  private static final int MAX_LENGTH = 1000;
+
+  /** Bounds the compiled size, which grows with the product of nested repetitions. */
+  private static final int MAX_GROUP_REPETITIONS = 100;
+
+  private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(?:\\d+,)?(\\d{1,9}),?}");
+
+  private RegularExpressions() {}
+
+  /** Returns the compiled form of {@code expression}, or throws a 400. */
+  public static Pattern compile(String expression) {
+    double repetitionCount = 1;
+    for (Matcher matcher = GROUP_REPETITION.matcher(expression); matcher.find(); ) {
+      repetitionCount *= Math.max(1, Integer.parseInt(matcher.group(1)));
+    }
+    if (expression.length() > MAX_LENGTH || repetitionCount > MAX_GROUP_REPETITIONS) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "a regular expression may have at most %d characters, and the repetition counts of its groups may multiply to at most %d",
+          MAX_LENGTH, MAX_GROUP_REPETITIONS);
+    }
+    try {
+      return Pattern.compile(expression);
+    } catch (PatternSyntaxException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "%s; the syntax is RE2's, without lookaround and backreferences", e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package com.kavra.search.model.document;
+
+import com.kavra.search.model.ErrorType;
+import java.util.Map;
+import java.util.Locale;
+import com.kavra.search.model.mapping.MappingBuilder;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.DynamicTemplate;
+import com.google.common.collect.Maps;
+import java.util.function.Consumer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.kavra.search.model.mapping.MappingOptions;
+import tools.jackson.core.JsonToken;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.DynamicMode;
+import java.util.Set;
+import java.util.HashMap;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.ObjectMapping;
+/** Decides what becomes of the members of one document that the mapping lacks. Not thread-safe. */
+final class DynamicUpdateBuilder {
+  private final Mapping mapping;
+
+  /** Null if the caller needs to know only whether the mapping lacks a field. */
+  private final @Nullable InferenceContext inference;
+
+  /** The paths of the added members, and whether each has a value with a fraction. */
+  private final Map<String, Boolean> addedPaths = new HashMap<>();
+
+  private @Nullable MappingBuilder update;
+
+  DynamicUpdateBuilder(Mapping mapping, @Nullable InferenceContext inference) {
+    this.mapping = mapping;
+    this.inference = inference;
+  }
+
+  /** Returns whether {@code path}, which is not a field, holds or may come to hold mapped fields. */
+  boolean isContentMapped(String path) {
+    ObjectMapping object = path.isEmpty() ? null : mapping.findObject(path);
+    if (object != null) {
+      return object.enabled();
+    }
+    if (path.isEmpty() || path.charAt(0) == '_') {
+      MappingBuilder.validatePath(path);
+    }
+    DynamicMode mode = mapping.getDynamicMode(path);
+    if (mode == DynamicMode.STRICT) {
+      throw createStrictError(mode, path);
+    }
+    return mode != DynamicMode.FALSE && (inference != null || update == null);
+  }
+
+  /** Adds an object unless it is mapped, and returns whether its members can be parsed now. */
+  boolean enterObject(String path) {
+    if (mapping.findObject(path) != null) {
+      return true;
+    }
+    MappingBuilder.validatePath(path);
+    DynamicTemplate template = mapping.getOptions().findTemplate(path, null);
+    if (template != null) {
+      // The template may decide how the members are mapped, so they wait for the next parse.
+      changeUpdate(builder -> builder.addAll(template.createMapping(path, null)));
+    } else if (allowsMemberWithoutTemplate(path)) {
+      changeUpdate(builder -> builder.addObject(ObjectMapping.create(path)));
+      return true;
+    }
+    return false;
+  }
+
+  /** Adds a field for a value, unless an earlier value has added it. */
+  void addField(String path, JsonToken token, String text) {
+    MappingOptions options = mapping.getOptions();
+    if (!addedPaths.containsKey(path)) {
+      checkNewField(path);
+      boolean hasFractions = inference != null && inference.hasFractions(path);
+      List<FieldMapping> fields = DynamicMapper.inferFields(options, path, token, text, hasFractions);
+      DynamicTemplate template = options.findTemplate(path, fields.getFirst().type());
+      if (template != null) {
+        changeUpdate(builder -> builder.addAll(template.createMapping(path, fields.getFirst())));
+      } else if (allowsMemberWithoutTemplate(path)) {
+        changeUpdate(builder -> fields.forEach(builder::addField));
+      } else {
+        return;
+      }
+    }
+    addedPaths.merge(path, DynamicMapper.detectToken(options, token, text) == JsonToken.VALUE_NUMBER_FLOAT, Boolean::logicalOr);
+  }
+
+  Set<String> getFractionalPaths() {
+    return Maps.filterValues(addedPaths, Boolean::booleanValue).keySet();
+  }
+
+  /** Returns the added fields and objects, or null if there are none. */
+  @Nullable Mapping build() {
+    return update == null ? null : update.build();
+  }
+
+  private void checkNewField(String path) {
+    if (mapping.findObject(path) != null) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "object mapping for [%s] tried to parse it as an object, but found a concrete value", path);
+    }
+    MappingBuilder.validatePath(path);
+    for (String prefix = path; !prefix.isEmpty(); prefix = ObjectMapping.getParentPath(prefix)) {
+      if (mapping.findField(prefix) != null) {
+        throw ErrorType.MAPPER_PARSING.createException(
+            "cannot add field [%s], because [%s] is mapped and is not an object", path, prefix);
+      }
+    }
+  }
+
+  private boolean allowsMemberWithoutTemplate(String path) {
+    DynamicMode mode = mapping.getDynamicMode(path);
+    if (mode == DynamicMode.STRICT_ALLOW_TEMPLATES) {
+      throw createStrictError(mode, path);
+    }
+    return mode == DynamicMode.TRUE;
+  }
+
+  private void changeUpdate(Consumer<MappingBuilder> change) {
+    if (update == null) {
+      update = new MappingBuilder(Mapping.EMPTY);
+    }
+    change.accept(update);
+    if (inference != null) {
+      update.checkFieldLimit(inference.getFieldLimit());
+    }
+  }
+
+  private static KavraException createStrictError(DynamicMode mode, String path) {
+    String parentPath = ObjectMapping.getParentPath(path);
+    return ErrorType.STRICT_DYNAMIC_MAPPING.createException(
+        "mapping set to %s, dynamic introduction of [%s] within [%s] is not allowed",
+        mode.name().toLowerCase(Locale.ROOT), path.substring(path.lastIndexOf('.') + 1), parentPath.isEmpty() ? "_doc" : parentPath);
+  }
+}

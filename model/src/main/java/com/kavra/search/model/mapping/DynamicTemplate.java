@@ -1,0 +1,107 @@
+package com.kavra.search.model.mapping;
+
+import com.kavra.search.model.ErrorType;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
+import com.kavra.search.model.codec.RegularExpressions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.kavra.search.model.search.NamePatterns;
+import com.kavra.search.model.codec.Json;
+import java.util.ArrayList;
+import com.kavra.search.model.KavraException;
+/** One entry of {@code dynamic_templates}: the mapping of the new fields that meet its conditions. */
+public final class DynamicTemplate {
+  private static final String NAME_VARIABLE = "{name}";
+  private static final String TYPE_VARIABLE = "{dynamic_type}";
+
+  private final String name;
+  private final String valueType;
+  private final ObjectNode mapping;
+  private final List<Predicate<String>> pathConditions = new ArrayList<>();
+
+  /** Parses an object with the template's name as its only key, or throws a 400. */
+  DynamicTemplate(JsonNode entry) {
+    name = Iterables.getFirst(entry.propertyNames(), "");
+    JsonNode definition = entry.path(name);
+    if (entry.size() != 1 || !(definition.path("mapping") instanceof ObjectNode fieldMapping)) {
+      throw createError("expected one name, whose value has a [mapping]");
+    }
+    mapping = fieldMapping;
+    valueType = definition.has("match_mapping_type") ? definition.get("match_mapping_type").asString("") : "*";
+    boolean isRegex = definition.path("match_pattern").asString("").equals("regex");
+    definition.forEachEntry((key, value) -> parseParameter(key, value, isRegex));
+  }
+
+  /**
+   * Returns a mapping with the member at {@code path}, or throws a 400.
+   *
+   * @param inferred the field that the value would get without a template; null for an object
+   */
+  public Mapping createMapping(String path, @Nullable FieldMapping inferred) {
+    String inferredType = inferred == null ? "object" : inferred.type().toString();
+    String quotedName = Json.MAPPER.writeValueAsString(getLastName(path));
+    ObjectNode definition =
+        (ObjectNode)
+            Json.MAPPER.readTree(
+                mapping.toString().replace(TYPE_VARIABLE, inferredType).replace(NAME_VARIABLE, quotedName.substring(1, quotedName.length() - 1)));
+    if (!hasFixedType()) {
+      definition.put("type", inferredType);
+    }
+    if (inferred != null && inferred.options().format() != null && definition.path("type").asString("").equals("date") && !definition.has("format")) {
+      definition.put("format", inferred.options().format());
+    }
+    return MappingParser.parseMember(path, definition, /* isTypeInferred= */ !hasFixedType());
+  }
+
+  boolean matches(String path, @Nullable FieldType type) {
+    String typeName =
+        switch (type) {
+          case null -> "object";
+          case TEXT -> "string";
+          case FLOAT -> "double";
+          default -> type.toString();
+        };
+    return (valueType.equals("*") || valueType.equals(typeName)) && pathConditions.stream().allMatch(condition -> condition.test(path));
+  }
+
+  List<FieldMapping> listSampleFields() {
+    String text = mapping.toString();
+    return hasFixedType() && !text.contains(NAME_VARIABLE) && !text.contains(TYPE_VARIABLE)
+        ? createMapping("template " + name.replace('.', ' '), null).getFields()
+        : List.of();
+  }
+
+  private boolean hasFixedType() {
+    return mapping.has("type") && !mapping.get("type").asString("").equals(TYPE_VARIABLE);
+  }
+
+  private void parseParameter(String key, JsonNode value, boolean isRegex) {
+    String text = value.asString("");
+    boolean isValid =
+        switch (key) {
+          case "mapping" -> true;
+          case "match_mapping_type" -> text.matches("\\*|string|long|double|boolean|date|object|binary");
+          case "match_pattern" -> text.matches("simple|regex");
+          case "match", "unmatch", "path_match", "path_unmatch" -> {
+            Predicate<String> pattern = isRegex ? RegularExpressions.compile(text)::matches : candidate -> NamePatterns.matches(text, candidate);
+            pathConditions.add(path -> pattern.test(key.startsWith("path_") ? path : getLastName(path)) != key.endsWith("unmatch"));
+            yield value.isString();
+          }
+          default -> false;
+        };
+    if (!isValid) {
+      throw createError("unsupported parameter [" + key + "] with value [" + value + "]");
+    }
+  }
+
+  private static String getLastName(String path) {
+    return path.substring(path.lastIndexOf('.') + 1);
+  }
+
+  private KavraException createError(String reason) {
+    return ErrorType.MAPPER_PARSING.createException("dynamic template [%s]: %s", name, reason);
+  }
+}

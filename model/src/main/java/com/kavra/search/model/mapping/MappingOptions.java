@@ -1,0 +1,95 @@
+package com.kavra.search.model.mapping;
+
+import com.kavra.search.model.ErrorType;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.List;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import org.jspecify.annotations.Nullable;
+import com.kavra.search.model.codec.Json;
+import java.util.Set;
+import com.fasterxml.jackson.annotation.JsonValue;
+/** The parameters that only the root of a mapping has. Immutable. */
+public final class MappingOptions {
+  static final MappingOptions DEFAULTS = new MappingOptions(Json.MAPPER.createObjectNode());
+  static final Set<String> KEYS =
+      Set.of("_meta", "_source", "_routing", "dynamic_templates", "date_detection", "numeric_detection");
+
+  private static final int MAX_TEMPLATE_COUNT = 1000;
+
+  private final ObjectNode parameters;
+  private final List<DynamicTemplate> templates;
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  MappingOptions(ObjectNode parameters) {
+    this.parameters = parameters;
+    templates = parameters.path("dynamic_templates").valueStream().map(DynamicTemplate::new).toList();
+  }
+
+  /** Extracts the options from the root of a mapping, or throws a 400. */
+  static MappingOptions parse(ObjectNode root) {
+    ObjectNode parameters = Json.MAPPER.createObjectNode().setAll(root).retain(KEYS);
+    parameters.forEachEntry(
+        (key, value) -> {
+          boolean isSupported =
+              switch (key) {
+                case "_meta" -> value.isObject();
+                case "_source" -> hasAtMost(value, "enabled", true);
+                case "_routing" -> hasAtMost(value, "required", false);
+                case "dynamic_templates" -> value.isArray() && value.size() <= MAX_TEMPLATE_COUNT;
+                default -> value.asString("").matches("true|false");
+              };
+          if (!isSupported) {
+            throw ErrorType.MAPPER_PARSING.createException("unsupported value [%.200s] for parameter [%s] of the mapping", value, key);
+          }
+        });
+    MappingOptions options = new MappingOptions(parameters);
+    options.listSampleFields();
+    return options;
+  }
+
+  /** Returns whether an unmapped string that looks like a date gives a date field. */
+  public boolean detectsDates() {
+    return parameters.path("date_detection").asBoolean(true);
+  }
+
+  /** Returns whether an unmapped string that is a number gives a numeric field. */
+  public boolean detectsNumbers() {
+    return parameters.path("numeric_detection").asBoolean(false);
+  }
+
+  /** Returns the first template for a value at {@code path} that has {@code type}, or null for an object. */
+  public @Nullable DynamicTemplate findTemplate(String path, @Nullable FieldType type) {
+    return templates.stream().filter(template -> template.matches(path, type)).findFirst().orElse(null);
+  }
+
+  /** Returns the fields of the templates that do not depend on a document, or throws a 400. */
+  public List<FieldMapping> listSampleFields() {
+    return templates.stream().flatMap(template -> template.listSampleFields().stream()).toList();
+  }
+
+  /** Returns these options with each one that {@code update} has replaced as a whole. */
+  MappingOptions merge(MappingOptions update) {
+    return update.parameters.isEmpty() ? this : new MappingOptions(toJson().setAll(update.parameters));
+  }
+
+  @JsonValue
+  ObjectNode toJson() {
+    return parameters.deepCopy();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof MappingOptions that && parameters.equals(that.parameters);
+  }
+
+  @Override
+  public int hashCode() {
+    return parameters.hashCode();
+  }
+
+
+  private static boolean hasAtMost(JsonNode object, String key, boolean value) {
+    return object.isObject() && object.size() == (object.path(key).asBoolean(!value) == value ? 1 : 0);
+  }
+}
