@@ -1,7 +1,5 @@
 package com.kavra.search.cluster.controller;
 
-import com.kavra.search.model.mapping.AnalysisSettings;
-import com.google.common.base.Splitter;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
@@ -16,6 +14,7 @@ import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
@@ -247,7 +246,12 @@ final class SchemaChangePlanner {
     changeIndex(index, settings, index.schema().analysis(), mapping, aliases);
   }
 
-  private void changeIndex(IndexMetadata index, IndexSettings settings, AnalysisSettings analysis, Mapping mapping, List<String> aliases) {
+  private void changeIndex(
+      IndexMetadata index,
+      IndexSettings settings,
+      AnalysisSettings analysis,
+      Mapping mapping,
+      List<String> aliases) {
     affectedNames.add(index.name());
     if (!settings.equals(index.settings())
         || !mapping.equals(index.schema().mapping())

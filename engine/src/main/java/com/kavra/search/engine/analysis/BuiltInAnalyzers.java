@@ -1,23 +1,25 @@
 package com.kavra.search.engine.analysis;
 
-import org.apache.lucene.analysis.Analyzer;
-import java.util.Map;
-import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
-import java.util.function.UnaryOperator;
-import org.apache.lucene.analysis.CharArraySet;
-import java.util.List;
-import org.apache.lucene.analysis.LowerCaseFilter;
-import org.apache.lucene.analysis.miscellaneous.FingerprintFilter;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
-import org.apache.lucene.analysis.core.SimpleAnalyzer;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.analysis.core.StopAnalyzer;
-import org.apache.lucene.analysis.core.KeywordAnalyzer;
-import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
-import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.LowerCaseFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.core.KeywordAnalyzer;
+import org.apache.lucene.analysis.core.SimpleAnalyzer;
+import org.apache.lucene.analysis.core.StopAnalyzer;
+import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.analysis.miscellaneous.FingerprintFilter;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
+import org.jspecify.annotations.Nullable;
+
 /** The analyzers of every type but {@code custom}. */
 final class BuiltInAnalyzers {
   private static final Set<String> GENERAL_TYPES =
@@ -30,14 +32,16 @@ final class BuiltInAnalyzers {
   static @Nullable TextAnalyzer findAnalyzer(String type) {
     TextAnalyzer analyzer = INSTANCES.get(type);
     return analyzer == null && (GENERAL_TYPES.contains(type) || Language.findLanguage(type) != null)
-        ? INSTANCES.computeIfAbsent(type, _ -> createAnalyzer(new ComponentParameters(type, Definition.ofType(type))))
+        ? INSTANCES.computeIfAbsent(
+            type, _ -> createAnalyzer(new ComponentParameters(type, Definition.ofType(type))))
         : analyzer;
   }
 
   static TextAnalyzer createAnalyzer(ComponentParameters parameters) {
     boolean isPlainStandard = parameters.definition().equals(Definition.ofType("standard"));
     return new TextAnalyzer(
-        createLuceneAnalyzer(parameters), isPlainStandard ? TextAnalyzer.Kind.PLAIN_STANDARD : TextAnalyzer.Kind.GENERAL);
+        createLuceneAnalyzer(parameters),
+        isPlainStandard ? TextAnalyzer.Kind.PLAIN_STANDARD : TextAnalyzer.Kind.GENERAL);
   }
 
   private static Analyzer createLuceneAnalyzer(ComponentParameters parameters) {
@@ -55,30 +59,43 @@ final class BuiltInAnalyzers {
       case "keyword" -> new KeywordAnalyzer();
       case "stop" -> new StopAnalyzer(Language.parseStopWords(parameters, "english"));
       case "standard" -> {
-        StandardAnalyzer analyzer = new StandardAnalyzer(Language.parseStopWords(parameters, "none"));
-        analyzer.setMaxTokenLength(parameters.getInt("max_token_length", 255, 1, Tokenizers.MAX_TOKEN_LENGTH));
+        StandardAnalyzer analyzer =
+            new StandardAnalyzer(Language.parseStopWords(parameters, "none"));
+        analyzer.setMaxTokenLength(
+            parameters.getInt("max_token_length", 255, 1, Tokenizers.MAX_TOKEN_LENGTH));
         yield analyzer;
       }
-      case "pattern" ->
-          new AnalysisChain(
-              List.of(),
-              PatternComponents.createTokenizer(parameters),
-              List.of(
-                  parameters.getBoolean("lowercase", true) ? LowerCaseFilter::new : UnaryOperator.identity(),
-                  TokenFilters.createStopFilter(parameters, "none")));
+      case "pattern" -> {
+        UnaryOperator<TokenStream> caseFilter =
+            parameters.getBoolean("lowercase", true)
+                ? LowerCaseFilter::new
+                : UnaryOperator.identity();
+        yield new AnalysisChain(
+            List.of(),
+            PatternComponents.createTokenizer(parameters),
+            List.of(caseFilter, TokenFilters.createStopFilter(parameters, "none")),
+            List.of(caseFilter));
+      }
       case "fingerprint" ->
           new AnalysisChain(
               List.of(),
               StandardTokenizer::new,
-              List.of(LowerCaseFilter::new, ASCIIFoldingFilter::new, TokenFilters.createStopFilter(parameters, "none"), FingerprintFilter::new));
+              List.of(
+                  LowerCaseFilter::new,
+                  ASCIIFoldingFilter::new,
+                  TokenFilters.createStopFilter(parameters, "none"),
+                  FingerprintFilter::new),
+              List.of(LowerCaseFilter::new, ASCIIFoldingFilter::new));
       default -> {
         Language language = Language.findLanguage(type);
         if (language == null) {
           throw parameters.createError("unsupported type [" + type + "]");
         }
-        yield language.analyzerFactory().apply(
-            Language.parseStopWords(parameters, type),
-            new CharArraySet(parameters.getStrings("stem_exclusion"), /* ignoreCase= */ false));
+        yield language
+            .analyzerFactory()
+            .apply(
+                Language.parseStopWords(parameters, type),
+                new CharArraySet(parameters.getStrings("stem_exclusion"), /* ignoreCase= */ false));
       }
     };
   }

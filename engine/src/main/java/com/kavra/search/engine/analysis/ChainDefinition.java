@@ -1,26 +1,42 @@
 package com.kavra.search.engine.analysis;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.model.ErrorType;
-import java.util.Map;
-import java.util.function.UnaryOperator;
-import java.io.Reader;
-import java.util.function.Supplier;
-import java.util.List;
+import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import com.kavra.search.model.mapping.AnalysisSettings;
-import org.apache.lucene.analysis.TokenStream;
-/** The components of a custom analyzer or a normalizer, with their names resolved. Equal by value. */
-record ChainDefinition(List<ComponentParameters> charFilters, ComponentParameters tokenizer, List<ComponentParameters> filters) {
-  /** Resolves components, each of which is a definition or has only a {@code type} that names one. */
-  static ChainDefinition resolve(AnalysisSettings settings, List<Definition> charFilters, Definition tokenizer, List<Definition> filters) {
+
+/**
+ * The components of a custom analyzer or a normalizer, with their names resolved. Equal by value.
+ */
+record ChainDefinition(
+    List<ComponentParameters> charFilters,
+    ComponentParameters tokenizer,
+    List<ComponentParameters> filters) {
+  /**
+   * Resolves components, each of which is a definition or has only a {@code type} that names one.
+   */
+  static ChainDefinition resolve(
+      AnalysisSettings settings,
+      List<Definition> charFilters,
+      Definition tokenizer,
+      List<Definition> filters) {
     return new ChainDefinition(
-        charFilters.stream().map(filter -> resolveComponent("char_filter", filter, settings.charFilters())).toList(),
+        charFilters.stream()
+            .map(filter -> resolveComponent("char_filter", filter, settings.charFilters()))
+            .toList(),
         resolveComponent("tokenizer", tokenizer, settings.tokenizers()),
-        filters.stream().map(filter -> resolveComponent("filter", filter, settings.filters())).toList());
+        filters.stream()
+            .map(filter -> resolveComponent("filter", filter, settings.filters()))
+            .toList());
   }
 
   /** Resolves the components that {@code definition} names. A normalizer names no tokenizer. */
@@ -44,35 +60,53 @@ record ChainDefinition(List<ComponentParameters> charFilters, ComponentParameter
       readers.add(isSingleUse ? ExpansionLimits::limitChars : UnaryOperator.identity());
     }
     Supplier<Tokenizer> tokenizerFactory = Tokenizers.createTokenizer(tokenizer);
-    UnaryOperator<TokenStream> limiter = isSingleUse ? ExpansionLimits::limitTokens : UnaryOperator.identity();
+    UnaryOperator<TokenStream> limiter =
+        isSingleUse ? ExpansionLimits::limitTokens : UnaryOperator.identity();
     List<UnaryOperator<TokenStream>> stages = new ArrayList<>(List.of(limiter));
     // Synonym rules pass through the earlier filters, but cannot have two tokens at one position.
     List<UnaryOperator<TokenStream>> ruleStages = new ArrayList<>(stages);
+    List<UnaryOperator<TokenStream>> normalizingStages = new ArrayList<>();
     boolean hasShingles = false;
     for (ComponentParameters filter : filters) {
-      UnaryOperator<TokenStream> stage = TokenFilters.createFilter(filter, () -> new AnalysisChain(readers, tokenizerFactory, ruleStages));
+      UnaryOperator<TokenStream> stage =
+          TokenFilters.createFilter(
+              filter, () -> new AnalysisChain(readers, tokenizerFactory, ruleStages, List.of()));
       stages.addAll(List.of(stage, limiter));
       String type = filter.getType();
+      UnaryOperator<TokenStream> singleTokenStage =
+          type.equals("asciifolding") ? ASCIIFoldingFilter::new : stage;
       if (!TokenFilters.stacksTokens(type)) {
-        ruleStages.addAll(List.of(type.equals("asciifolding") ? ASCIIFoldingFilter::new : stage, limiter));
+        ruleStages.addAll(List.of(singleTokenStage, limiter));
+      }
+      if (TokenFilters.isNormalizing(type)) {
+        normalizingStages.add(singleTokenStage);
       }
       hasShingles |= type.equals("shingle") || type.equals("cjk_bigram");
     }
     TextAnalyzer analyzer =
-        new TextAnalyzer(new AnalysisChain(readers, tokenizerFactory, stages), hasShingles ? TextAnalyzer.Kind.SHINGLES : TextAnalyzer.Kind.GENERAL);
+        new TextAnalyzer(
+            new AnalysisChain(readers, tokenizerFactory, stages, normalizingStages),
+            hasShingles ? TextAnalyzer.Kind.SHINGLES : TextAnalyzer.Kind.GENERAL);
     try {
       // Some components check their arguments only when they are instantiated.
       analyzer.listTokens(List.of("a"));
     } catch (IllegalArgumentException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "invalid parameter in %s or %s: %s", tokenizer.description(), Lists.transform(filters, ComponentParameters::description), e.getMessage());
+          "invalid parameter in %s or %s: %s",
+          tokenizer.description(),
+          Lists.transform(filters, ComponentParameters::description),
+          e.getMessage());
     }
     return analyzer;
   }
 
-  private static ComponentParameters resolveComponent(String kind, Definition definition, Map<String, Definition> definitionsByName) {
+  private static ComponentParameters resolveComponent(
+      String kind, Definition definition, Map<String, Definition> definitionsByName) {
     String type = definition.getValue("type", "");
     return new ComponentParameters(
-        kind + " [" + type + "]", definition.parameters().size() == 1 ? definitionsByName.getOrDefault(type, definition) : definition);
+        kind + " [" + type + "]",
+        definition.parameters().size() == 1
+            ? definitionsByName.getOrDefault(type, definition)
+            : definition);
   }
 }

@@ -1,7 +1,8 @@
 package com.kavra.search.engine.analysis;
 
-import java.util.function.UnaryOperator;
 import java.io.Reader;
+import java.util.function.UnaryOperator;
+
 /** Builds character filters from their OpenSearch definitions. */
 final class CharFilters {
   private CharFilters() {}
@@ -11,8 +12,14 @@ final class CharFilters {
     FactoryArguments arguments = new FactoryArguments(parameters);
     return switch (parameters.getType()) {
       case "html_strip" ->
-          arguments.acceptNames("escaped_tags").setArgument("escapedTags", String.join(",", parameters.getStrings("escaped_tags"))).createCharFilter("htmlStrip");
-      case "mapping" -> arguments.passRules("mappings", "mapping", "\"%s\" => \"%s\"").createCharFilter("mapping");
+          arguments
+              .acceptNames("escaped_tags")
+              .setArgument("escapedTags", String.join(",", parameters.getStrings("escaped_tags")))
+              .createCharFilter("htmlStrip");
+      case "mapping" ->
+          arguments
+              .passRules("mappings", "mapping", "\"%s\" => \"%s\"")
+              .createCharFilter("mapping");
       case "pattern_replace" -> PatternComponents.createCharFilter(parameters);
       default -> throw parameters.createError("unsupported type [" + parameters.getType() + "]");
     };

@@ -5,8 +5,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The parameters of one analyzer, tokenizer or filter.

@@ -1,12 +1,13 @@
 package com.kavra.search.engine.analysis;
 
 import com.kavra.search.model.ErrorType;
-import org.apache.lucene.analysis.FilteringTokenFilter;
 import java.io.IOException;
 import java.io.Reader;
 import org.apache.lucene.analysis.CharFilter;
-import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.FilteringTokenFilter;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+
 /**
  * Bounds the output of each stage of a chain that a request defines. Stages multiply each other's
  * output, and a last one that drops it all would hide that from a limit on the result.
@@ -52,7 +53,8 @@ final class ExpansionLimits {
   private static void checkCharCount(long charCount) {
     if (charCount > MAX_CHAR_COUNT) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "each tokenizer and filter of an analyze request may produce at most %d characters", MAX_CHAR_COUNT);
+          "each tokenizer and filter of an analyze request may produce at most %d characters",
+          MAX_CHAR_COUNT);
     }
   }
 }

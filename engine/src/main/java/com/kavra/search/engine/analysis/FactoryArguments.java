@@ -1,30 +1,32 @@
 package com.kavra.search.engine.analysis;
 
-import java.io.InputStream;
-import org.apache.lucene.analysis.TokenFilterFactory;
-import java.util.Map;
-import org.apache.lucene.util.ResourceLoaderAware;
-import org.apache.lucene.analysis.TokenStream;
-import java.util.function.UnaryOperator;
-import java.io.Reader;
-import java.util.stream.Stream;
-import java.util.function.BiFunction;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.CaseFormat;
+import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.ByteArrayInputStream;
-import java.util.stream.Collectors;
-import java.util.function.Supplier;
-import java.util.List;
-import org.apache.lucene.util.ResourceLoader;
-import org.apache.lucene.analysis.Tokenizer;
-import org.apache.lucene.analysis.TokenizerFactory;
 import java.io.IOException;
-import org.apache.lucene.analysis.CharFilterFactory;
+import java.io.InputStream;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.HashMap;
-import com.google.common.base.Throwables;
-import com.google.common.base.CaseFormat;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.CharFilterFactory;
+import org.apache.lucene.analysis.TokenFilterFactory;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.TokenizerFactory;
+import org.apache.lucene.util.ResourceLoader;
+import org.apache.lucene.util.ResourceLoaderAware;
+
 /**
  * Translates a component's OpenSearch parameters to the arguments of a Lucene factory. Only the
  * parameters that the caller names get through, and lists are served from memory, so a definition
@@ -55,7 +57,9 @@ final class FactoryArguments implements ResourceLoader {
 
   /** Passes each of {@code names} that is set under its name in camel case. */
   FactoryArguments passStrings(String... names) {
-    Stream.of(names).filter(parameters::hasParameter).forEach(name -> setArgument(toCamelCase(name), parameters.getString(name, "")));
+    Stream.of(names)
+        .filter(parameters::hasParameter)
+        .forEach(name -> setArgument(toCamelCase(name), parameters.getString(name, "")));
     return acceptNames(names);
   }
 
@@ -67,7 +71,10 @@ final class FactoryArguments implements ResourceLoader {
 
   /** Like {@link #passBooleans}, for a factory that expects 0 or 1. */
   FactoryArguments passFlags(String... names) {
-    Stream.of(names).filter(parameters::hasParameter).forEach(name -> setArgument(toCamelCase(name), parameters.getBoolean(name, false) ? 1 : 0));
+    Stream.of(names)
+        .filter(parameters::hasParameter)
+        .forEach(
+            name -> setArgument(toCamelCase(name), parameters.getBoolean(name, false) ? 1 : 0));
     return acceptNames(names);
   }
 
@@ -84,22 +91,33 @@ final class FactoryArguments implements ResourceLoader {
     return passList(name, luceneName, UnaryOperator.identity());
   }
 
-  /** Passes a required list of rules like {@code a => b}, each with its two sides in {@code format}. */
+  /**
+   * Passes a required list of rules like {@code a => b}, each with its two sides in {@code format}.
+   */
   FactoryArguments passRules(String name, String luceneName, String format) {
     parameters.requireStrings(name);
-    return passList(name, luceneName, rule -> {
-      int arrowIndex = rule.lastIndexOf("=>");
-      if (arrowIndex < 0 || rule.substring(0, arrowIndex).isBlank()) {
-        throw parameters.createError("a rule must be like [a => b], got [" + rule + "]");
-      }
-      return format.formatted(rule.substring(0, arrowIndex).trim(), rule.substring(arrowIndex + 2).trim());
-    });
+    return passList(
+        name,
+        luceneName,
+        rule -> {
+          int arrowIndex = rule.lastIndexOf("=>");
+          if (arrowIndex < 0 || rule.substring(0, arrowIndex).isBlank()) {
+            throw parameters.createError("a rule must be like [a => b], got [" + rule + "]");
+          }
+          return format.formatted(
+              rule.substring(0, arrowIndex).trim(), rule.substring(arrowIndex + 2).trim());
+        });
   }
 
-  private FactoryArguments passList(String name, String luceneName, UnaryOperator<String> lineFormat) {
+  private FactoryArguments passList(
+      String name, String luceneName, UnaryOperator<String> lineFormat) {
     if (parameters.hasParameter(name)) {
       // The leading space, which Lucene trims, keeps an element with # from being a comment.
-      resources.put(name, parameters.getStrings(name).stream().map(element -> " " + lineFormat.apply(element)).collect(Collectors.joining("\n")));
+      resources.put(
+          name,
+          parameters.getStrings(name).stream()
+              .map(element -> " " + lineFormat.apply(element))
+              .collect(Collectors.joining("\n")));
       setArgument(luceneName, name);
     }
     return acceptNames(name);

@@ -1,29 +1,22 @@
 package com.kavra.search.engine.analysis;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Iterables;
-import com.kavra.search.model.KavraException;
-import java.util.TreeMap;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Iterables;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
-import java.util.function.UnaryOperator;
+import java.util.TreeMap;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.LowerCaseFilter;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
-import org.apache.lucene.analysis.en.PorterStemFilter;
-import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.jspecify.annotations.Nullable;
+
 /** The built-in and custom analyzers and normalizers of an index. Immutable and thread-safe. */
 public final class IndexAnalyzers {
   private static final Definition KEYWORD = Definition.ofType("keyword");
@@ -40,16 +33,38 @@ public final class IndexAnalyzers {
 
   private IndexAnalyzers(AnalysisSettings settings) {
     // A component is validated even if no analyzer uses it.
-    settings.charFilters().keySet().forEach(name -> listTokens(settings, List.of(Definition.ofType(name)), KEYWORD, List.of(), List.of()));
-    settings.tokenizers().keySet().forEach(name -> listTokens(settings, List.of(), Definition.ofType(name), List.of(), List.of()));
+    settings
+        .charFilters()
+        .keySet()
+        .forEach(
+            name ->
+                listTokens(
+                    settings, List.of(Definition.ofType(name)), KEYWORD, List.of(), List.of()));
+    settings
+        .tokenizers()
+        .keySet()
+        .forEach(
+            name -> listTokens(settings, List.of(), Definition.ofType(name), List.of(), List.of()));
     for (String name : settings.filters().keySet()) {
-      ChainDefinition.resolve(settings, List.of(), Definition.ofType("whitespace"), List.of(Definition.ofType(name)))
-          .createAnalyzer(/* isSingleUse= */ false).getLuceneAnalyzer().close();
+      ChainDefinition.resolve(
+              settings,
+              List.of(),
+              Definition.ofType("whitespace"),
+              List.of(Definition.ofType(name)))
+          .createAnalyzer(/* isSingleUse= */ false)
+          .getLuceneAnalyzer()
+          .close();
     }
-    settings.analyzers().forEach((name, definition) -> analyzers.put(name, createAnalyzer(settings, name, definition)));
+    settings
+        .analyzers()
+        .forEach(
+            (name, definition) -> analyzers.put(name, createAnalyzer(settings, name, definition)));
     analyzers.putIfAbsent(AnalysisSettings.DEFAULT_ANALYZER_NAME, getAnalyzer("standard"));
-    for (Map<String, Definition> definitions : List.of(BUILT_IN_NORMALIZERS, settings.normalizers())) {
-      definitions.forEach((name, definition) -> normalizers.put(name, createNormalizer(settings, name, definition)));
+    for (Map<String, Definition> definitions :
+        List.of(BUILT_IN_NORMALIZERS, settings.normalizers())) {
+      definitions.forEach(
+          (name, definition) ->
+              normalizers.put(name, createNormalizer(settings, name, definition)));
     }
   }
 
@@ -61,42 +76,54 @@ public final class IndexAnalyzers {
   /** Throws a 400 if the analysis settings are invalid or a field names an unknown analyzer. */
   public static void validate(Mapping mapping, AnalysisSettings settings) {
     IndexAnalyzers analyzers = forSettings(settings);
-    for (FieldMapping field : Iterables.concat(mapping.getFields(), mapping.getOptions().listSampleFields())) {
+    for (FieldMapping field :
+        Iterables.concat(mapping.getFields(), mapping.getOptions().listSampleFields())) {
       try {
         analyzers.getIndexAnalyzer(field);
         analyzers.getSearchAnalyzer(field);
         analyzers.getPhraseAnalyzer(field);
       } catch (KavraException e) {
-        throw ErrorType.MAPPER_PARSING.createException("field [%s]: %s", field.name(), e.getMessage());
+        throw ErrorType.MAPPER_PARSING.createException(
+            "field [%s]: %s", field.name(), e.getMessage());
       }
     }
   }
 
   /** Like {@link #validate}, and throws a 400 if a field's values would be indexed differently. */
-  public static void validateChange(Mapping mapping, AnalysisSettings current, AnalysisSettings changed) {
+  public static void validateChange(
+      Mapping mapping, AnalysisSettings current, AnalysisSettings changed) {
     for (FieldMapping field : mapping.getFields()) {
       if (!describeIndexing(field, current).equals(describeIndexing(field, changed))) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "index.analysis can change only what is used for searching, but this changes how field [%s] is indexed;"
-                + " put synonyms in its [search_analyzer]", field.name());
+                + " put synonyms in its [search_analyzer]",
+            field.name());
       }
     }
     validate(mapping, changed);
   }
 
   /**
-   * Returns the tokens of an unnamed analyzer, for {@code _analyze}. Each component is a definition,
-   * or has only a {@code type} that names one.
+   * Returns the tokens of an unnamed analyzer, for {@code _analyze}. Each component is a
+   * definition, or has only a {@code type} that names one.
    */
   public static List<Token> listTokens(
-      AnalysisSettings settings, List<Definition> charFilters, Definition tokenizer, List<Definition> filters, List<String> texts) {
-    TextAnalyzer analyzer = ChainDefinition.resolve(settings, charFilters, tokenizer, filters).createAnalyzer(/* isSingleUse= */ true);
+      AnalysisSettings settings,
+      List<Definition> charFilters,
+      Definition tokenizer,
+      List<Definition> filters,
+      List<String> texts) {
+    TextAnalyzer analyzer =
+        ChainDefinition.resolve(settings, charFilters, tokenizer, filters)
+            .createAnalyzer(/* isSingleUse= */ true);
     try (Analyzer _ = analyzer.getLuceneAnalyzer()) {
       return analyzer.listTokens(texts);
     }
   }
 
-  /** Returns the analyzer for the values of {@code field}. Unless it is text, that gives one token. */
+  /**
+   * Returns the analyzer for the values of {@code field}. Unless it is text, that gives one token.
+   */
   public TextAnalyzer getIndexAnalyzer(FieldMapping field) {
     String name = field.options().normalizer();
     if (name == null) {
@@ -110,7 +137,8 @@ public final class IndexAnalyzers {
     if (field.type() != FieldType.TEXT) {
       return getIndexAnalyzer(field);
     }
-    boolean hasOwnAnalyzer = field.options().analyzer() != null || field.options().searchAnalyzer() != null;
+    boolean hasOwnAnalyzer =
+        field.options().analyzer() != null || field.options().searchAnalyzer() != null;
     TextAnalyzer defaultAnalyzer = hasOwnAnalyzer ? null : analyzers.get("default_search");
     return defaultAnalyzer != null ? defaultAnalyzer : getAnalyzer(field.getSearchAnalyzerName());
   }
@@ -123,18 +151,24 @@ public final class IndexAnalyzers {
 
   /** Returns {@code value} after the normalizer of {@code field}, if that has one. */
   public String normalizeValue(FieldMapping field, String value) {
-    return field.options().normalizer() == null ? value : getIndexAnalyzer(field).listTokens(List.of(value)).getFirst().term();
+    return field.options().normalizer() == null
+        ? value
+        : getIndexAnalyzer(field).listTokens(List.of(value)).getFirst().term();
   }
 
   /** Returns a built-in or custom analyzer, or throws a 400. */
   public TextAnalyzer getAnalyzer(String name) {
     TextAnalyzer analyzer = analyzers.get(name);
-    return analyzer != null ? analyzer : requireDefined(BuiltInAnalyzers.findAnalyzer(name), "analyzer", name);
+    return analyzer != null
+        ? analyzer
+        : requireDefined(BuiltInAnalyzers.findAnalyzer(name), "analyzer", name);
   }
 
-  private static TextAnalyzer requireDefined(@Nullable TextAnalyzer analyzer, String kind, String name) {
+  private static TextAnalyzer requireDefined(
+      @Nullable TextAnalyzer analyzer, String kind, String name) {
     if (analyzer == null) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException("%s [%s] is neither built in nor defined in index.analysis", kind, name);
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "%s [%s] is neither built in nor defined in index.analysis", kind, name);
     }
     return analyzer;
   }
@@ -144,15 +178,20 @@ public final class IndexAnalyzers {
     Definition definition = null;
     if (field.type() == FieldType.TEXT) {
       String name = field.getAnalyzerName();
-      boolean isImplicit = name.equals(AnalysisSettings.DEFAULT_ANALYZER_NAME) && !settings.analyzers().containsKey(name);
+      boolean isImplicit =
+          name.equals(AnalysisSettings.DEFAULT_ANALYZER_NAME)
+              && !settings.analyzers().containsKey(name);
       definition = settings.analyzers().get(isImplicit ? "standard" : name);
     } else if (field.options().normalizer() != null) {
       definition = settings.normalizers().get(field.options().normalizer());
     }
-    return definition == null ? List.of() : List.of(definition, ChainDefinition.resolve(settings, definition));
+    return definition == null
+        ? List.of()
+        : List.of(definition, ChainDefinition.resolve(settings, definition));
   }
 
-  private static TextAnalyzer createAnalyzer(AnalysisSettings settings, String name, Definition definition) {
+  private static TextAnalyzer createAnalyzer(
+      AnalysisSettings settings, String name, Definition definition) {
     ComponentParameters parameters = new ComponentParameters("analyzer [" + name + "]", definition);
     if (!parameters.getType().equals("custom")) {
       return BuiltInAnalyzers.createAnalyzer(parameters);
@@ -162,9 +201,14 @@ public final class IndexAnalyzers {
     return ChainDefinition.resolve(settings, definition).createAnalyzer(/* isSingleUse= */ false);
   }
 
-  private static TextAnalyzer createNormalizer(AnalysisSettings settings, String name, Definition definition) {
-    new ComponentParameters("normalizer [" + name + "]", definition).checkSupported("char_filter", "filter");
-    ChainDefinition chain = ChainDefinition.resolve(settings, BUILT_IN_NORMALIZERS.getOrDefault(definition.getValue("type", ""), definition));
+  private static TextAnalyzer createNormalizer(
+      AnalysisSettings settings, String name, Definition definition) {
+    new ComponentParameters("normalizer [" + name + "]", definition)
+        .checkSupported("char_filter", "filter");
+    ChainDefinition chain =
+        ChainDefinition.resolve(
+            settings,
+            BUILT_IN_NORMALIZERS.getOrDefault(definition.getValue("type", ""), definition));
     for (ComponentParameters filter : chain.filters()) {
       if (!TokenFilters.isNormalizing(filter.getType())) {
         throw filter.createError("normalizer [" + name + "] may not use it");

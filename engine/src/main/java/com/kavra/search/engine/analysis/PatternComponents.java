@@ -1,23 +1,23 @@
 package com.kavra.search.engine.analysis;
 
-import java.util.Map;
-import java.util.function.UnaryOperator;
-import java.io.Reader;
-import org.apache.lucene.analysis.TokenFilter;
-import com.google.common.io.CharStreams;
-import com.kavra.search.model.codec.RegularExpressions;
-import org.apache.lucene.analysis.charfilter.BaseCharFilter;
-import java.util.function.Supplier;
-import org.apache.lucene.analysis.Tokenizer;
-import org.jspecify.annotations.Nullable;
-import java.io.StringReader;
 import com.google.common.base.Splitter;
-import java.io.IOException;
-import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
-import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
-import org.apache.lucene.analysis.TokenStream;
+import com.google.common.io.CharStreams;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import com.kavra.search.model.codec.RegularExpressions;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.charfilter.BaseCharFilter;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.jspecify.annotations.Nullable;
 
 /** The components that take a regular expression. Lucene's own use {@code java.util.regex}. */
 final class PatternComponents {
@@ -56,7 +56,11 @@ final class PatternComponents {
               return false;
             }
             Matcher matcher = pattern.matcher(term.toString());
-            term.setEmpty().append(replacesAll ? matcher.replaceAll(replacement) : matcher.replaceFirst(replacement));
+            term.setEmpty()
+                .append(
+                    replacesAll
+                        ? matcher.replaceAll(replacement)
+                        : matcher.replaceFirst(replacement));
             return true;
           }
         };
@@ -64,7 +68,8 @@ final class PatternComponents {
 
   private static Pattern compilePattern(ComponentParameters parameters) {
     StringBuilder expression = new StringBuilder();
-    for (String flag : Splitter.on('|').omitEmptyStrings().split(parameters.getString("flags", ""))) {
+    for (String flag :
+        Splitter.on('|').omitEmptyStrings().split(parameters.getString("flags", ""))) {
       if (!INLINE_FLAGS.containsKey(flag)) {
         throw parameters.createError("unsupported flag [" + flag + "]");
       }
@@ -77,7 +82,8 @@ final class PatternComponents {
   private static String getReplacement(ComponentParameters parameters, Pattern pattern) {
     parameters.requireStrings("pattern");
     String replacement = parameters.getString("replacement", "");
-    String syntax = "([^$\\\\]|\\\\.|\\$[0-%d](?!\\d))*".formatted(Math.min(pattern.groupCount(), 9));
+    String syntax =
+        "([^$\\\\]|\\\\.|\\$[0-%d](?!\\d))*".formatted(Math.min(pattern.groupCount(), 9));
     if (replacement.length() > MAX_REPLACEMENT_LENGTH || !replacement.matches(syntax)) {
       throw parameters.createError(
           "[replacement] may have at most %d characters, and $ must name one of the pattern's groups with one digit, got [%s]"

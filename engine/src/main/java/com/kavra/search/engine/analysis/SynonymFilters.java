@@ -1,19 +1,21 @@
 package com.kavra.search.engine.analysis;
 
-import org.apache.lucene.analysis.Analyzer;
-import java.io.UncheckedIOException;
-import java.util.function.UnaryOperator;
-import org.apache.lucene.util.CharsRefBuilder;
-import org.apache.lucene.util.CharsRef;
-import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
-import java.util.function.Supplier;
-import org.apache.lucene.analysis.synonym.SolrSynonymParser;
-import java.io.StringReader;
-import java.io.IOException;
-import org.apache.lucene.analysis.synonym.SynonymMap;
-import org.apache.lucene.analysis.TokenStream;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.text.ParseException;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.synonym.SolrSynonymParser;
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
+import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.util.CharsRef;
+import org.apache.lucene.util.CharsRefBuilder;
+
 /** Builds the {@code synonym} and {@code synonym_graph} filters. */
 final class SynonymFilters {
   /** A rule of n equivalent words has n * (n - 1) pairs. */
@@ -22,7 +24,8 @@ final class SynonymFilters {
   private SynonymFilters() {}
 
   @SuppressWarnings("deprecation") // OpenSearch's [synonym] is Lucene's deprecated SynonymFilter.
-  static UnaryOperator<TokenStream> createFilter(ComponentParameters parameters, Supplier<Analyzer> precedingChain) {
+  static UnaryOperator<TokenStream> createFilter(
+      ComponentParameters parameters, Supplier<Analyzer> precedingChain) {
     // Every filter that is used only for searching can be updated.
     parameters.checkSupported("synonyms", "expand", "lenient", "updateable");
     SynonymMap synonyms;
@@ -38,16 +41,20 @@ final class SynonymFilters {
     return stream ->
         isGraph
             ? new SynonymGraphFilter(stream, synonyms, /* ignoreCase= */ false)
-            : new org.apache.lucene.analysis.synonym.SynonymFilter(stream, synonyms, /* ignoreCase= */ false);
+            : new org.apache.lucene.analysis.synonym.SynonymFilter(
+                stream, synonyms, /* ignoreCase= */ false);
   }
 
-  private static SynonymMap parseRules(ComponentParameters parameters, Analyzer ruleAnalyzer) throws IOException {
+  private static SynonymMap parseRules(ComponentParameters parameters, Analyzer ruleAnalyzer)
+      throws IOException {
     boolean isLenient = parameters.getBoolean("lenient", false);
     SolrSynonymParser parser =
-        new SolrSynonymParser(/* dedup= */ true, parameters.getBoolean("expand", true), ruleAnalyzer) {
- private int pairCount;
+        new SolrSynonymParser(
+            /* dedup= */ true, parameters.getBoolean("expand", true), ruleAnalyzer) {
+          private int pairCount;
 
- /** Leniency leaves out a phrase that the earlier filters reject, and keeps the rest of its rule. */
+          // Leniency skips a phrase that the earlier filters reject, and keeps the rest of its
+          // rule.
           @Override
           public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
             try {
@@ -62,7 +69,10 @@ final class SynonymFilters {
 
           @Override
           public void add(CharsRef input, CharsRef output, boolean includesOriginal) {
-            checkArgument(++pairCount <= MAX_PAIR_COUNT, "the rules expand to more than %s pairs", MAX_PAIR_COUNT);
+            checkArgument(
+                ++pairCount <= MAX_PAIR_COUNT,
+                "the rules expand to more than %s pairs",
+                MAX_PAIR_COUNT);
             if (input.length > 0 && output.length > 0) {
               super.add(input, output, includesOriginal);
             }

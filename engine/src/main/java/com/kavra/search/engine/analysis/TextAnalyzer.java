@@ -1,6 +1,5 @@
 package com.kavra.search.engine.analysis;
 
-import org.apache.lucene.util.QueryBuilder;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldOptions;
 import java.io.IOException;
@@ -16,10 +15,10 @@ import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.QueryBuilder;
 
 /** One analyzer of an index. Thread-safe. */
 public final class TextAnalyzer {
-  
 
   /** The most tokens that {@link #listTokens} returns. N-grams give many for each character. */
   public static final int MAX_LISTED_TOKEN_COUNT = 100_000;
@@ -37,7 +36,9 @@ public final class TextAnalyzer {
     GENERAL,
     /** {@code standard} without parameters, which has a fast path for ASCII text. */
     PLAIN_STANDARD,
-    /** Has overlapping runs of words, whose paths through the token graph are exponentially many. */
+    /**
+     * Has overlapping runs of words, whose paths through the token graph are exponentially many.
+     */
     SHINGLES
   }
 
@@ -75,7 +76,7 @@ public final class TextAnalyzer {
     List<Token> tokens = new ArrayList<>();
     int position = -1;
     int baseOffset = 0;
- long charCount = 0;
+    long charCount = 0;
     for (String value : values) {
       try (TokenStream stream = analyzer.tokenStream(FIELD_NAME, value)) {
         CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
@@ -86,11 +87,12 @@ public final class TextAnalyzer {
         PositionLengthAttribute span = stream.addAttribute(PositionLengthAttribute.class);
         stream.reset();
         while (tokens.size() < MAX_LISTED_TOKEN_COUNT && stream.incrementToken()) {
- charCount += term.length();
- if (charCount > MAX_LISTED_CHAR_COUNT) {
-   throw ErrorType.ILLEGAL_ARGUMENT.createException("the tokens of the text have more than %d characters", MAX_LISTED_CHAR_COUNT);
- }
- position += increment.getPositionIncrement();
+          charCount += term.length();
+          if (charCount > MAX_LISTED_CHAR_COUNT) {
+            throw ErrorType.ILLEGAL_ARGUMENT.createException(
+                "the tokens of the text have more than %d characters", MAX_LISTED_CHAR_COUNT);
+          }
+          position += increment.getPositionIncrement();
           tokens.add(
               new Token(
                   term.toString(),
@@ -110,6 +112,11 @@ public final class TextAnalyzer {
     return tokens;
   }
 
+  /** Applies the filters that suit a part of a word, such as {@code lowercase}, to {@code text}. */
+  public String normalizeTerm(String text) {
+    return analyzer.normalize(FIELD_NAME, text).utf8ToString();
+  }
+
   /** Returns a builder of Lucene queries from this analyzer's tokens. */
   public QueryBuilder createQueryBuilder() {
     QueryBuilder builder = new QueryBuilder(analyzer);
@@ -117,7 +124,7 @@ public final class TextAnalyzer {
     return builder;
   }
 
- Analyzer getLuceneAnalyzer() {
+  Analyzer getLuceneAnalyzer() {
     return analyzer;
   }
 }

@@ -1,48 +1,25 @@
 package com.kavra.search.engine.analysis;
 
-import org.apache.lucene.analysis.TokenFilterFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
-import java.util.HashSet;
-import org.apache.lucene.analysis.TokenFilter;
-import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
-import java.util.regex.Pattern;
 import com.google.common.base.CaseFormat;
 import java.io.IOException;
-import java.io.StringReader;
-import java.text.ParseException;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
-import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.StopFilter;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenFilterFactory;
 import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.de.GermanAnalyzer;
-import org.apache.lucene.analysis.de.GermanLightStemFilter;
-import org.apache.lucene.analysis.en.EnglishAnalyzer;
-import org.apache.lucene.analysis.en.EnglishMinimalStemFilter;
-import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
-import org.apache.lucene.analysis.en.KStemFilter;
-import org.apache.lucene.analysis.en.PorterStemFilter;
-import org.apache.lucene.analysis.es.SpanishAnalyzer;
-import org.apache.lucene.analysis.es.SpanishLightStemFilter;
-import org.apache.lucene.analysis.fr.FrenchAnalyzer;
-import org.apache.lucene.analysis.fr.FrenchLightStemFilter;
-import org.apache.lucene.analysis.it.ItalianAnalyzer;
-import org.apache.lucene.analysis.it.ItalianLightStemFilter;
-import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
-import org.apache.lucene.analysis.nl.DutchAnalyzer;
-import org.apache.lucene.analysis.pt.PortugueseAnalyzer;
-import org.apache.lucene.analysis.pt.PortugueseLightStemFilter;
+import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
 import org.apache.lucene.analysis.snowball.SnowballFilter;
-import org.apache.lucene.analysis.synonym.SolrSynonymParser;
-import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
-import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.jspecify.annotations.Nullable;
+
 /** Builds token filters from their OpenSearch definitions. */
 final class TokenFilters {
   private static final int MAX_SHINGLE_SIZE = 16;
@@ -66,8 +43,18 @@ final class TokenFilters {
 
   private static final Map<String, String> STEMMER_FACTORIES =
       Map.of(
-          "english", "porterStem", "porter", "porterStem", "light_english", "kStem", "kstem", "kStem",
-          "possessive_english", "englishPossessive", "portuguese_rslp", "portugueseStem");
+          "english",
+          "porterStem",
+          "porter",
+          "porterStem",
+          "light_english",
+          "kStem",
+          "kstem",
+          "kStem",
+          "possessive_english",
+          "englishPossessive",
+          "portuguese_rslp",
+          "portugueseStem");
 
   private TokenFilters() {}
 
@@ -84,7 +71,8 @@ final class TokenFilters {
    *
    * @param precedingChain supplies the analyzer up to this filter, which synonym rules go through
    */
-  static UnaryOperator<TokenStream> createFilter(ComponentParameters parameters, Supplier<Analyzer> precedingChain) {
+  static UnaryOperator<TokenStream> createFilter(
+      ComponentParameters parameters, Supplier<Analyzer> precedingChain) {
     return switch (parameters.getType()) {
       case "stop" -> {
         parameters.checkSupported("stopwords", "ignore_case");
@@ -92,7 +80,9 @@ final class TokenFilters {
       }
       case "unique" -> {
         parameters.checkSupported("only_on_same_position");
-        yield parameters.getBoolean("only_on_same_position", false) ? RemoveDuplicatesTokenFilter::new : UniqueFilter::new;
+        yield parameters.getBoolean("only_on_same_position", false)
+            ? RemoveDuplicatesTokenFilter::new
+            : UniqueFilter::new;
       }
       case "stemmer", "snowball" -> createStemmer(parameters);
       case "synonym", "synonym_graph" -> SynonymFilters.createFilter(parameters, precedingChain);
@@ -102,7 +92,8 @@ final class TokenFilters {
     };
   }
 
-  static UnaryOperator<TokenStream> createStopFilter(ComponentParameters parameters, String defaultLanguage) {
+  static UnaryOperator<TokenStream> createStopFilter(
+      ComponentParameters parameters, String defaultLanguage) {
     CharArraySet words = Language.parseStopWords(parameters, defaultLanguage);
     return stream -> new StopFilter(stream, words);
   }
@@ -125,31 +116,51 @@ final class TokenFilters {
     return arguments.createFilter(factoryName);
   }
 
-  private static @Nullable FactoryArguments translateParameters(String type, FactoryArguments arguments) {
+  private static @Nullable FactoryArguments translateParameters(
+      String type, FactoryArguments arguments) {
     int maxLength = Tokenizers.MAX_TOKEN_LENGTH;
     return switch (type) {
       case "reverse" -> arguments;
       case "lowercase" -> arguments.acceptNames("language");
       case "asciifolding" -> arguments.passBooleans("preserve_original");
       case "ngram", "edge_ngram" ->
-          arguments.passInt("min_gram", "minGramSize", 1, maxLength).passInt("max_gram", "maxGramSize", 2, maxLength).passBooleans("preserve_original");
+          arguments
+              .passInt("min_gram", "minGramSize", 1, maxLength)
+              .passInt("max_gram", "maxGramSize", 2, maxLength)
+              .passBooleans("preserve_original");
       case "shingle" ->
-          arguments.passInt("min_shingle_size", "minShingleSize", 2, MAX_SHINGLE_SIZE)
+          arguments
+              .passInt("min_shingle_size", "minShingleSize", 2, MAX_SHINGLE_SIZE)
               .passInt("max_shingle_size", "maxShingleSize", 2, MAX_SHINGLE_SIZE)
               .passBooleans("output_unigrams", "output_unigrams_if_no_shingles")
               .passStrings("token_separator", "filler_token");
       case "cjk_bigram" -> arguments.passBooleans("output_unigrams");
-      case "common_grams" -> arguments.passList("common_words", "words").passBooleans("ignore_case");
-      case "length" -> arguments.passInt("min", "min", 0, maxLength).passInt("max", "max", Integer.MAX_VALUE, Integer.MAX_VALUE);
+      case "common_grams" ->
+          arguments.passList("common_words", "words").passBooleans("ignore_case");
+      case "length" ->
+          arguments
+              .passInt("min", "min", 0, maxLength)
+              .passInt("max", "max", Integer.MAX_VALUE, Integer.MAX_VALUE);
       case "truncate" -> arguments.passInt("length", "prefixLength", 10, maxLength);
-      case "limit" -> arguments.passInt("max_token_count", "maxTokenCount", 1, Integer.MAX_VALUE).passBooleans("consume_all_tokens");
-      case "elision" -> arguments.passList("articles", "articles").passBoolean("articles_case", "ignoreCase");
-      case "keep" -> arguments.passList("keep_words", "words").passBoolean("keep_words_case", "ignoreCase");
-      case "keyword_marker" -> arguments.passList("keywords", "protected").passBooleans("ignore_case");
+      case "limit" ->
+          arguments
+              .passInt("max_token_count", "maxTokenCount", 1, Integer.MAX_VALUE)
+              .passBooleans("consume_all_tokens");
+      case "elision" ->
+          arguments.passList("articles", "articles").passBoolean("articles_case", "ignoreCase");
+      case "keep" ->
+          arguments.passList("keep_words", "words").passBoolean("keep_words_case", "ignoreCase");
+      case "keyword_marker" ->
+          arguments.passList("keywords", "protected").passBooleans("ignore_case");
       case "stemmer_override" -> arguments.passRules("rules", "dictionary", "%s\t%s");
-      case "fingerprint" -> arguments.passStrings("separator").passInt("max_output_size", "maxOutputTokenSize", 255, maxLength);
+      case "fingerprint" ->
+          arguments
+              .passStrings("separator")
+              .passInt("max_output_size", "maxOutputTokenSize", 255, maxLength);
       case "dictionary_decompounder" ->
-          arguments.passList("word_list", "dictionary").passStrings("min_word_size", "min_subword_size", "max_subword_size")
+          arguments
+              .passList("word_list", "dictionary")
+              .passStrings("min_word_size", "min_subword_size", "max_subword_size")
               .passBoolean("only_longest_match", "onlyLongestMatch");
       default -> PLAIN_TYPE.matcher(type).matches() ? arguments : null;
     };
@@ -165,21 +176,37 @@ final class TokenFilters {
             .passList("type_table", "types");
     return parameters.getType().equals("word_delimiter")
         ? arguments.createFilter("wordDelimiter")
-        : arguments.passFlags("ignore_keywords").passBooleans("adjust_offsets").createFilter("wordDelimiterGraph");
+        : arguments
+            .passFlags("ignore_keywords")
+            .passBooleans("adjust_offsets")
+            .createFilter("wordDelimiterGraph");
   }
 
   private static UnaryOperator<TokenStream> createStemmer(ComponentParameters parameters) {
     FactoryArguments arguments = new FactoryArguments(parameters).acceptNames("language", "name");
-    String language = parameters.getString("language", parameters.getString("name", "english")).toLowerCase(Locale.ROOT);
-    String factoryName = STEMMER_FACTORIES.getOrDefault(language, language.replaceFirst("(light|minimal)_(.*)", "$2$1") + "Stem");
+    String language =
+        parameters
+            .getString("language", parameters.getString("name", "english"))
+            .toLowerCase(Locale.ROOT);
+    String factoryName =
+        STEMMER_FACTORIES.getOrDefault(
+            language, language.replaceFirst("(light|minimal)_(.*)", "$2$1") + "Stem");
     // OpenSearch takes Snowball's stemmer for these two, although Lucene has one of its own.
-    boolean prefersSnowball = parameters.getType().equals("snowball") || language.equals("german") || language.equals("portuguese");
+    boolean prefersSnowball =
+        parameters.getType().equals("snowball")
+            || language.equals("german")
+            || language.equals("portuguese");
     if (!prefersSnowball && !language.equals("hunspell") && hasFactory(factoryName)) {
       return arguments.createFilter(factoryName);
     }
     parameters.checkSupported("language", "name");
-    String stemmerName = language.equals("porter2") ? "English" : CaseFormat.LOWER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, language);
-    if (SnowballFilter.class.getResource("/org/tartarus/snowball/ext/" + stemmerName + "Stemmer.class") == null) {
+    String stemmerName =
+        language.equals("porter2")
+            ? "English"
+            : CaseFormat.LOWER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, language);
+    if (SnowballFilter.class.getResource(
+            "/org/tartarus/snowball/ext/" + stemmerName + "Stemmer.class")
+        == null) {
       throw parameters.createError("unsupported stemmer language [" + language + "]");
     }
     return stream -> new SnowballFilter(stream, stemmerName);

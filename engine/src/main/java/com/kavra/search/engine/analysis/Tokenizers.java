@@ -1,15 +1,16 @@
 package com.kavra.search.engine.analysis;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import org.apache.lucene.analysis.util.CharTokenizer;
-import java.util.function.Supplier;
-import org.apache.lucene.analysis.ngram.NGramTokenizer;
-import java.util.function.IntPredicate;
-import org.apache.lucene.analysis.Tokenizer;
-import java.util.regex.Pattern;
-import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
+import org.apache.lucene.analysis.ngram.NGramTokenizer;
+import org.apache.lucene.analysis.util.CharTokenizer;
+
 /** Builds tokenizers from their OpenSearch definitions. */
 final class Tokenizers {
   /** The largest length that a parameter may give. Components allocate buffers of that size. */
@@ -23,14 +24,23 @@ final class Tokenizers {
     String type = parameters.getType();
     return switch (type) {
       case "standard", "classic", "uax_url_email" ->
-          arguments.passInt("max_token_length", "maxTokenLength", 255, MAX_TOKEN_LENGTH)
+          arguments
+              .passInt("max_token_length", "maxTokenLength", 255, MAX_TOKEN_LENGTH)
               .createTokenizer(type.equals("uax_url_email") ? "uax29UrlEmail" : type);
-      case "whitespace" -> arguments.passInt("max_token_length", "maxTokenLen", 255, MAX_TOKEN_LENGTH).createTokenizer(type);
+      case "whitespace" ->
+          arguments
+              .passInt("max_token_length", "maxTokenLen", 255, MAX_TOKEN_LENGTH)
+              .createTokenizer(type);
       case "keyword" -> arguments.acceptNames("buffer_size").createTokenizer(type);
       case "letter", "thai" -> arguments.createTokenizer(type);
       case "path_hierarchy" ->
-          arguments.passStrings("delimiter", "skip").passBooleans("reverse").acceptNames("replacement", "buffer_size")
-              .setArgument("replace", parameters.getString("replacement", parameters.getString("delimiter", "/")))
+          arguments
+              .passStrings("delimiter", "skip")
+              .passBooleans("reverse")
+              .acceptNames("replacement", "buffer_size")
+              .setArgument(
+                  "replace",
+                  parameters.getString("replacement", parameters.getString("delimiter", "/")))
               .createTokenizer("pathHierarchy");
       case "pattern" -> {
         parameters.checkSupported("pattern", "flags", "group");
@@ -52,7 +62,9 @@ final class Tokenizers {
     int minLength = parameters.getInt("min_gram", 1, 1, MAX_TOKEN_LENGTH);
     int maxLength = parameters.getInt("max_gram", 2, minLength, MAX_TOKEN_LENGTH);
     IntPredicate isInToken =
-        parameters.getStrings("token_chars").isEmpty() ? _ -> true : parseCharacterClasses(parameters, "token_chars");
+        parameters.getStrings("token_chars").isEmpty()
+            ? _ -> true
+            : parseCharacterClasses(parameters, "token_chars");
     if (parameters.getType().equals("ngram")) {
       return () ->
           new NGramTokenizer(minLength, maxLength) {
@@ -81,11 +93,16 @@ final class Tokenizers {
         case "whitespace" -> union = union.or(Character::isWhitespace);
         case "punctuation" -> union = union.or(matchCategory("P"));
         case "symbol" -> union = union.or(matchCategory("S"));
-        case "custom" -> String.join("", parameters.requireStrings("custom_token_chars")).codePoints().forEach(codePoints::add);
+        case "custom" ->
+            String.join("", parameters.requireStrings("custom_token_chars"))
+                .codePoints()
+                .forEach(codePoints::add);
         default -> {
-          String character = element.matches("\\\\[ntrf\\\\]") ? element.translateEscapes() : element;
+          String character =
+              element.matches("\\\\[ntrf\\\\]") ? element.translateEscapes() : element;
           if (character.codePointCount(0, character.length()) != 1) {
-            throw parameters.createError("[%s] has the unknown character class [%s]".formatted(name, element));
+            throw parameters.createError(
+                "[%s] has the unknown character class [%s]".formatted(name, element));
           }
           codePoints.add(character.codePointAt(0));
         }
@@ -96,6 +113,7 @@ final class Tokenizers {
 
   private static IntPredicate matchCategory(String category) {
     Predicate<String> isMember = Pattern.compile("\\p{" + category + "}").asMatchPredicate();
-    return codePoint -> !Character.isLetterOrDigit(codePoint) && isMember.test(Character.toString(codePoint));
+    return codePoint ->
+        !Character.isLetterOrDigit(codePoint) && isMember.test(Character.toString(codePoint));
   }
 }

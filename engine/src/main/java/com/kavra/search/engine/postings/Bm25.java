@@ -11,7 +11,7 @@ public final class Bm25 {
   private static final byte[] LENGTH_CODES = encodeLengths();
 
   private final boolean hasNorms;
-private final float averageLength;
+  private final float averageLength;
   private final float[] inverseNorms = new float[DECODED_LENGTHS.length];
 
   /** Creates the function for a field with these totals, which may be 0 while statistics lag. */
@@ -56,7 +56,9 @@ private final float averageLength;
    */
   public float getSaturationBoundFactor(float otherAverageLength) {
     if (!hasNorms) {
-      return inverseNorms[1] / computeInverseNorm(encodeLength(FieldLengths.MAX_LENGTH), otherAverageLength) * 1.00001f;
+      return inverseNorms[1]
+          / computeInverseNorm(encodeLength(FieldLengths.MAX_LENGTH), otherAverageLength)
+          * 1.00001f;
     }
     return Math.max(1, averageLength / otherAverageLength) * 1.00001f;
   }

@@ -32,10 +32,10 @@ public final class CompiledSearch {
   private CompiledSearch(
       SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis) {
     request.checkWindow(schema.maxResultWindow());
-this.request = request;
+    this.request = request;
     this.indexId = indexId;
     weights = new WeightTable(schema.mapping());
-QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis);
+    QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis);
     sort = SortPlan.compile(request, schema.mapping());
     query =
         sort.needsScores() && request.from() + request.size() > 0
@@ -81,7 +81,10 @@ QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis);
    */
   public long estimateCost(long[] statistics, long documentCount) {
     CostEstimator estimator = new CostEstimator(weights, statistics, documentCount);
-    double matchCount = estimator.estimateMatchCount(query);
+    double matchCount =
+        AggregationPlan.readsAllDocuments(aggregations)
+            ? (double) documentCount
+            : estimator.estimateMatchCount(query);
     double cost = estimator.estimateLoadCost(query) + estimator.estimateLoadCost(postFilter);
     boolean visitsAllMatches =
         !aggregations.isEmpty()

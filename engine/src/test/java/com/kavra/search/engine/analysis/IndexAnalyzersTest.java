@@ -1,7 +1,5 @@
 package com.kavra.search.engine.analysis;
 
-import java.util.Collections;
-import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import com.kavra.search.model.mapping.IndexSettings;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
@@ -48,7 +48,8 @@ class IndexAnalyzersTest {
   void englishAnalyzerEqualsLucene() {
     String text = "The Runner's shoes, and 2 running SOCKS";
     assertThat(analyze(BUILT_IN.getAnalyzer("english"), text))
-        .isEqualTo(analyze(new TextAnalyzer(new EnglishAnalyzer(), TextAnalyzer.Kind.GENERAL), text));
+        .isEqualTo(
+            analyze(new TextAnalyzer(new EnglishAnalyzer(), TextAnalyzer.Kind.GENERAL), text));
   }
 
   @Test
@@ -65,10 +66,18 @@ class IndexAnalyzersTest {
 
   @Test
   void chainOfARequestCannotMultiplyItsTokensUnseen() {
-    List<Definition> filters = new ArrayList<>(Collections.nCopies(30, Definition.ofType("keyword_repeat")));
+    List<Definition> filters =
+        new ArrayList<>(Collections.nCopies(30, Definition.ofType("keyword_repeat")));
     filters.add(Definition.ofType("unique"));
 
-    assertThatThrownBy(() -> IndexAnalyzers.listTokens(AnalysisSettings.EMPTY, List.of(), Definition.ofType("standard"), filters, List.of("sofa")))
+    assertThatThrownBy(
+            () ->
+                IndexAnalyzers.listTokens(
+                    AnalysisSettings.EMPTY,
+                    List.of(),
+                    Definition.ofType("standard"),
+                    filters,
+                    List.of("sofa")))
         .hasMessageContaining("may produce at most");
   }
 

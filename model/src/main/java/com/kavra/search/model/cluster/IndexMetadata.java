@@ -1,8 +1,8 @@
 package com.kavra.search.model.cluster;
 
-import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -34,7 +34,12 @@ public record IndexMetadata(
   public static IndexMetadata create(
       IndexId id, String name, long creationEpochMillis, IndexSettings settings, Mapping mapping) {
     int slotCount = settings.getIntValue(IndexSetting.PARTITIONS_PER_GENERATION);
-    IndexSchema schema = new IndexSchema(1, mapping, settings.getAnalysis(), settings.getIntValue(IndexSetting.MAX_RESULT_WINDOW));
+    IndexSchema schema =
+        new IndexSchema(
+            1,
+            mapping,
+            settings.getAnalysis(),
+            settings.getIntValue(IndexSetting.MAX_RESULT_WINDOW));
     return new IndexMetadata(
         id, name, creationEpochMillis, false, slotCount, settings, schema, List.of());
   }
@@ -62,8 +67,17 @@ public record IndexMetadata(
   }
 
   /** Returns the definition of the next epoch, whose analyzers are {@code newAnalysis}. */
-  public IndexMetadata createSuccessor(IndexSettings newSettings, AnalysisSettings newAnalysis, Mapping newMapping, List<String> newAliases) {
-    IndexSchema newSchema = new IndexSchema(schema.epoch() + 1, newMapping, newAnalysis, newSettings.getIntValue(IndexSetting.MAX_RESULT_WINDOW));
+  public IndexMetadata createSuccessor(
+      IndexSettings newSettings,
+      AnalysisSettings newAnalysis,
+      Mapping newMapping,
+      List<String> newAliases) {
+    IndexSchema newSchema =
+        new IndexSchema(
+            schema.epoch() + 1,
+            newMapping,
+            newAnalysis,
+            newSettings.getIntValue(IndexSetting.MAX_RESULT_WINDOW));
     return new IndexMetadata(
         id, name, creationEpochMillis, open, slotCount, newSettings, newSchema, newAliases);
   }

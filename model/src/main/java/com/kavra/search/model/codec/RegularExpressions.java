@@ -1,9 +1,9 @@
 package com.kavra.search.model.codec;
 
-import com.kavra.search.model.ErrorType;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import com.kavra.search.model.ErrorType;
 
 /**
  * Compiles the regular expressions of index definitions with RE2. Replicas apply them to committed

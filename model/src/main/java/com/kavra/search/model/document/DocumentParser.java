@@ -4,21 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Maps;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
-import com.kavra.search.model.mapping.DynamicMode;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.model.mapping.MappingBuilder;
 import com.kavra.search.model.mapping.ObjectMapping;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +37,6 @@ public final class DocumentParser {
 
   private final List<FieldValue> values = new ArrayList<>();
 
-  
   private boolean hasOnlyMappedScalars = true;
   private int startOffset;
 
@@ -169,7 +163,8 @@ public final class DocumentParser {
 
   /** Adds the current scalar to the {@code copy_to} targets of the first of {@code fields}. */
   private void copyValue(List<FieldMapping> fields) {
-    List<String> targets = fields.isEmpty() ? List.of() : fields.getFirst().options().getCopyTargets();
+    List<String> targets =
+        fields.isEmpty() ? List.of() : fields.getFirst().options().getCopyTargets();
     for (int i = 0; i < targets.size(); i++) {
       hasOnlyMappedScalars = false;
       List<FieldMapping> targetFields = mapping.findFieldsAt(targets.get(i));
@@ -216,9 +211,12 @@ public final class DocumentParser {
     }
     try {
       checkArgument(
-          field.options().coerces() || parser.currentToken() != JsonToken.VALUE_STRING, "expected a number without quotes, since [coerce] is false");
+          field.options().coerces() || parser.currentToken() != JsonToken.VALUE_STRING,
+          "expected a number without quotes, since [coerce] is false");
       long number = field.type().isNumeric() ? field.encodeValue(text) : 0;
-      values.add(new FieldValue(field, text, number, getTokenOffset() - startOffset, length, hasPlainPath));
+      values.add(
+          new FieldValue(
+              field, text, number, getTokenOffset() - startOffset, length, hasPlainPath));
     } catch (IllegalArgumentException e) {
       if (!field.options().ignoresMalformed()) {
         throw createValueError(field, text, String.valueOf(e.getMessage()));

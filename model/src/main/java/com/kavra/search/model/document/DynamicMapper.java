@@ -1,15 +1,15 @@
 package com.kavra.search.model.document;
 
 import com.google.common.primitives.Longs;
-import com.kavra.search.model.mapping.MappingOptions;
-import tools.jackson.core.io.NumberInput;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.MappingOptions;
 import java.util.List;
 import java.util.regex.Pattern;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.io.NumberInput;
 
 /** Infers the mapping of an unmapped field from its first value. */
 public final class DynamicMapper {
@@ -29,7 +29,8 @@ public final class DynamicMapper {
    *
    * @param hasFractions whether the writes that add the field have a fraction among its values
    */
-  static List<FieldMapping> inferFields(MappingOptions options, String path, JsonToken token, String text, boolean hasFractions) {
+  static List<FieldMapping> inferFields(
+      MappingOptions options, String path, JsonToken token, String text, boolean hasFractions) {
     return switch (detectToken(options, token, text)) {
       case VALUE_NUMBER_INT ->
           List.of(createNumberField(path, hasFractions ? FieldType.DOUBLE : FieldType.LONG));
@@ -42,7 +43,9 @@ public final class DynamicMapper {
 
   /** Returns {@code token}, or that of a number for a string that is to be read as one. */
   static JsonToken detectToken(MappingOptions options, JsonToken token, String text) {
-    if (token != JsonToken.VALUE_STRING || !options.detectsNumbers() || !NumberInput.looksLikeValidNumber(text)) {
+    if (token != JsonToken.VALUE_STRING
+        || !options.detectsNumbers()
+        || !NumberInput.looksLikeValidNumber(text)) {
       return token;
     }
     return Longs.tryParse(text) != null ? JsonToken.VALUE_NUMBER_INT : JsonToken.VALUE_NUMBER_FLOAT;
@@ -71,10 +74,10 @@ public final class DynamicMapper {
       }
     }
     return createTextFields(path);
-}
+  }
 
- private static List<FieldMapping> createTextFields(String path) {
- return List.of(
+  private static List<FieldMapping> createTextFields(String path) {
+    return List.of(
         createField(path, FieldType.TEXT),
         new FieldMapping(0, path + ".keyword", FieldType.KEYWORD, KEYWORD_OPTIONS, path));
   }

@@ -1,23 +1,24 @@
 package com.kavra.search.model.document;
 
-import com.kavra.search.model.ErrorType;
-import java.util.Map;
-import java.util.Locale;
-import com.kavra.search.model.mapping.MappingBuilder;
-import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.DynamicTemplate;
 import com.google.common.collect.Maps;
-import java.util.function.Consumer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.kavra.search.model.mapping.MappingOptions;
-import tools.jackson.core.JsonToken;
-import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.model.mapping.DynamicMode;
-import java.util.Set;
-import java.util.HashMap;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.DynamicMode;
+import com.kavra.search.model.mapping.DynamicTemplate;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingBuilder;
+import com.kavra.search.model.mapping.MappingOptions;
 import com.kavra.search.model.mapping.ObjectMapping;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
+
 /** Decides what becomes of the members of one document that the mapping lacks. Not thread-safe. */
 final class DynamicUpdateBuilder {
   private final Mapping mapping;
@@ -35,7 +36,9 @@ final class DynamicUpdateBuilder {
     this.inference = inference;
   }
 
-  /** Returns whether {@code path}, which is not a field, holds or may come to hold mapped fields. */
+  /**
+   * Returns whether {@code path}, which is not a field, holds or may come to hold mapped fields.
+   */
   boolean isContentMapped(String path) {
     ObjectMapping object = path.isEmpty() ? null : mapping.findObject(path);
     if (object != null) {
@@ -74,7 +77,8 @@ final class DynamicUpdateBuilder {
     if (!addedPaths.containsKey(path)) {
       checkNewField(path);
       boolean hasFractions = inference != null && inference.hasFractions(path);
-      List<FieldMapping> fields = DynamicMapper.inferFields(options, path, token, text, hasFractions);
+      List<FieldMapping> fields =
+          DynamicMapper.inferFields(options, path, token, text, hasFractions);
       DynamicTemplate template = options.findTemplate(path, fields.getFirst().type());
       if (template != null) {
         changeUpdate(builder -> builder.addAll(template.createMapping(path, fields.getFirst())));
@@ -84,7 +88,10 @@ final class DynamicUpdateBuilder {
         return;
       }
     }
-    addedPaths.merge(path, DynamicMapper.detectToken(options, token, text) == JsonToken.VALUE_NUMBER_FLOAT, Boolean::logicalOr);
+    addedPaths.merge(
+        path,
+        DynamicMapper.detectToken(options, token, text) == JsonToken.VALUE_NUMBER_FLOAT,
+        Boolean::logicalOr);
   }
 
   Set<String> getFractionalPaths() {
@@ -99,7 +106,8 @@ final class DynamicUpdateBuilder {
   private void checkNewField(String path) {
     if (mapping.findObject(path) != null) {
       throw ErrorType.MAPPER_PARSING.createException(
-          "object mapping for [%s] tried to parse it as an object, but found a concrete value", path);
+          "object mapping for [%s] tried to parse it as an object, but found a concrete value",
+          path);
     }
     MappingBuilder.validatePath(path);
     for (String prefix = path; !prefix.isEmpty(); prefix = ObjectMapping.getParentPath(prefix)) {
@@ -132,6 +140,8 @@ final class DynamicUpdateBuilder {
     String parentPath = ObjectMapping.getParentPath(path);
     return ErrorType.STRICT_DYNAMIC_MAPPING.createException(
         "mapping set to %s, dynamic introduction of [%s] within [%s] is not allowed",
-        mode.name().toLowerCase(Locale.ROOT), path.substring(path.lastIndexOf('.') + 1), parentPath.isEmpty() ? "_doc" : parentPath);
+        mode.name().toLowerCase(Locale.ROOT),
+        path.substring(path.lastIndexOf('.') + 1),
+        parentPath.isEmpty() ? "_doc" : parentPath);
   }
 }

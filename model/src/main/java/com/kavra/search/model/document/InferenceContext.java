@@ -14,9 +14,9 @@ import java.util.Set;
  */
 public final class InferenceContext {
   /** More than the depth of a mapping, each level of which may need a round. */
- private static final int MAX_ROUND_COUNT = 24;
+  private static final int MAX_ROUND_COUNT = 24;
 
-private final int fieldLimit;
+  private final int fieldLimit;
   private final Set<String> fractionalPaths = new HashSet<>();
 
   /**
@@ -48,7 +48,8 @@ private final int fieldLimit;
     }
     Mapping extended = mapping.mergeDynamic(update, fieldLimit);
     if (roundCount == MAX_ROUND_COUNT) {
-      throw ErrorType.MAPPER_PARSING.createException("dynamic templates still add fields after %d rounds: %.200s", roundCount, update);
+      throw ErrorType.MAPPER_PARSING.createException(
+          "dynamic templates still add fields after %d rounds: %.200s", roundCount, update);
     }
     // A value can contradict the type that an earlier one chose, and a template can add an object
     // or a copy_to whose content is still unmapped.

@@ -1,12 +1,13 @@
 package com.kavra.search.model.mapping;
 
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.model.ErrorType;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+
 /**
  * The {@code index.analysis} settings: the custom components of each kind by name. The engine
  * validates the definitions when it builds the analyzers.
@@ -22,7 +23,8 @@ public record AnalysisSettings(
   public static final String DEFAULT_ANALYZER_NAME = "default";
 
   public static final AnalysisSettings EMPTY =
-      new AnalysisSettings(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+      new AnalysisSettings(
+          new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
 
   static final String KEY_PREFIX = "index.analysis.";
 
@@ -46,20 +48,30 @@ public record AnalysisSettings(
   }
 
   public boolean isEmpty() {
-    return analyzers.isEmpty() && filters.isEmpty() && tokenizers.isEmpty() && charFilters.isEmpty() && normalizers.isEmpty();
+    return analyzers.isEmpty()
+        && filters.isEmpty()
+        && tokenizers.isEmpty()
+        && charFilters.isEmpty()
+        && normalizers.isEmpty();
   }
 
   /** Returns these definitions with the parameters in {@code update} added or replaced. */
   public AnalysisSettings merge(IndexSettings update) {
     AnalysisSettings merged =
         new AnalysisSettings(
-            new TreeMap<>(analyzers), new TreeMap<>(filters), new TreeMap<>(tokenizers), new TreeMap<>(charFilters), new TreeMap<>(normalizers));
-    update.values().forEach(
-        (key, values) -> {
-          if (key.startsWith(KEY_PREFIX)) {
-            merged.setParameter(key, values);
-          }
-        });
+            new TreeMap<>(analyzers),
+            new TreeMap<>(filters),
+            new TreeMap<>(tokenizers),
+            new TreeMap<>(charFilters),
+            new TreeMap<>(normalizers));
+    update
+        .values()
+        .forEach(
+            (key, values) -> {
+              if (key.startsWith(KEY_PREFIX)) {
+                merged.setParameter(key, values);
+              }
+            });
     // Analyzers are cached by the identity of their settings.
     return merged.equals(this) ? this : merged;
   }
@@ -75,13 +87,16 @@ public record AnalysisSettings(
           case "normalizer" -> normalizers;
           default ->
               throw ErrorType.ILLEGAL_ARGUMENT.createException(
-                  "unsupported setting [%s]; index.analysis has analyzer, normalizer, tokenizer, filter and char_filter", key);
+                  "unsupported setting [%s]; index.analysis has analyzer, normalizer, tokenizer, filter and char_filter",
+                  key);
         };
     Definition existing = definitions.get(names[1]);
-    SortedMap<String, List<String>> parameters = existing == null ? new TreeMap<>() : new TreeMap<>(existing.parameters());
+    SortedMap<String, List<String>> parameters =
+        existing == null ? new TreeMap<>() : new TreeMap<>(existing.parameters());
     parameters.put(names[2], values);
     if (parameters.size() > MAX_PARAMETER_COUNT) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException("%s [%s] has more than %d parameters", names[0], names[1], MAX_PARAMETER_COUNT);
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "%s [%s] has more than %d parameters", names[0], names[1], MAX_PARAMETER_COUNT);
     }
     definitions.put(names[1], new Definition(parameters));
   }

@@ -47,6 +47,7 @@ public final class DateFormat {
   private final List<Alternative> alternatives;
 
   private DateFormat(String pattern) {
+
     this.pattern = pattern;
     this.alternatives =
         Splitter.on("||").splitToStream(pattern).map(DateFormat::compileAlternative).toList();
@@ -85,7 +86,11 @@ public final class DateFormat {
    * @throws IllegalArgumentException if no alternative matches
    */
   public long parseMillis(String text, boolean roundUp) {
-    Long millis = tryParseMillis(text, roundUp);
+    return parseMillis(text, roundUp, ZoneOffset.UTC);
+  }
+
+  long parseMillis(String text, boolean roundUp, ZoneId defaultZone) {
+    Long millis = tryParseMillis(text, roundUp, defaultZone);
     if (millis == null) {
       throw new IllegalArgumentException("expected a date with format [" + pattern + "]");
     }
@@ -94,17 +99,22 @@ public final class DateFormat {
 
   /** Returns whether {@code text} is a date in this format. */
   public boolean matches(String text) {
-    return tryParseMillis(text, /* roundUp= */ false) != null;
+    return tryParseMillis(text, /* roundUp= */ false, ZoneOffset.UTC) != null;
   }
 
   /** Formats an instant in UTC with the first alternative. */
   public String formatMillis(long epochMillis) {
-    return alternatives.getFirst().formatMillis(epochMillis);
+    return formatMillis(epochMillis, ZoneOffset.UTC);
   }
 
-  private @Nullable Long tryParseMillis(String text, boolean roundUp) {
+  /** Formats an instant in {@code zone} with the first alternative. */
+  public String formatMillis(long epochMillis, ZoneId zone) {
+    return alternatives.getFirst().formatMillis(epochMillis, zone);
+  }
+
+  private @Nullable Long tryParseMillis(String text, boolean roundUp, ZoneId defaultZone) {
     for (Alternative alternative : alternatives) {
-      Long millis = alternative.tryParseMillis(text, roundUp);
+      Long millis = alternative.tryParseMillis(text, roundUp, defaultZone);
       if (millis != null) {
         return millis;
       }
@@ -133,9 +143,9 @@ public final class DateFormat {
   }
 
   private interface Alternative {
-    @Nullable Long tryParseMillis(String text, boolean roundUp);
+    @Nullable Long tryParseMillis(String text, boolean roundUp, ZoneId defaultZone);
 
-    String formatMillis(long epochMillis);
+    String formatMillis(long epochMillis, ZoneId zone);
   }
 
   private record EpochCount(long millisPerUnit) implements Alternative {
@@ -143,7 +153,7 @@ public final class DateFormat {
         Pattern.compile("-?\\d{1,15}\\.\\d{1,20}([eE]\\+?\\d{1,2})?");
 
     @Override
-    public @Nullable Long tryParseMillis(String text, boolean roundUp) {
+    public @Nullable Long tryParseMillis(String text, boolean roundUp, ZoneId defaultZone) {
       Long count = Longs.tryParse(text);
       if (count == null) {
         return DECIMAL.matcher(text).matches() ? tryParseDecimal(text) : null;
@@ -160,7 +170,7 @@ public final class DateFormat {
     }
 
     @Override
-    public String formatMillis(long epochMillis) {
+    public String formatMillis(long epochMillis, ZoneId zone) {
       return Long.toString(Math.floorDiv(epochMillis, millisPerUnit));
     }
   }
@@ -168,7 +178,7 @@ public final class DateFormat {
   private record CalendarText(DateTimeFormatter parser, DateTimeFormatter printer)
       implements Alternative {
     @Override
-    public @Nullable Long tryParseMillis(String text, boolean roundUp) {
+    public @Nullable Long tryParseMillis(String text, boolean roundUp, ZoneId defaultZone) {
       Long instant =
           parser == NamedDateFormats.STRICT_ISO_PARSER && !roundUp
               ? UtcInstants.tryParseMillis(text)
@@ -190,7 +200,7 @@ public final class DateFormat {
                     getTimeField(fields, text, MINUTE_OF_HOUR, roundUp),
                     getTimeField(fields, text, SECOND_OF_MINUTE, roundUp),
                     getTimeField(fields, text, MILLI_OF_SECOND, roundUp) * 1_000_000),
-                Objects.requireNonNullElse(zone, ZoneOffset.UTC))
+                Objects.requireNonNullElse(zone, defaultZone))
             .toInstant()
             .toEpochMilli();
       } catch (DateTimeException | ArithmeticException _) {
@@ -199,8 +209,8 @@ public final class DateFormat {
     }
 
     @Override
-    public String formatMillis(long epochMillis) {
-      return printer.format(Instant.ofEpochMilli(epochMillis).atZone(ZoneOffset.UTC));
+    public String formatMillis(long epochMillis, ZoneId zone) {
+      return printer.format(Instant.ofEpochMilli(epochMillis).atZone(zone));
     }
 
     /** Strict resolution gives no date for the usual {@code yyyy}, which lacks an era. */

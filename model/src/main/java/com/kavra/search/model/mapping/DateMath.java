@@ -5,14 +5,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Evaluates date bounds such as {@code now-7d/d} and {@code 2026-01-01||+1M}, in UTC. */
-final class DateMath {
+/** Evaluates date bounds such as {@code now-7d/d} and {@code 2026-01-01||+1M}. */
+public final class DateMath {
   private static final Pattern OPERATION = Pattern.compile("(?:/|([+-]\\d{1,9}))([yMwdhHms])");
   private static final String NOW = "now";
   private static final String ANCHOR_SEPARATOR = "||";
@@ -20,22 +20,25 @@ final class DateMath {
   private DateMath() {}
 
   /** Returns epoch milliseconds. With {@code roundUp}, rounding gives a unit's last millisecond. */
-  static long evaluate(String text, DateFormat format, boolean roundUp, long nowMillis) {
+  public static long evaluate(
+      String text, DateFormat format, boolean roundUp, long nowMillis, ZoneId zone) {
     if (text.startsWith(NOW)) {
-      return applyOperations(nowMillis, text.substring(NOW.length()), roundUp);
+      return applyOperations(nowMillis, text.substring(NOW.length()), roundUp, zone);
     }
     int separatorIndex = text.indexOf(ANCHOR_SEPARATOR);
     if (separatorIndex < 0) {
-      return format.parseMillis(text, roundUp);
+      return format.parseMillis(text, roundUp, zone);
     }
     return applyOperations(
-        format.parseMillis(text.substring(0, separatorIndex), /* roundUp= */ false),
+        format.parseMillis(text.substring(0, separatorIndex), /* roundUp= */ false, zone),
         text.substring(separatorIndex + ANCHOR_SEPARATOR.length()),
-        roundUp);
+        roundUp,
+        zone);
   }
 
-  private static long applyOperations(long anchorMillis, String operations, boolean roundUp) {
-    ZonedDateTime time = Instant.ofEpochMilli(anchorMillis).atZone(ZoneOffset.UTC);
+  private static long applyOperations(
+      long anchorMillis, String operations, boolean roundUp, ZoneId zone) {
+    ZonedDateTime time = Instant.ofEpochMilli(anchorMillis).atZone(zone);
     Matcher matcher = OPERATION.matcher(operations);
     try {
       for (int offset = 0; offset < operations.length(); offset = matcher.end()) {

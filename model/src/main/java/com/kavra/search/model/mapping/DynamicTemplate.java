@@ -1,18 +1,20 @@
 package com.kavra.search.model.mapping;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.RegularExpressions;
+import com.kavra.search.model.search.NamePatterns;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterables;
-import com.kavra.search.model.codec.RegularExpressions;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.kavra.search.model.search.NamePatterns;
-import com.kavra.search.model.codec.Json;
-import java.util.ArrayList;
-import com.kavra.search.model.KavraException;
-/** One entry of {@code dynamic_templates}: the mapping of the new fields that meet its conditions. */
+
+/**
+ * One entry of {@code dynamic_templates}: the mapping of the new fields that meet its conditions.
+ */
 public final class DynamicTemplate {
   private static final String NAME_VARIABLE = "{name}";
   private static final String TYPE_VARIABLE = "{dynamic_type}";
@@ -24,13 +26,16 @@ public final class DynamicTemplate {
 
   /** Parses an object with the template's name as its only key, or throws a 400. */
   DynamicTemplate(JsonNode entry) {
-    name = Iterables.getFirst(entry.propertyNames(), "");
+    name = String.join(", ", entry.propertyNames());
     JsonNode definition = entry.path(name);
     if (entry.size() != 1 || !(definition.path("mapping") instanceof ObjectNode fieldMapping)) {
       throw createError("expected one name, whose value has a [mapping]");
     }
     mapping = fieldMapping;
-    valueType = definition.has("match_mapping_type") ? definition.get("match_mapping_type").asString("") : "*";
+    valueType =
+        definition.has("match_mapping_type")
+            ? definition.get("match_mapping_type").asString("")
+            : "*";
     boolean isRegex = definition.path("match_pattern").asString("").equals("regex");
     definition.forEachEntry((key, value) -> parseParameter(key, value, isRegex));
   }
@@ -46,11 +51,17 @@ public final class DynamicTemplate {
     ObjectNode definition =
         (ObjectNode)
             Json.MAPPER.readTree(
-                mapping.toString().replace(TYPE_VARIABLE, inferredType).replace(NAME_VARIABLE, quotedName.substring(1, quotedName.length() - 1)));
+                mapping
+                    .toString()
+                    .replace(TYPE_VARIABLE, inferredType)
+                    .replace(NAME_VARIABLE, quotedName.substring(1, quotedName.length() - 1)));
     if (!hasFixedType()) {
       definition.put("type", inferredType);
     }
-    if (inferred != null && inferred.options().format() != null && definition.path("type").asString("").equals("date") && !definition.has("format")) {
+    if (inferred != null
+        && inferred.options().format() != null
+        && definition.path("type").asString("").equals("date")
+        && !definition.has("format")) {
       definition.put("format", inferred.options().format());
     }
     return MappingParser.parseMember(path, definition, /* isTypeInferred= */ !hasFixedType());
@@ -64,7 +75,8 @@ public final class DynamicTemplate {
           case FLOAT -> "double";
           default -> type.toString();
         };
-    return (valueType.equals("*") || valueType.equals(typeName)) && pathConditions.stream().allMatch(condition -> condition.test(path));
+    return (valueType.equals("*") || valueType.equals(typeName))
+        && pathConditions.stream().allMatch(condition -> condition.test(path));
   }
 
   List<FieldMapping> listSampleFields() {
@@ -83,11 +95,18 @@ public final class DynamicTemplate {
     boolean isValid =
         switch (key) {
           case "mapping" -> true;
-          case "match_mapping_type" -> text.matches("\\*|string|long|double|boolean|date|object|binary");
+          case "match_mapping_type" ->
+              text.matches("\\*|string|long|double|boolean|date|object|binary");
           case "match_pattern" -> text.matches("simple|regex");
           case "match", "unmatch", "path_match", "path_unmatch" -> {
-            Predicate<String> pattern = isRegex ? RegularExpressions.compile(text)::matches : candidate -> NamePatterns.matches(text, candidate);
-            pathConditions.add(path -> pattern.test(key.startsWith("path_") ? path : getLastName(path)) != key.endsWith("unmatch"));
+            Predicate<String> pattern =
+                isRegex
+                    ? RegularExpressions.compile(text)::matches
+                    : candidate -> NamePatterns.matches(text, candidate);
+            pathConditions.add(
+                path ->
+                    pattern.test(key.startsWith("path_") ? path : getLastName(path))
+                        != key.endsWith("unmatch"));
             yield value.isString();
           }
           default -> false;

@@ -1,10 +1,10 @@
 package com.kavra.search.model.mapping;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.CaseFormat;
 import com.kavra.search.model.codec.Json;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -13,7 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The parameters that a mapping gives for a field. Immutable. An accessor is null if not given. */
 public final class FieldOptions {
   public static final int DEFAULT_POSITION_GAP = 100;
-public static final FieldOptions DEFAULTS = new FieldOptions(Json.MAPPER.createObjectNode());
+  public static final FieldOptions DEFAULTS = new FieldOptions(Json.MAPPER.createObjectNode());
 
   /** Stored with the parameters, but neither accepted from clients nor shown to them. */
   private static final String INFERRED = "inferred";
@@ -25,10 +25,10 @@ public static final FieldOptions DEFAULTS = new FieldOptions(Json.MAPPER.createO
   private final @Nullable Double scalingFactor;
   private final @Nullable String format;
   private final @Nullable String normalizer;
- private final List<String> copyTargets;
- private final int positionGap;
-private final boolean coerces;
- private final boolean isInferred;
+  private final List<String> copyTargets;
+  private final int positionGap;
+  private final boolean coerces;
+  private final boolean isInferred;
 
   /** Takes ownership of {@code parameters}, whose values are valid and of their canonical type. */
   FieldOptions(ObjectNode parameters) {
@@ -39,7 +39,7 @@ private final boolean coerces;
     normalizer = findParameter("normalizer", JsonNode::asString);
     copyTargets = parameters.path("copy_to").valueStream().map(JsonNode::asString).toList();
     positionGap = parameters.path("position_increment_gap").asInt(DEFAULT_POSITION_GAP);
-coerces = getBoolean("coerce", true);
+    coerces = getBoolean("coerce", true);
     isInferred = parameters.has(INFERRED);
   }
 

@@ -1,13 +1,15 @@
 package com.kavra.search.model.mapping;
 
-import tools.jackson.databind.node.ArrayNode;
-import java.util.stream.Stream;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
+
 /** The parameters of a field in a mapping, apart from {@code type} and {@code fields}. */
 enum FieldParameter {
   ANALYZER(Effect.INDEXING),
@@ -66,33 +68,57 @@ enum FieldParameter {
 
   /** Returns the parameters that may change on a field that has documents. */
   static List<String> listUpdatableKeys() {
-    return Stream.of(values()).filter(parameter -> parameter.effect != Effect.INDEXING).map(parameter -> parameter.key).toList();
+    return Stream.of(values())
+        .filter(parameter -> parameter.effect != Effect.INDEXING)
+        .map(parameter -> parameter.key)
+        .toList();
   }
 
   /** Returns the canonical form of {@code value}, or throws an unchecked exception. */
   JsonNode parseValue(JsonNode value, FieldType type) {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     return switch (this) {
-      case ANALYZER, SEARCH_ANALYZER, SEARCH_QUOTE_ANALYZER, NORMALIZER, TERM_VECTOR -> nodes.stringNode(value.stringValue());
+      case ANALYZER, SEARCH_ANALYZER, SEARCH_QUOTE_ANALYZER, NORMALIZER, TERM_VECTOR ->
+          nodes.stringNode(value.stringValue());
       case IGNORE_ABOVE -> nodes.numberNode(value.asInt());
       case SCALING_FACTOR -> nodes.numberNode(value.asDouble());
       case FORMAT -> nodes.stringNode(DateFormat.checkPattern(value.stringValue()));
-      case INDEX, DOC_VALUES, IGNORE_MALFORMED, COERCE, NORMS, STORE, INDEX_PHRASES, FIELDDATA, EAGER_GLOBAL_ORDINALS -> nodes.booleanNode(value.asBoolean());
+      case INDEX,
+          DOC_VALUES,
+          IGNORE_MALFORMED,
+          COERCE,
+          NORMS,
+          STORE,
+          INDEX_PHRASES,
+          FIELDDATA,
+          EAGER_GLOBAL_ORDINALS ->
+          nodes.booleanNode(value.asBoolean());
       case POSITION_INCREMENT_GAP ->
-          checkValue(nodes.numberNode(value.asInt()), value.asInt() >= 0 && value.asInt() <= MAX_POSITION_GAP, "0 to " + MAX_POSITION_GAP);
+          checkValue(
+              nodes.numberNode(value.asInt()),
+              value.asInt() >= 0 && value.asInt() <= MAX_POSITION_GAP,
+              "0 to " + MAX_POSITION_GAP);
       case NULL_VALUE -> checkValue(value, value.isValueNode(), "a single value");
       case META, INDEX_PREFIXES -> checkValue(value, value.isObject(), "an object");
       case SIMILARITY -> checkValue(value, value.stringValue().equals("BM25"), "BM25");
       // On a text field, [docs] would change scores.
       case INDEX_OPTIONS ->
-          checkValue(value, value.stringValue().matches(type == FieldType.TEXT ? "freqs|positions|offsets" : "docs|freqs"), "an option with frequencies");
+          checkValue(
+              value,
+              value
+                  .stringValue()
+                  .matches(type == FieldType.TEXT ? "freqs|positions|offsets" : "docs|freqs"),
+              "an option with frequencies");
       case COPY_TO -> {
         ArrayNode targets = nodes.arrayNode();
         for (JsonNode target : value.isArray() ? value : List.of(value)) {
           MappingBuilder.validatePath(target.stringValue());
           targets.add(target);
         }
-        yield checkValue(targets, targets.size() <= MAX_COPY_TARGET_COUNT, "at most " + MAX_COPY_TARGET_COUNT + " fields");
+        yield checkValue(
+            targets,
+            targets.size() <= MAX_COPY_TARGET_COUNT,
+            "at most " + MAX_COPY_TARGET_COUNT + " fields");
       }
     };
   }
@@ -106,7 +132,15 @@ enum FieldParameter {
     return switch (this) {
       case INDEX, COPY_TO, STORE, META -> true;
       case DOC_VALUES, NULL_VALUE -> type != FieldType.TEXT;
-      case ANALYZER, SEARCH_ANALYZER, SEARCH_QUOTE_ANALYZER, POSITION_INCREMENT_GAP, INDEX_PHRASES, INDEX_PREFIXES, TERM_VECTOR, FIELDDATA -> type == FieldType.TEXT;
+      case ANALYZER,
+          SEARCH_ANALYZER,
+          SEARCH_QUOTE_ANALYZER,
+          POSITION_INCREMENT_GAP,
+          INDEX_PHRASES,
+          INDEX_PREFIXES,
+          TERM_VECTOR,
+          FIELDDATA ->
+          type == FieldType.TEXT;
       case NORMS, SIMILARITY, INDEX_OPTIONS, EAGER_GLOBAL_ORDINALS -> !type.isNumeric();
       case IGNORE_ABOVE, NORMALIZER -> type == FieldType.KEYWORD;
       case IGNORE_MALFORMED -> type.isNumeric();

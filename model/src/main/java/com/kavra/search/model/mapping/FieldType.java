@@ -21,9 +21,11 @@ public enum FieldType {
     return this != TEXT && this != KEYWORD;
   }
 
-  public boolean isIntegral() { return this == LONG || this == INTEGER || this == SHORT || this == BYTE; }
+  public boolean isIntegral() {
+    return this == LONG || this == INTEGER || this == SHORT || this == BYTE;
+  }
 
-/**
+  /**
    * Returns whether a long or float field would store the number {@code text} without its fraction.
    */
   public boolean dropsFraction(String text) {

@@ -1,11 +1,11 @@
 package com.kavra.search.model.mapping;
 
-import java.util.regex.Pattern;
 import com.kavra.search.model.ErrorType;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -37,8 +37,8 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
     flatten("", settings, values);
     values.forEach(IndexSettings::validateSetting);
     IndexSettings parsed = new IndexSettings(values);
- parsed.getAnalysis();
- return parsed;
+    parsed.getAnalysis();
+    return parsed;
   }
 
   /** Returns these settings changed by {@code update}, in which an empty list resets a setting. */
@@ -100,7 +100,9 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
   }
 
   private static boolean isNumeric(String key) {
-    return !key.startsWith(AnalysisSettings.KEY_PREFIX) && !key.equals(WRITE_BLOCK_KEY) && !INEFFECTIVE_KEY.matcher(key).matches();
+    return !key.startsWith(AnalysisSettings.KEY_PREFIX)
+        && !key.equals(WRITE_BLOCK_KEY)
+        && !INEFFECTIVE_KEY.matcher(key).matches();
   }
 
   private static void validateSetting(String key, List<String> value) {
@@ -109,8 +111,7 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "setting [%s] must be true or false, got %s", key, value);
       }
-    } else
-    if (isNumeric(key)) {
+    } else if (isNumeric(key)) {
       IndexSetting setting = IndexSetting.forKey(key);
       if (!value.isEmpty()) {
         setting.parseValue(value);

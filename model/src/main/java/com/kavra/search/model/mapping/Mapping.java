@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields and objects of an index. Immutable. Fields are only ever appended. */
 public final class Mapping {
-  public static final Mapping EMPTY = new Mapping(List.of(), List.of(ObjectMapping.create("")), null);
+  public static final Mapping EMPTY =
+      new Mapping(List.of(), List.of(ObjectMapping.create("")), null);
 
   private final List<FieldMapping> fields;
   private final List<ObjectMapping> objects;
- private final MappingOptions options;
+  private final MappingOptions options;
   private final Map<String, FieldMapping> fieldsByName = new HashMap<>();
   private final Map<String, List<FieldMapping>> fieldsBySourcePath = new HashMap<>();
   private final Map<String, ObjectMapping> objectsByPath = new HashMap<>();
@@ -23,8 +24,9 @@ public final class Mapping {
   @JsonCreator
   Mapping(
       @JsonProperty("fields") List<FieldMapping> fields,
-      @JsonProperty("objects") List<ObjectMapping> objects, @JsonProperty("options") @Nullable MappingOptions options) {
- this.options = Objects.requireNonNullElse(options, MappingOptions.DEFAULTS);
+      @JsonProperty("objects") List<ObjectMapping> objects,
+      @JsonProperty("options") @Nullable MappingOptions options) {
+    this.options = Objects.requireNonNullElse(options, MappingOptions.DEFAULTS);
     this.fields = List.copyOf(fields);
     this.objects = List.copyOf(objects);
     for (FieldMapping field : fields) {
@@ -45,10 +47,10 @@ public final class Mapping {
   }
 
   public MappingOptions getOptions() {
- return options;
-}
+    return options;
+  }
 
-public @Nullable FieldMapping findField(String name) {
+  public @Nullable FieldMapping findField(String name) {
     FieldMapping field = fieldsByName.get(name);
     return field != null ? field : fieldsByName.get(ObjectMapping.trimName(name));
   }
@@ -110,7 +112,8 @@ public @Nullable FieldMapping findField(String name) {
   public boolean equals(@Nullable Object other) {
     return other instanceof Mapping that
         && fields.equals(that.fields)
-        && objects.equals(that.objects) && options.equals(that.options);
+        && objects.equals(that.objects)
+        && options.equals(that.options);
   }
 
   @Override

@@ -20,8 +20,8 @@ public final class MappingBuilder {
 
   private MappingOptions options;
 
-public MappingBuilder(Mapping base) {
- options = base.getOptions();
+  public MappingBuilder(Mapping base) {
+    options = base.getOptions();
     base.getFields().forEach(field -> fields.put(field.name(), field));
     base.getObjects().forEach(object -> objects.put(object.path(), object));
   }
@@ -85,9 +85,12 @@ public MappingBuilder(Mapping base) {
     } else {
       FieldOptions updated = existing.options().tryUpdate(field.options());
       if (updated == null) {
-        throw createConflict(name, MappingRenderer.renderField(existing), MappingRenderer.renderField(field));
+        throw createConflict(
+            name, MappingRenderer.renderField(existing), MappingRenderer.renderField(field));
       }
-      fields.put(name, new FieldMapping(existing.ordinal(), name, field.type(), updated, existing.parentName()));
+      fields.put(
+          name,
+          new FieldMapping(existing.ordinal(), name, field.type(), updated, existing.parentName()));
     }
   }
 

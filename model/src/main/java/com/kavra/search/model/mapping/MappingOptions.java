@@ -1,19 +1,26 @@
 package com.kavra.search.model.mapping;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.Json;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
-import java.util.List;
-import com.fasterxml.jackson.annotation.JsonCreator;
-import org.jspecify.annotations.Nullable;
-import com.kavra.search.model.codec.Json;
-import java.util.Set;
-import com.fasterxml.jackson.annotation.JsonValue;
+
 /** The parameters that only the root of a mapping has. Immutable. */
 public final class MappingOptions {
   static final MappingOptions DEFAULTS = new MappingOptions(Json.MAPPER.createObjectNode());
   static final Set<String> KEYS =
-      Set.of("_meta", "_source", "_routing", "dynamic_templates", "date_detection", "numeric_detection");
+      Set.of(
+          "_meta",
+          "_source",
+          "_routing",
+          "dynamic_templates",
+          "date_detection",
+          "numeric_detection");
 
   private static final int MAX_TEMPLATE_COUNT = 1000;
 
@@ -23,7 +30,8 @@ public final class MappingOptions {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   MappingOptions(ObjectNode parameters) {
     this.parameters = parameters;
-    templates = parameters.path("dynamic_templates").valueStream().map(DynamicTemplate::new).toList();
+    templates =
+        parameters.path("dynamic_templates").valueStream().map(DynamicTemplate::new).toList();
   }
 
   /** Extracts the options from the root of a mapping, or throws a 400. */
@@ -40,7 +48,8 @@ public final class MappingOptions {
                 default -> value.asString("").matches("true|false");
               };
           if (!isSupported) {
-            throw ErrorType.MAPPER_PARSING.createException("unsupported value [%.200s] for parameter [%s] of the mapping", value, key);
+            throw ErrorType.MAPPER_PARSING.createException(
+                "unsupported value [%.200s] for parameter [%s] of the mapping", value, key);
           }
         });
     MappingOptions options = new MappingOptions(parameters);
@@ -58,9 +67,15 @@ public final class MappingOptions {
     return parameters.path("numeric_detection").asBoolean(false);
   }
 
-  /** Returns the first template for a value at {@code path} that has {@code type}, or null for an object. */
+  /**
+   * Returns the first template for a value at {@code path} that has {@code type}, or null for an
+   * object.
+   */
   public @Nullable DynamicTemplate findTemplate(String path, @Nullable FieldType type) {
-    return templates.stream().filter(template -> template.matches(path, type)).findFirst().orElse(null);
+    return templates.stream()
+        .filter(template -> template.matches(path, type))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the fields of the templates that do not depend on a document, or throws a 400. */
@@ -70,7 +85,9 @@ public final class MappingOptions {
 
   /** Returns these options with each one that {@code update} has replaced as a whole. */
   MappingOptions merge(MappingOptions update) {
-    return update.parameters.isEmpty() ? this : new MappingOptions(toJson().setAll(update.parameters));
+    return update.parameters.isEmpty()
+        ? this
+        : new MappingOptions(toJson().setAll(update.parameters));
   }
 
   @JsonValue
@@ -88,8 +105,8 @@ public final class MappingOptions {
     return parameters.hashCode();
   }
 
-
   private static boolean hasAtMost(JsonNode object, String key, boolean value) {
-    return object.isObject() && object.size() == (object.path(key).asBoolean(!value) == value ? 1 : 0);
+    return object.isObject()
+        && object.size() == (object.path(key).asBoolean(!value) == value ? 1 : 0);
   }
 }

@@ -21,7 +21,9 @@ public final class MappingParser {
 
   private final boolean isTypeInferred;
 
- private MappingParser(boolean isTypeInferred) { this.isTypeInferred = isTypeInferred; }
+  private MappingParser(boolean isTypeInferred) {
+    this.isTypeInferred = isTypeInferred;
+  }
 
   /** Parses the value of {@code mappings}. */
   public static Mapping parse(JsonNode definition) {
@@ -39,7 +41,12 @@ public final class MappingParser {
   }
 
   private void parseObject(String path, JsonNode definition) {
-    checkParameters(path, definition, key -> OBJECT_PARAMETERS.contains(key) || (path.isEmpty() && MappingOptions.KEYS.contains(key)));
+    checkParameters(
+        path,
+        definition,
+        key ->
+            OBJECT_PARAMETERS.contains(key)
+                || (path.isEmpty() && MappingOptions.KEYS.contains(key)));
     Boolean enabled = parseParameter(path, definition, "enabled", JsonNode::asBoolean);
     builder.addObject(
         new ObjectMapping(
@@ -47,7 +54,8 @@ public final class MappingParser {
             parseParameter(path, definition, "dynamic", MappingParser::parseDynamicMode),
             enabled == null || enabled));
     for (Map.Entry<String, JsonNode> member : getMembers(path, definition, "properties")) {
-      addMember(ObjectMapping.joinPath(path, ObjectMapping.trimName(member.getKey())), member.getValue());
+      addMember(
+          ObjectMapping.joinPath(path, ObjectMapping.trimName(member.getKey())), member.getValue());
     }
   }
 
@@ -74,7 +82,8 @@ public final class MappingParser {
     for (String key : definition.propertyNames()) {
       FieldParameter parameter = FieldParameter.find(key, type);
       if (parameter != null && !definition.get(key).isNull()) {
-        parameters.set(key, parseParameter(name, definition, key, value -> parameter.parseValue(value, type)));
+        parameters.set(
+            key, parseParameter(name, definition, key, value -> parameter.parseValue(value, type)));
       }
     }
     FieldOptions options = new FieldOptions(parameters);
@@ -84,7 +93,13 @@ public final class MappingParser {
       throw ErrorType.MAPPER_PARSING.createException(
           "field [%s] needs a positive [scaling_factor], got [%s]", name, scalingFactor);
     }
-    FieldMapping field = new FieldMapping(0, name, type, isTypeInferred && parentName == null ? options.asInferred() : options, parentName);
+    FieldMapping field =
+        new FieldMapping(
+            0,
+            name,
+            type,
+            isTypeInferred && parentName == null ? options.asInferred() : options,
+            parentName);
     if (type.isNumeric()) {
       parseParameter(name, parameters, "null_value", value -> field.encodeValue(value.asString()));
     }
@@ -109,8 +124,8 @@ public final class MappingParser {
       case "true" -> DynamicMode.TRUE;
       case "false" -> DynamicMode.FALSE;
       case "strict" -> DynamicMode.STRICT;
- case "false_allow_templates" -> DynamicMode.FALSE_ALLOW_TEMPLATES;
- case "strict_allow_templates" -> DynamicMode.STRICT_ALLOW_TEMPLATES;
+      case "false_allow_templates" -> DynamicMode.FALSE_ALLOW_TEMPLATES;
+      case "strict_allow_templates" -> DynamicMode.STRICT_ALLOW_TEMPLATES;
       default -> throw new IllegalArgumentException("expected true, false or strict");
     };
   }

@@ -22,7 +22,8 @@ public final class MappingRenderer {
         multiFieldParents.put(field.name(), field.parentName());
       }
     }
-    ObjectNode root = renderObject(mapping.getObjects().getFirst()).setAll(mapping.getOptions().toJson());
+    ObjectNode root =
+        renderObject(mapping.getObjects().getFirst()).setAll(mapping.getOptions().toJson());
     definitions.remove("");
     definitions.forEach(
         (path, definition) -> {

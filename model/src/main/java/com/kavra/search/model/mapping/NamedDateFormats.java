@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class NamedDateFormats {
   private static final String STRICT_PREFIX = "strict_";
   private static final String DATE = "uuuu-MM-dd";
-  private static final String DATE_TIME = DATE + "'T'HH:mm:ss.SSSX";
+  private static final String DATE_TIME = DATE + "'T'HH:mm:ss.SSSXXX";
 
   /** Accepts a date and time of any precision. */
   static final DateTimeFormatter STRICT_ISO_PARSER = createIsoParser(/* isStrict= */ true);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
 
@@ -25,7 +26,10 @@ final class NumericEncoding {
               + " map the field as [double] when the index is created");
     }
     checkArgument(
-        field.options().coerces() || !field.type().isIntegral() || !dropsFraction(FieldType.LONG, text), "expected an integer, since [coerce] is false");
+        field.options().coerces()
+            || !field.type().isIntegral()
+            || !dropsFraction(FieldType.LONG, text),
+        "expected an integer, since [coerce] is false");
     return encodeRounded(field, text);
   }
 
@@ -113,7 +117,8 @@ final class NumericEncoding {
       case LONG, INTEGER, SHORT, BYTE -> parseDecimal(text);
 
       case DATE ->
-          BigDecimal.valueOf(DateMath.evaluate(text, field.getDateFormat(), roundUp, nowMillis));
+          BigDecimal.valueOf(
+              DateMath.evaluate(text, field.getDateFormat(), roundUp, nowMillis, ZoneOffset.UTC));
       // Rounded like a stored value, so that a query for a value as written finds its document.
       default -> BigDecimal.valueOf(encodeRounded(field, text));
     };

@@ -11,7 +11,7 @@ import com.kavra.search.model.query.ScoreFunction.Modifier;
 import com.kavra.search.model.query.ScoreFunction.ScoreMode;
 import java.util.List;
 
-/** Parses a {@code function_score} query. */
+/** Parses {@code function_score}, and the queries that are special cases of it. */
 final class FunctionScoreParser {
   private static final int MAX_FUNCTION_COUNT = 128;
 
@@ -58,6 +58,34 @@ final class FunctionScoreParser {
     }
     return new SearchQuery.FunctionScore(
         query, functions, scoreMode, boostMode, maxBoost, minScore, boost);
+  }
+
+  SearchQuery readBoosting() {
+    SearchQuery positive = null;
+    SearchQuery negative = null;
+    Float negativeBoost = null;
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "positive" -> positive = queryParser.readQuery();
+        case "negative" -> negative = queryParser.readQuery();
+        case "negative_boost" -> negativeBoost = QueryParser.readNonNegativeFloat(cursor);
+        default -> boost = QueryParser.readBoost(cursor, "boosting", key);
+      }
+    }
+    ScoreFunction demotion =
+        new ScoreFunction(
+            require(negative, "boosting", "negative"),
+            require(negativeBoost, "boosting", "negative_boost"),
+            null);
+    return new SearchQuery.FunctionScore(
+        require(positive, "boosting", "positive"),
+        List.of(demotion),
+        ScoreMode.MULTIPLY,
+        BoostMode.MULTIPLY,
+        Float.MAX_VALUE,
+        null,
+        boost);
   }
 
   private ScoreFunction readFunction() {

@@ -16,4 +16,13 @@ public record Fuzziness(
     int length = term.codePointCount(0, term.length());
     return length < oneEditLength ? 0 : length < twoEditsLength ? 1 : 2;
   }
+
+  /** Returns these options with the same edit distance for terms of every length. */
+  public Fuzziness withMaxEdits(int maxEdits) {
+    return new Fuzziness(
+        maxEdits >= 1 ? 0 : Integer.MAX_VALUE,
+        maxEdits >= 2 ? 0 : Integer.MAX_VALUE,
+        prefixLength,
+        transpositions);
+  }
 }

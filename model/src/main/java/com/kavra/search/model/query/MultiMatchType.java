@@ -7,5 +7,7 @@ public enum MultiMatchType {
   /** Treats the fields as one: each term may match in any of them, with blended statistics. */
   CROSS_FIELDS,
   PHRASE,
-  PHRASE_PREFIX
+  PHRASE_PREFIX,
+  /** Matches the words in any order, and the last as a prefix. */
+  BOOL_PREFIX
 }

@@ -52,9 +52,10 @@ public final class QueryParser {
 
   private SearchQuery readBody(String type) {
     return switch (type) {
-      case "match", "match_phrase", "match_phrase_prefix" ->
+      case "match", "match_phrase", "match_phrase_prefix", "match_bool_prefix", "fuzzy" ->
           new TextQueryParser(cursor, type).readSingleFieldQuery();
       case "multi_match" -> new TextQueryParser(cursor, type).readMultiMatch();
+      case "simple_query_string" -> new TextQueryParser(cursor, type).readSimpleQueryString();
       case "term", "prefix", "wildcard" -> TermQueryParser.readSingleValueQuery(cursor, type);
       case "terms" -> TermQueryParser.readTerms(cursor);
       case "range" -> TermQueryParser.readRange(cursor);
@@ -65,6 +66,7 @@ public final class QueryParser {
       case "bool" -> readBool();
       case "constant_score" -> readConstantScore();
       case "dis_max" -> readDisMax();
+      case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
       case "function_score" -> new FunctionScoreParser(cursor, this).readFunctionScore();
       default -> throw createError("unknown or unsupported query [%s]", type);
     };

@@ -1,6 +1,7 @@
 package com.kavra.search.model.query;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,15 +56,37 @@ public sealed interface SearchQuery {
       float boost)
       implements SearchQuery {}
 
-  /** A phrase whose last term is a prefix, expanded to its first {@code maxExpansions} terms. */
+  /** A phrase whose last term is a prefix. */
   record MatchPhrasePrefix(
       String field,
       String text,
       @Nullable String analyzer,
       int slop,
-      int maxExpansions,
       boolean zeroTermsMatchAll,
       float boost)
+      implements SearchQuery {}
+
+  /**
+   * Parses operators such as {@code +}, {@code -} and quotes in the text of {@code words}.
+   *
+   * @param words the fields and options with which each word is matched
+   * @param operators those that are recognized
+   * @param analyzesWildcards whether the text before a {@code *} is analyzed, and not just
+   *     normalized
+   * @param quoteFieldSuffix a phrase searches the field with this suffix, where that is mapped
+   * @param fuzziness the options of {@code ~}, whose distance the text gives
+   */
+  record SimpleQueryString(
+      MultiMatch words,
+      Set<QueryOperator> operators,
+      boolean analyzesWildcards,
+      String quoteFieldSuffix,
+      Fuzziness fuzziness,
+      float boost)
+      implements SearchQuery {}
+
+  /** Matches the terms that are a few edits from {@code value}, which is not analyzed. */
+  record Fuzzy(String field, String value, Fuzziness fuzziness, float boost)
       implements SearchQuery {}
 
   /** Matches one exact value, without analysis. {@code field} may be {@code _id}. */

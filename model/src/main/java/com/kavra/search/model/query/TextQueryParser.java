@@ -3,7 +3,10 @@ package com.kavra.search.model.query;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
 import java.util.List;
 import java.util.Locale;
@@ -15,26 +18,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses one query of the {@code match} family. An instance collects that query's options. */
 final class TextQueryParser {
-  private static final int MAX_EXPANSIONS = QueryParser.MAX_CLAUSE_COUNT;
-  private static final int NEVER = Integer.MAX_VALUE;
+  private static final int DEFAULT_MAX_EXPANSIONS = 50;
+
   private static final Pattern AUTO_FUZZINESS = Pattern.compile("AUTO:(\\d{1,9}),(\\d{1,9})");
+  private static final Set<QueryOperator> ALL_OPERATORS = Set.of(QueryOperator.values());
   private static final List<BoostedField> ALL_FIELDS = List.of(new BoostedField("*", 1));
 
-  /** The options that only some query types have, with those types. */
-  private static final Map<String, Set<String>> TYPES_BY_OPTION =
-      Map.ofEntries(
-          Map.entry("fields", Set.of("multi_match")),
-          Map.entry("type", Set.of("multi_match")),
-          Map.entry("tie_breaker", Set.of("multi_match")),
-          Map.entry("slop", Set.of("multi_match", "match_phrase", "match_phrase_prefix")),
-          Map.entry("max_expansions", Set.of("multi_match", "match", "match_phrase_prefix")),
-          Map.entry("operator", Set.of("multi_match", "match")),
-          Map.entry("minimum_should_match", Set.of("multi_match", "match")),
-          Map.entry("fuzziness", Set.of("multi_match", "match")),
-          Map.entry("prefix_length", Set.of("multi_match", "match")),
-          Map.entry("fuzzy_transpositions", Set.of("multi_match", "match")),
-          Map.entry("lenient", Set.of("multi_match", "match")),
-          Map.entry("auto_generate_synonyms_phrase_query", Set.of("multi_match", "match")));
+  private static final String COMMON_OPTIONS = "query analyzer zero_terms_query ";
+  private static final String WORD_OPTIONS =
+      "operator minimum_should_match fuzziness prefix_length fuzzy_transpositions max_expansions ";
+  private static final String MATCH_OPTIONS =
+      COMMON_OPTIONS + WORD_OPTIONS + "lenient auto_generate_synonyms_phrase_query ";
+
+  private static final Map<String, Set<String>> OPTIONS_BY_TYPE =
+      Map.of(
+          "match", splitNames(MATCH_OPTIONS),
+          "multi_match", splitNames(MATCH_OPTIONS + "fields type tie_breaker slop"),
+          "match_bool_prefix", splitNames(COMMON_OPTIONS + WORD_OPTIONS),
+          "match_phrase", splitNames(COMMON_OPTIONS + "slop"),
+          "match_phrase_prefix", splitNames(COMMON_OPTIONS + "slop max_expansions"),
+          "fuzzy", splitNames("value fuzziness prefix_length transpositions max_expansions"),
+          "simple_query_string",
+              splitNames(
+                  "query analyzer fields default_operator minimum_should_match lenient flags analyze_wildcard quote_field_suffix"
+                      + " auto_generate_synonyms_phrase_query fuzzy_prefix_length fuzzy_transpositions fuzzy_max_expansions"));
 
   private final JsonCursor cursor;
   private final String type;
@@ -50,18 +57,21 @@ final class TextQueryParser {
   private Operator operator = Operator.OR;
   private int slop;
   private int prefixLength;
-  private int maxExpansions = MatchOptions.DEFAULT_MAX_EXPANSIONS;
+
   private boolean transpositions = true;
   private boolean synonymPhrases = true;
   private boolean zeroTermsMatchAll;
   private float boost = 1;
+  private Set<QueryOperator> operators = ALL_OPERATORS;
+  private boolean analyzesWildcards;
+  private String quoteFieldSuffix = "";
 
   TextQueryParser(JsonCursor cursor, String type) {
     this.cursor = cursor;
     this.type = type;
   }
 
-  /** Reads a {@code match}, {@code match_phrase} or {@code match_phrase_prefix} query. */
+  /** Reads a query whose body has the field as its key. */
   SearchQuery readSingleFieldQuery() {
     String field = QueryParser.enterField(cursor, type);
     if (cursor.isObject()) {
@@ -70,20 +80,43 @@ final class TextQueryParser {
       text = cursor.readString();
     }
     QueryParser.leaveField(cursor, type, field);
-    String query = require(text, type, "query");
+    String query = require(text, type, type.equals("fuzzy") ? "value" : "query");
     return switch (type) {
       case "match_phrase" ->
           new SearchQuery.MatchPhrase(field, query, analyzer, slop, zeroTermsMatchAll, boost);
       case "match_phrase_prefix" ->
-          new SearchQuery.MatchPhrasePrefix(
-              field, query, analyzer, slop, maxExpansions, zeroTermsMatchAll, boost);
+          new SearchQuery.MatchPhrasePrefix(field, query, analyzer, slop, zeroTermsMatchAll, boost);
+      case "match_bool_prefix" ->
+          new SearchQuery.MultiMatch(
+              List.of(new BoostedField(field, 1)),
+              query,
+              MultiMatchType.BOOL_PREFIX,
+              1,
+              0,
+              buildOptions(false),
+              boost);
+      case "fuzzy" ->
+          new SearchQuery.Fuzzy(
+              field, query, parseFuzziness(fuzziness == null ? "AUTO" : fuzziness), boost);
       default -> new SearchQuery.Match(field, query, buildOptions(false), boost);
     };
   }
 
-  SearchQuery readMultiMatch() {
+  SearchQuery readSimpleQueryString() {
+    multiMatchType = MultiMatchType.MOST_FIELDS;
+    SearchQuery.MultiMatch words = readMultiMatch();
+    return new SearchQuery.SimpleQueryString(
+        words, operators, analyzesWildcards, quoteFieldSuffix, parseFuzziness("AUTO"), boost);
+  }
+
+  SearchQuery.MultiMatch readMultiMatch() {
     readOptions();
-    boolean isMostFields = multiMatchType == MultiMatchType.MOST_FIELDS;
+    boolean isMostFields =
+        multiMatchType == MultiMatchType.MOST_FIELDS
+            || multiMatchType == MultiMatchType.BOOL_PREFIX;
+    if (slop != 0 && multiMatchType == MultiMatchType.BOOL_PREFIX) {
+      throw createError("[slop] not allowed for type [bool_prefix]");
+    }
     if (fuzziness != null && multiMatchType != MultiMatchType.BEST_FIELDS && !isMostFields) {
       throw createError(
           "[fuzziness] is not allowed for [multi_match] of type [%s]",
@@ -111,23 +144,26 @@ final class TextQueryParser {
 
   private void readOptions() {
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-      Set<String> types = TYPES_BY_OPTION.get(key);
-      if (types != null && !types.contains(type)) {
+      if (!requireNonNull(OPTIONS_BY_TYPE.get(type)).contains(key)) {
         throw rejectField(type, key);
       }
       switch (key) {
-        case "query" -> text = cursor.readString();
+        case "flags" -> operators = QueryOperator.readFlags(cursor);
+        case "analyze_wildcard" -> analyzesWildcards = cursor.readBoolean();
+        case "quote_field_suffix" -> quoteFieldSuffix = cursor.readString();
+        case "query", "value" -> text = cursor.readString();
         case "fields" -> fields = cursor.readList(this::readBoostedField);
         case "type" -> multiMatchType = cursor.readEnum(MultiMatchType.values());
         case "tie_breaker" -> tieBreaker = QueryParser.readTieBreaker(cursor);
         case "analyzer" -> analyzer = cursor.readString();
-        case "operator" -> operator = cursor.readEnum(Operator.values());
+        case "operator", "default_operator" -> operator = cursor.readEnum(Operator.values());
         case "minimum_should_match" ->
             minimumShouldMatch = MinimumShouldMatch.parse(cursor.readString());
         case "fuzziness" -> fuzziness = cursor.readString();
-        case "prefix_length" -> prefixLength = cursor.readInt(0, Integer.MAX_VALUE);
-        case "fuzzy_transpositions" -> transpositions = cursor.readBoolean();
-        case "max_expansions" -> maxExpansions = cursor.readInt(1, MAX_EXPANSIONS);
+        case "prefix_length", "fuzzy_prefix_length" ->
+            prefixLength = cursor.readInt(0, Integer.MAX_VALUE);
+        case "fuzzy_transpositions", "transpositions" -> transpositions = cursor.readBoolean();
+        case "max_expansions", "fuzzy_max_expansions" -> checkMaxExpansions(key);
         case "slop" -> slop = cursor.readInt(0, Integer.MAX_VALUE);
         case "lenient" -> lenient = cursor.readBoolean();
         case "zero_terms_query" -> zeroTermsMatchAll = cursor.readChoice("none", "all");
@@ -135,6 +171,20 @@ final class TextQueryParser {
         default -> boost = QueryParser.readBoost(cursor, type, key);
       }
     }
+  }
+
+  /** Accepts a request for at least OpenSearch's default, since there is no limit here. */
+  private void checkMaxExpansions(String key) {
+    int count = cursor.readInt(1, Integer.MAX_VALUE);
+    if (count < DEFAULT_MAX_EXPANSIONS) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "[%s] below %d is not supported, got [%d]: every expansion matches, so that results do not depend on how documents are distributed",
+          key, DEFAULT_MAX_EXPANSIONS, count);
+    }
+  }
+
+  private static Set<String> splitNames(String names) {
+    return Set.copyOf(Splitter.on(' ').omitEmptyStrings().splitToList("boost " + names));
   }
 
   private BoostedField readBoostedField() {
@@ -161,7 +211,6 @@ final class TextQueryParser {
         minimumShouldMatch,
         analyzer,
         fuzziness == null ? null : parseFuzziness(fuzziness),
-        maxExpansions,
         lenient == null ? lenientByDefault : lenient,
         zeroTermsMatchAll,
         synonymPhrases);
@@ -171,9 +220,7 @@ final class TextQueryParser {
     String normalized = value.toUpperCase(Locale.ROOT);
     return switch (normalized) {
       case "AUTO" -> new Fuzziness(3, 6, prefixLength, transpositions);
-      case "0" -> new Fuzziness(NEVER, NEVER, prefixLength, transpositions);
-      case "1" -> new Fuzziness(0, NEVER, prefixLength, transpositions);
-      case "2" -> new Fuzziness(0, 0, prefixLength, transpositions);
+      case "0", "1", "2" -> parseFuzziness("AUTO").withMaxEdits(Integer.parseInt(normalized));
       default -> {
         Matcher matcher = AUTO_FUZZINESS.matcher(normalized);
         if (!matcher.matches()) {

@@ -14,14 +14,16 @@ public sealed interface Aggregation {
   String name();
 
   /** Returns the aggregations that are computed for each bucket. */
-  List<Aggregation> subAggregations();
+  default List<Aggregation> subAggregations() {
+    return List.of();
+  }
 
   /**
    * One bucket for each distinct value.
    *
    * @param order never empty, and always ends with a {@link BucketOrder.Key}
    * @param include if not null, only these values get a bucket
-   * @param exclude values that get no bucket
+   * @param exclude if not null, these values get no bucket
    */
   record Terms(
       String name,
@@ -30,10 +32,18 @@ public sealed interface Aggregation {
       long minDocCount,
       List<BucketOrder> order,
       @Nullable Scalar missing,
-      @Nullable List<Scalar> include,
-      List<Scalar> exclude,
+      @Nullable ValueSet include,
+      @Nullable ValueSet exclude,
       List<Aggregation> subAggregations)
       implements Aggregation {}
+
+  /** The {@code include} or {@code exclude} of {@link Terms}. */
+  sealed interface ValueSet {
+    record Listed(List<Scalar> values) implements ValueSet {}
+
+    /** The keywords that a regular expression in Lucene's syntax matches as a whole. */
+    record Matching(String expression) implements ValueSet {}
+  }
 
   /**
    * One bucket for each interval.
@@ -80,14 +90,59 @@ public sealed interface Aggregation {
   record Filter(String name, SearchQuery filter, List<Aggregation> subAggregations)
       implements Aggregation {}
 
-  /** A number, or for {@link MetricType#STATS} five numbers, over all values of {@code field}. */
-  record Metric(String name, MetricType type, String field, @Nullable Scalar missing)
+  /**
+   * One bucket for each calendar unit or fixed duration.
+   *
+   * @param format the date format of the keys and bounds, in place of the mapping's
+   * @param extendedBounds with {@code minDocCount} 0, the buckets cover at least these dates
+   * @param hardBounds only these dates get a bucket; the upper one is exclusive
+   * @param order never empty, and always ends with a {@link BucketOrder.Key}
+   */
+  record DateHistogram(
+      String name,
+      String field,
+      DateRounding rounding,
+      @Nullable String format,
+      long minDocCount,
+      DateBounds extendedBounds,
+      DateBounds hardBounds,
+      List<BucketOrder> order,
+      boolean keyed,
+      @Nullable Scalar missing,
+      List<Aggregation> subAggregations)
+      implements Aggregation {}
+
+  /** Two dates, which may use date math. A null one is not set. */
+  record DateBounds(@Nullable Scalar min, @Nullable Scalar max) {}
+
+  /**
+   * One bucket for each filter.
+   *
+   * @param keys one for each bucket, or none if the response has an array of buckets
+   * @param hasOtherBucket whether a last bucket has the documents that match no filter
+   */
+  record Filters(
+      String name,
+      List<SearchQuery> filters,
+      List<String> keys,
+      boolean hasOtherBucket,
+      List<Aggregation> subAggregations)
       implements Aggregation {
-    @Override
-    public List<Aggregation> subAggregations() {
-      return List.of();
+    public int getBucketCount() {
+      return filters.size() + (hasOtherBucket ? 1 : 0);
     }
   }
+
+  /** One bucket with every document, whatever the query. It has no parent. */
+  record Global(String name, List<Aggregation> subAggregations) implements Aggregation {}
+
+  /** The number of distinct values, which is exact up to {@code exactLimit}. */
+  record Cardinality(String name, String field, int exactLimit, @Nullable Scalar missing)
+      implements Aggregation {}
+
+  /** A number, or for {@link MetricType#STATS} five numbers, over all values of {@code field}. */
+  record Metric(String name, MetricType type, String field, @Nullable Scalar missing)
+      implements Aggregation {}
 
   /** What a {@link Metric} computes. */
   enum MetricType {

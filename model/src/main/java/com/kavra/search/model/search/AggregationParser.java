@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ final class AggregationParser {
   static final int MAX_DEPTH = 8;
   static final int MAX_TERMS_SIZE = 65_535;
   static final int MAX_RANGE_COUNT = 1024;
+  private static final int MIN_EXACT_CARDINALITY = 3000;
+  private static final int MAX_EXACT_CARDINALITY = 40_000;
 
   /** An aggregation whose sub-aggregations may still follow in the JSON object. */
   private interface Builder extends Function<List<Aggregation>, Aggregation> {}
@@ -82,6 +86,10 @@ final class AggregationParser {
       }
     }
     Aggregation aggregation = require(builder, name, "an aggregation type").apply(children);
+    if (aggregation.subAggregations().size() != children.size()) {
+      throw createError(
+          "aggregation [%s] has no buckets, so it cannot have sub-aggregations", name);
+    }
     if (meta != null) {
       metadata.put(aggregation, meta);
     }
@@ -97,6 +105,13 @@ final class AggregationParser {
         SearchQuery filter = queryParser.readQuery();
         yield children -> new Aggregation.Filter(name, filter, children);
       }
+      case "filters" -> readFilters(name);
+      case "global" -> readGlobal(name);
+      case "date_histogram" -> {
+        DateHistogramParser parser = new DateHistogramParser(cursor);
+        yield children -> parser.buildAggregation(name, children);
+      }
+      case "cardinality" -> readCardinality(name);
       case "min", "max", "sum", "avg", "stats", "value_count" -> readMetric(name, type);
       default -> throw createError("unknown or unsupported aggregation type [%s]", type);
     };
@@ -106,10 +121,11 @@ final class AggregationParser {
   private static final class Options {
     @Nullable String field;
     @Nullable Scalar missing;
-    @Nullable List<Scalar> include;
+    Aggregation.@Nullable ValueSet include;
+    Aggregation.@Nullable ValueSet exclude;
     @Nullable List<Interval> ranges;
     @Nullable Double interval;
-    List<Scalar> exclude = List.of();
+
     List<BucketOrderParser.Criterion> order = List.of();
     Bounds extendedBounds = new Bounds(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
     int size = 10;
@@ -136,12 +152,72 @@ final class AggregationParser {
       readValueOption(options, type, key);
     }
     MetricType metricType = MetricType.valueOf(type.toUpperCase(Locale.ROOT));
-    return children -> {
-      if (!children.isEmpty()) {
-        throw createError("aggregation [%s] of type [%s] cannot have sub-aggregations", name, type);
+    return _ ->
+        new Aggregation.Metric(name, metricType, options.requireField(type), options.missing);
+  }
+
+  private Builder readCardinality(String name) {
+    Options options = new Options();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "precision_threshold" -> options.size = cursor.readInt(0, Integer.MAX_VALUE);
+        case "execution_hint" -> cursor.skipValue();
+        default -> readValueOption(options, "cardinality", key);
       }
-      return new Aggregation.Metric(name, metricType, options.requireField(type), options.missing);
-    };
+    }
+    int exactLimit = Math.clamp(options.size, MIN_EXACT_CARDINALITY, MAX_EXACT_CARDINALITY);
+    return _ ->
+        new Aggregation.Cardinality(
+            name, options.requireField("cardinality"), exactLimit, options.missing);
+  }
+
+  private Builder readGlobal(String name) {
+    if (cursor.firstField() != null || depth > 1) {
+      throw createError(
+          "[global] aggregation [%s] must be at the top level and has no options", name);
+    }
+    return children -> new Aggregation.Global(name, children);
+  }
+
+  private Builder readFilters(String name) {
+    SortedMap<String, SearchQuery> filtersByKey = new TreeMap<>();
+    List<SearchQuery> filters = new ArrayList<>();
+    Boolean otherBucket = null;
+    String otherKey = null;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "other_bucket" -> otherBucket = cursor.readBoolean();
+        case "other_bucket_key" -> otherKey = cursor.readString();
+        case "filters" -> {
+          if (cursor.isArray()) {
+            filters.addAll(cursor.readArray(queryParser::readQuery));
+          } else {
+            for (String bucketKey = cursor.firstField();
+                bucketKey != null;
+                bucketKey = cursor.nextField()) {
+              filtersByKey.put(bucketKey, queryParser.readQuery());
+            }
+            filters.addAll(filtersByKey.values());
+          }
+        }
+        default -> throw rejectField("filters", key);
+      }
+    }
+    if (filters.isEmpty()) {
+      throw createError("[filters] cannot be empty in aggregation [%s]", name);
+    }
+    boolean hasOtherBucket = otherBucket != null ? otherBucket : otherKey != null;
+    List<String> keys = new ArrayList<>(filtersByKey.keySet());
+    if (hasOtherBucket && !keys.isEmpty()) {
+      keys.add(Objects.requireNonNullElse(otherKey, "_other_"));
+    }
+    return children -> new Aggregation.Filters(name, filters, keys, hasOtherBucket, children);
+  }
+
+  private Aggregation.ValueSet readValueSet() {
+    return cursor.isArray()
+        ? new Aggregation.ValueSet.Listed(cursor.readArray(() -> Scalar.read(cursor)))
+        : new Aggregation.ValueSet.Matching(cursor.readString());
   }
 
   private Builder readTerms(String name) {
@@ -152,8 +228,8 @@ final class AggregationParser {
         case "size" -> options.size = cursor.readInt(1, MAX_TERMS_SIZE);
         case "min_doc_count" -> options.minDocCount = cursor.readInt(0, Integer.MAX_VALUE);
         case "order" -> options.order = BucketOrderParser.readCriteria(cursor);
-        case "include" -> options.include = cursor.readArray(() -> Scalar.read(cursor));
-        case "exclude" -> options.exclude = cursor.readArray(() -> Scalar.read(cursor));
+        case "include" -> options.include = readValueSet();
+        case "exclude" -> options.exclude = readValueSet();
         case "show_term_doc_count_error" -> cursor.readConstant("false");
         // These tune OpenSearch's approximation or its speed. Counts here are always exact.
         case "shard_size", "execution_hint", "collect_mode" -> cursor.skipValue();

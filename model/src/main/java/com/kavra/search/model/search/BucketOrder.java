@@ -14,8 +14,8 @@ public sealed interface BucketOrder {
   /**
    * The value of a direct metric sub-aggregation. Buckets without a value come last.
    *
-   * @param subAggregationIndex the index in {@link Aggregation#subAggregations()} of an {@link
-   *     Aggregation.Metric}
+   * @param subAggregationIndex the index in {@link Aggregation#subAggregations()} of a metric, or
+   *     of a cardinality or filter aggregation, whose count is compared
    * @param value which of its values is compared; never {@code STATS}
    */
   record Metric(int subAggregationIndex, Aggregation.MetricType value, boolean descending)

@@ -59,10 +59,15 @@ final class BucketOrderParser {
     if (path.equals("_count")) {
       return new BucketOrder.Count(criterion.descending());
     }
-    if (path.equals("_key") || path.equals("_term")) {
+    if (path.equals("_key") || path.equals("_term") || path.equals("_time")) {
       return new BucketOrder.Key(criterion.descending());
     }
     for (int index = 0; index < children.size(); index++) {
+      Aggregation child = children.get(index);
+      if ((child instanceof Aggregation.Cardinality || child instanceof Aggregation.Filter)
+          && path.replaceFirst("(\\.value|\\.doc_count|>_count)$", "").equals(child.name())) {
+        return new BucketOrder.Metric(index, MetricType.VALUE_COUNT, criterion.descending());
+      }
       if (children.get(index) instanceof Aggregation.Metric metric
           && path.startsWith(metric.name())) {
         String suffix = path.substring(metric.name().length());

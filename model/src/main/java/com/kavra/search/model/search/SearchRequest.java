@@ -38,7 +38,7 @@ public record SearchRequest(
     @Nullable Highlight highlight,
     @Nullable Duration timeout) {
   /** The largest {@code from + size}, whatever {@code index.max_result_window} is. */
- public static final int MAX_RESULT_WINDOW = 1_000_000;
+  public static final int MAX_RESULT_WINDOW = 1_000_000;
 
   public static final int DEFAULT_SIZE = 10;
   public static final int DEFAULT_TRACK_TOTAL_HITS = 10_000;

@@ -56,7 +56,7 @@ public final class SearchRequestParser {
         cursor -> {
           SearchRequestParser parser = new SearchRequestParser(cursor);
           SearchRequest request = parser.readRequest();
- request.checkWindow(SearchRequest.MAX_RESULT_WINDOW);
+          request.checkWindow(SearchRequest.MAX_RESULT_WINDOW);
           return new ParsedSearch(request, json, parser.aggregationMetadata);
         });
   }
@@ -146,7 +146,7 @@ public final class SearchRequestParser {
   }
 
   private void checkPaging() {
-    
+
     if (searchAfter.isEmpty()) {
       return;
     }

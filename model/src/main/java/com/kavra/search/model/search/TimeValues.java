@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import com.google.common.collect.Comparators;
 import com.kavra.search.model.ErrorType;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -24,10 +25,17 @@ public final class TimeValues {
   /** Longer values are cut to this, so that a deadline in nanoseconds cannot overflow. */
   private static final Duration MAX_VALUE = Duration.ofDays(365);
 
+  private static final Duration MAX_DATE_DISTANCE = Duration.ofDays(100_000_000);
+
   private TimeValues() {}
 
   /** Parses {@code text}; {@code parameter} names it in the error. */
   public static Duration parse(String parameter, String text) {
+    return Comparators.min(parseDateDistance(parameter, text), MAX_VALUE);
+  }
+
+  /** Like {@link #parse}, for a distance between dates, which may exceed a year. */
+  public static Duration parseDateDistance(String parameter, String text) {
     if (text.equals("0")) {
       return Duration.ZERO;
     }
@@ -39,6 +47,6 @@ public final class TimeValues {
     Duration value =
         Duration.of(
             Long.parseLong(matcher.group(1)), Objects.requireNonNull(UNITS.get(matcher.group(2))));
-    return value.compareTo(MAX_VALUE) > 0 ? MAX_VALUE : value;
+    return Comparators.min(value, MAX_DATE_DISTANCE);
   }
 }

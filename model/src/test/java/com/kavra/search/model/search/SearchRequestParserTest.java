@@ -119,7 +119,7 @@ class SearchRequestParserTest {
           {'size': 1, 'size': 2}                               | Duplicate
           {'size': -1}                                         | [size] parameter cannot be negative
           {'size': 1.5}                                        | [size] must be an integer, got [1.5]
-          {'from': 9995}                                       | but was [10005]
+          {'from': 999995}                                     | but was [1000005]
           {'collapse': {'field': 'a'}}                         | does not support [collapse]
           {'explain': true}                                    | [explain] must be false
           {'query': {}}                                        | empty clause
@@ -135,7 +135,7 @@ class SearchRequestParserTest {
           {'query': {'multi_match': {'query': 'a', 'fields': ['b^c']}}} | got [b^c]
           {'sort': [{'a': 'up'}]}                              | asc or desc, got [up]
           {'sort': 'a', 'search_after': [1, 2]}                | has 2 value(s) but [sort] has 1
-          {'aggs': {'a': {'cardinality': {'field': 'b'}}}}     | aggregation type [cardinality]
+          {'aggs': {'a': {'percentiles': {'field': 'b'}}}}     | aggregation type [percentiles]
           {'aggs': {'a': {'histogram': {'field': 'b', 'interval': 0}}}} | greater than 0
           {'aggs': {'a': {'terms': {'field': 'b', 'order': {'c': 'asc'}}}}} | got [c]
           """)

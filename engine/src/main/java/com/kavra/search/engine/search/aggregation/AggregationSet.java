@@ -4,7 +4,6 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.TermsSelection;
-import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,22 +34,7 @@ public final class AggregationSet {
     for (int i = 0; i < aggregators.length; i++) {
       AggregationPlan plan = plans.get(i);
       hasEmptyTerms |= plan.showsEmptyTerms();
-      aggregators[i] =
-          switch (plan.definition()) {
-            case Aggregation.Metric _ -> new MetricAggregator(plan, budget);
-            case Aggregation.Terms terms ->
-                new TermsAggregator(
-                    plan,
-                    terms,
-                    selection == null ? budget : new BucketBudget(/* throwsPastLimit= */ false),
-                    selection);
-            case Aggregation.Histogram histogram ->
-                new HistogramAggregator(plan, histogram, budget);
-            case Aggregation.Range range -> new RangeAggregator(plan, range, budget);
-            case Aggregation.Filter _ ->
-                new FilterAggregator(
-                    plan, budget, selection == null ? null : selection.selectChildren());
-          };
+      aggregators[i] = plan.factory().createAggregator(plan, budget, selection);
     }
     showsEmptyTerms = hasEmptyTerms;
   }

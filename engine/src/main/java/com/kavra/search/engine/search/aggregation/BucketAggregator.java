@@ -1,9 +1,12 @@
 package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.search.result.BucketLimits;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TermsSelection;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -67,5 +70,16 @@ abstract class BucketAggregator extends Aggregator {
       SortValue key, int bucket, boolean isOnlyResult) {
     return new PartialAggregation.PartialBucket(
         key, getDocCount(bucket), children.build(bucket, isOnlyResult));
+  }
+
+  /** Builds the buckets of a parent, for an aggregator that has {@code count} for each parent. */
+  final PartialAggregation buildIndexedBuckets(int parent, int count, boolean isOnlyResult) {
+    BucketLimits.reserveResultBuckets(plan.definition(), count);
+    ensureBucketCount((parent + 1L) * count);
+    List<PartialAggregation.PartialBucket> buckets = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      buckets.add(buildBucket(new SortValue.OfLong(index), parent * count + index, isOnlyResult));
+    }
+    return new PartialAggregation.Buckets(plan.values().format(), 0, buckets);
   }
 }

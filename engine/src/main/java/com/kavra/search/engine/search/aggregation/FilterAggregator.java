@@ -1,42 +1,62 @@
 package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.search.match.Complement;
+import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.plan.LeafBinder;
-import com.kavra.search.engine.search.result.BucketLimits;
+import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.result.PartialAggregation;
-import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TermsSelection;
-import com.kavra.search.engine.search.result.ValueFormat;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Has one bucket for each parent bucket, with the same number. */
+/**
+ * Has, for each parent bucket, one bucket for each filter and perhaps one for the other documents.
+ */
 final class FilterAggregator extends BucketAggregator {
-  private Matcher filter = Matcher.NONE;
+  private final List<QueryPlan> filters;
+  private final int bucketsPerParent;
+  private final Matcher[] matchers;
 
   FilterAggregator(
-      AggregationPlan plan, BucketBudget budget, @Nullable TermsSelection childSelection) {
+      AggregationPlan plan,
+      List<QueryPlan> filters,
+      int bucketsPerParent,
+      BucketBudget budget,
+      @Nullable TermsSelection childSelection) {
     super(plan, budget, childSelection);
+    this.filters = filters;
+    this.bucketsPerParent = bucketsPerParent;
+    this.matchers = new Matcher[bucketsPerParent];
   }
 
   @Override
   void startLeaf(LeafBinder binder) {
-    filter = binder.bindMatcher(plan.filter());
+    for (int i = 0; i < matchers.length; i++) {
+      matchers[i] =
+          i < filters.size()
+              ? binder.bindMatcher(filters.get(i))
+              : Complement.negate(Disjunction.unite(Arrays.copyOf(matchers, i)));
+    }
     children.startLeaf(binder);
   }
 
   @Override
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
     int[] marks = scratch.borrowInts();
-    Arrays.fill(marks, 0, count, 0);
-    filter.mark(documents, count, marks, scratch);
     RowBatch rows = openBucketRows(scratch);
-    for (int i = 0; i < count; i++) {
-      if (marks[i] != 0) {
-        ensureBucketCount(parents[i] + 1L);
-        rows.addRow(documents[i], parents[i], 0);
+    for (int index = 0; index < matchers.length; index++) {
+      CurrentTask.pollPreemption();
+      Arrays.fill(marks, 0, count, 0);
+      matchers[index].mark(documents, count, marks, scratch);
+      for (int i = 0; i < count; i++) {
+        if (marks[i] != 0) {
+          ensureBucketCount((parents[i] + 1L) * bucketsPerParent);
+          rows.addRow(documents[i], parents[i] * bucketsPerParent + index, 0);
+        }
       }
     }
     rows.finish();
@@ -45,10 +65,6 @@ final class FilterAggregator extends BucketAggregator {
 
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
-    BucketLimits.reserveResultBuckets(plan.definition(), 1);
-    return new PartialAggregation.Buckets(
-        ValueFormat.UNMAPPED,
-        0,
-        List.of(buildBucket(new SortValue.OfLong(0), parent, isOnlyResult)));
+    return buildIndexedBuckets(parent, bucketsPerParent, isOnlyResult);
   }
 }

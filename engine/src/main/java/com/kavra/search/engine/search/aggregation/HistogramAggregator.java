@@ -29,6 +29,6 @@ final class HistogramAggregator extends KeyedAggregator {
 
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
-    return buildBuckets(listBuckets(parent), 0, isOnlyResult);
+    return buildHistogram(parent, definition.minDocCount(), isOnlyResult);
   }
 }

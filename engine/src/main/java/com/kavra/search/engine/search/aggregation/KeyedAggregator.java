@@ -118,6 +118,17 @@ abstract class KeyedAggregator extends BucketAggregator {
     return new PartialAggregation.Buckets(plan.values().format(), omittedDocCount, results);
   }
 
+  /** Builds a histogram, with a template for its empty buckets if it shows any with children. */
+  final PartialAggregation buildHistogram(int parent, long minDocCount, boolean isOnlyResult) {
+    PartialAggregation.Buckets result = buildBuckets(listBuckets(parent), 0, isOnlyResult);
+    if (minDocCount == 0 && !children.isEmpty()) {
+      result
+          .buckets()
+          .add(buildBucket(new SortValue.Missing(), createBucket(parent, EXCLUDED), isOnlyResult));
+    }
+    return result;
+  }
+
   private void addRow(int document, int bucket, RowBatch rows) {
     if (document != lastDocument || bucket != lastBucket) {
       lastDocument = document;

@@ -2,15 +2,11 @@ package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
-import com.kavra.search.engine.search.result.BucketLimits;
 import com.kavra.search.engine.search.result.PartialAggregation;
-import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.scheduler.CurrentTask;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 
 /** Has one bucket for each range and parent bucket. */
@@ -66,15 +62,7 @@ final class RangeAggregator extends BucketAggregator {
 
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
-    BucketLimits.reserveResultBuckets(plan.definition(), lowerBounds.length);
-    List<PartialAggregation.PartialBucket> buckets = new ArrayList<>(lowerBounds.length);
-    ensureBucketCount((parent + 1L) * lowerBounds.length);
-    for (int range = 0; range < lowerBounds.length; range++) {
-      buckets.add(
-          buildBucket(
-              new SortValue.OfLong(range), parent * lowerBounds.length + range, isOnlyResult));
-    }
-    return new PartialAggregation.Buckets(plan.values().format(), 0, buckets);
+    return buildIndexedBuckets(parent, lowerBounds.length, isOnlyResult);
   }
 
   /** Counts a batch without a branch for each value, unless a document has none or several. */

@@ -6,23 +6,17 @@ import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.engine.search.result.ValueFormat;
-import com.kavra.search.model.query.Scalar;
-import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.scheduler.CurrentTask;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the distinct values of a terms aggregation from 0, across leaves. Not thread-safe. */
 abstract sealed class TermKeys {
-  static TermKeys create(
-      FieldValues values, Aggregation.Terms definition, TermsSelection selection) {
+  static TermKeys create(FieldValues values, IncludedValues selector, TermsSelection selection) {
     return values.field().type().isNumeric()
-        ? new OfNumbers(values, definition, selection)
-        : new OfKeywords(definition, selection);
+        ? new OfNumbers(values, selector.numbers(), selection)
+        : new OfKeywords(selector.keywords(), selection);
   }
 
   void startLeaf(ValueReader reader) {}
@@ -40,30 +34,16 @@ abstract sealed class TermKeys {
   /** Compares two keys without creating them. */
   abstract int compareKeys(int leftId, int rightId);
 
-  private static <T> Predicate<T> createSelector(
-      Aggregation.Terms definition, Function<Scalar, T> converter) {
-    Set<T> excluded = definition.exclude().stream().map(converter).collect(Collectors.toSet());
-    if (definition.include() == null) {
-      return excluded.isEmpty() ? _ -> true : value -> !excluded.contains(value);
-    }
-    Set<T> included = definition.include().stream().map(converter).collect(Collectors.toSet());
-    return value -> included.contains(value) && !excluded.contains(value);
-  }
-
   private static final class OfNumbers extends TermKeys {
     private final FieldValues values;
     private final @Nullable Predicate<Long> selector;
     private final TermsSelection selection;
     private final LongKeys keys = new LongKeys();
 
-    OfNumbers(FieldValues values, Aggregation.Terms definition, TermsSelection selection) {
-      this.values = values;
-      // An unmapped field has no values, and no type by which the lists could be parsed.
-      boolean selectsAll =
-          values.format().equals(ValueFormat.UNMAPPED)
-              || (definition.include() == null && definition.exclude().isEmpty());
-      this.selector = selectsAll ? null : createSelector(definition, values::encodeValue);
+    OfNumbers(FieldValues values, @Nullable Predicate<Long> selector, TermsSelection selection) {
       this.selection = selection;
+      this.values = values;
+      this.selector = selector;
     }
 
     @Override
@@ -103,9 +83,7 @@ abstract sealed class TermKeys {
     /** By ordinal of the current leaf, the id plus 2, or 0 until it is known. */
     private int[] idsByOrdinal = new int[0];
 
-    OfKeywords(Aggregation.Terms definition, TermsSelection selection) {
-      Predicate<BytesRef> isRequested =
-          createSelector(definition, value -> new BytesRef(value.asText()));
+    OfKeywords(Predicate<BytesRef> isRequested, TermsSelection selection) {
       selector =
           selection.selectsAllKeys()
               ? isRequested

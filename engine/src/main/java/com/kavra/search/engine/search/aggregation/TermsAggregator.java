@@ -39,6 +39,7 @@ final class TermsAggregator extends KeyedAggregator {
   TermsAggregator(
       AggregationPlan plan,
       Aggregation.Terms definition,
+      IncludedValues selector,
       BucketBudget budget,
       @Nullable TermsSelection selection) {
     super(plan, budget);
@@ -47,7 +48,7 @@ final class TermsAggregator extends KeyedAggregator {
     this.definition = definition;
     this.keys =
         TermKeys.create(
-            plan.values(), definition, selection == null ? TermsSelection.ALL : selection);
+            plan.values(), selector, selection == null ? TermsSelection.ALL : selection);
   }
 
   @Override

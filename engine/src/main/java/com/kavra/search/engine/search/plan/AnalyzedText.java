@@ -29,11 +29,29 @@ sealed interface AnalyzedText {
   /** One word: a term, or several that are synonyms. */
   record Word(List<String> terms) implements AnalyzedText {}
 
+  /** The start of a word. */
+  record Prefix(String prefix) implements AnalyzedText {}
+
   /** A phrase of at least two slots. */
   record Phrase(List<PhraseSlot> slots) implements AnalyzedText {}
 
   /** At least one part, all of which must match if {@code isConjunction}. */
   record Group(List<AnalyzedText> parts, boolean isConjunction) implements AnalyzedText {}
+
+  /** Returns this text with its last word as a prefix, unless that has one-word synonyms. */
+  default AnalyzedText endWithPrefix(boolean isRoot) {
+    if (!(this instanceof Group(List<AnalyzedText> parts, boolean isConjunction))) {
+      return this instanceof Word(List<String> terms) && terms.size() == 1
+          ? new Prefix(terms.getFirst())
+          : this;
+    }
+    // Below the root, a disjunction has alternatives, each of which ends the text.
+    List<AnalyzedText> changed = new ArrayList<>(parts);
+    changed
+        .subList(isRoot || isConjunction ? parts.size() - 1 : 0, parts.size())
+        .replaceAll(part -> part.endWithPrefix(/* isRoot= */ false));
+    return new Group(changed, isConjunction);
+  }
 
   /** Returns the words of {@code text}, or null if it has no term. */
   static @Nullable AnalyzedText analyzeWords(

@@ -14,14 +14,21 @@ import org.jspecify.annotations.Nullable;
 /** Compiles the queries of one request. Not thread-safe. */
 public final class QueryCompiler {
   private final Mapping mapping;
+  private final long nowMillis;
   private final ValueQueryCompiler values;
   private final TextQueryCompiler texts;
 
   public QueryCompiler(IndexSchema schema, WeightTable weights, long nowMillis) {
     ClauseCounter clauses = new ClauseCounter();
     mapping = schema.mapping();
+    this.nowMillis = nowMillis;
     values = new ValueQueryCompiler(schema, weights, clauses, nowMillis);
     texts = new TextQueryCompiler(schema, values, weights, clauses);
+  }
+
+  /** Returns the value of {@code now} in date math. */
+  public long getNowMillis() {
+    return nowMillis;
   }
 
   /** Returns a plan with the matches and the scores of {@code query}. */
@@ -48,6 +55,9 @@ public final class QueryCompiler {
       case SearchQuery.MultiMatch match -> texts.compileMultiMatch(match, boost);
       case SearchQuery.MatchPhrase phrase -> texts.compilePhrase(phrase, boost);
       case SearchQuery.MatchPhrasePrefix phrase -> texts.compilePhrasePrefix(phrase, boost);
+      case SearchQuery.SimpleQueryString text ->
+          compile(new SimpleQueryExpander(text, mapping, texts).expandText(), boost);
+      case SearchQuery.Fuzzy fuzzy -> texts.compileFuzzy(fuzzy, boost);
       case SearchQuery.Term term -> values.compileTerm(term, boost);
       case SearchQuery.Terms terms -> boost.scoreConstantly(values.compileTerms(terms));
       case SearchQuery.Range range -> boost.scoreConstantly(values.compileRange(range));
@@ -55,10 +65,12 @@ public final class QueryCompiler {
       case SearchQuery.Ids ids -> boost.scoreConstantly(new QueryPlan.InIds(ids.ids()));
       case SearchQuery.Prefix(String field, String prefix, boolean ignoresCase, _) ->
           boost.scoreConstantly(
-              values.compileGlob("prefix", field, prefix, text -> Glob.fromLiteral(text, true, ignoresCase)));
+              values.compileGlob(
+                  "prefix", field, prefix, text -> Glob.fromLiteral(text, true, ignoresCase)));
       case SearchQuery.Wildcard(String field, String pattern, boolean ignoresCase, _) ->
           boost.scoreConstantly(
-              values.compileGlob("wildcard", field, pattern, text -> Glob.parse(text, ignoresCase)));
+              values.compileGlob(
+                  "wildcard", field, pattern, text -> Glob.parse(text, ignoresCase)));
       case SearchQuery.Bool bool -> compileBool(bool, boost);
       case SearchQuery.ConstantScore constant ->
           boost.scoreConstantly(compileFilter(constant.filter()));

@@ -71,18 +71,28 @@ final class TextQueryCompiler {
   }
 
   QueryPlan compilePhrase(SearchQuery.MatchPhrase query, Boost boost) {
-    MatchOptions options =
-        createPhraseOptions(
-            query.analyzer(), MatchOptions.DEFAULT_MAX_EXPANSIONS, query.zeroTermsMatchAll());
+    MatchOptions options = createPhraseOptions(query.analyzer(), query.zeroTermsMatchAll());
     return compileField(
         query.field(), query.text(), options, MultiMatchType.PHRASE, query.slop(), boost);
   }
 
   QueryPlan compilePhrasePrefix(SearchQuery.MatchPhrasePrefix query, Boost boost) {
-    MatchOptions options =
-        createPhraseOptions(query.analyzer(), query.maxExpansions(), query.zeroTermsMatchAll());
+    MatchOptions options = createPhraseOptions(query.analyzer(), query.zeroTermsMatchAll());
     return compileField(
         query.field(), query.text(), options, MultiMatchType.PHRASE_PREFIX, query.slop(), boost);
+  }
+
+  QueryPlan compileFuzzy(SearchQuery.Fuzzy query, Boost boost) {
+    FieldMapping field = values.findSearchableField(query.field());
+    if (field == null) {
+      return new QueryPlan.None();
+    }
+    Target target = new Target(field, boost);
+    MatchOptions options =
+        new MatchOptions(Operator.OR, null, null, query.fuzziness(), false, false, true);
+    Matching matching = new Matching(List.of(target), 0, options, MultiMatchType.BEST_FIELDS, 0);
+    checkFieldType(field, matching);
+    return compileWord(List.of(analyzers.normalizeValue(field, query.value())), target, matching);
   }
 
   QueryPlan compileMultiMatch(SearchQuery.MultiMatch query, Boost boost) {
@@ -138,12 +148,7 @@ final class TextQueryCompiler {
 
   private QueryPlan compileText(String text, Matching matching, boolean isLenient) {
     MatchOptions options = matching.options();
-    if (options.maxExpansions() != MatchOptions.DEFAULT_MAX_EXPANSIONS) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "[max_expansions] is not supported, got [%d]: every expansion matches, so that results do"
-              + " not depend on how documents are distributed",
-          options.maxExpansions());
-    }
+
     Target first = matching.targets().getFirst();
     if (first.field().type() != FieldType.TEXT) {
       try {
@@ -159,7 +164,10 @@ final class TextQueryCompiler {
         throw e;
       }
     }
-    TextAnalyzer analyzer = matching.isPhrase() && options.analyzer() == null ? analyzers.getPhraseAnalyzer(first.field()) : getAnalyzer(first.field(), options);
+    TextAnalyzer analyzer =
+        matching.isPhrase() && options.analyzer() == null
+            ? analyzers.getPhraseAnalyzer(first.field())
+            : getAnalyzer(first.field(), options);
     AnalyzedText analyzed =
         matching.isPhrase()
             ? AnalyzedText.analyzePhrase(analyzer, text)
@@ -168,6 +176,9 @@ final class TextQueryCompiler {
       return options.zeroTermsMatchAll()
           ? first.boost().scoreConstantly(new QueryPlan.All())
           : new QueryPlan.None();
+    }
+    if (matching.type() == MultiMatchType.BOOL_PREFIX) {
+      analyzed = analyzed.endWithPrefix(/* isRoot= */ true);
     }
     return compilePart(
         analyzed, matching, matching.isPhrase() ? null : options.minimumShouldMatch());
@@ -190,9 +201,18 @@ final class TextQueryCompiler {
     }
     for (Target target : matching.targets()) {
       plans.add(
-          part instanceof AnalyzedText.Phrase phrase
-              ? compilePhraseSlots(phrase.slots(), target, matching)
-              : compileWord(((AnalyzedText.Word) part).terms(), target, matching));
+          switch (part) {
+            case AnalyzedText.Phrase phrase -> compilePhraseSlots(phrase.slots(), target, matching);
+            case AnalyzedText.Prefix(String prefix) -> {
+              clauses.addClauses(1);
+              TermPattern pattern =
+                  new TermPattern.AnyGlob(List.of(Glob.fromLiteral(prefix, true, false)));
+              yield target
+                  .boost()
+                  .scoreConstantly(ValueQueryCompiler.matchPattern(target.field(), pattern));
+            }
+            default -> compileWord(((AnalyzedText.Word) part).terms(), target, matching);
+          });
     }
     return combineAlternatives(plans, matching.tieBreaker());
   }
@@ -304,7 +324,7 @@ final class TextQueryCompiler {
         : new QueryPlan.InPostings(key);
   }
 
-  private TextAnalyzer getAnalyzer(FieldMapping field, MatchOptions options) {
+  TextAnalyzer getAnalyzer(FieldMapping field, MatchOptions options) {
     return options.analyzer() == null
         ? analyzers.getSearchAnalyzer(field)
         : analyzers.getAnalyzer(options.analyzer());
@@ -316,9 +336,11 @@ final class TextQueryCompiler {
           "Can only use phrase prefix queries on text fields - not on [%s] which is of type [%s]",
           field.name(), field.type());
     }
-    if (field.type().isNumeric() && matching.options().fuzziness() != null) {
+    if (field.type().isNumeric()
+        && (matching.options().fuzziness() != null
+            || matching.type() == MultiMatchType.BOOL_PREFIX)) {
       throw ErrorType.INVALID_QUERY.createException(
-          "Can only use fuzzy queries on keyword and text fields - not on [%s] which is of type [%s]",
+          "Can only use fuzzy and prefix queries on keyword and text fields - not on [%s] which is of type [%s]",
           field.name(), field.type());
     }
   }
@@ -337,8 +359,7 @@ final class TextQueryCompiler {
   }
 
   private static MatchOptions createPhraseOptions(
-      @Nullable String analyzer, int maxExpansions, boolean zeroTermsMatchAll) {
-    return new MatchOptions(
-        Operator.OR, null, analyzer, null, maxExpansions, false, zeroTermsMatchAll, true);
+      @Nullable String analyzer, boolean zeroTermsMatchAll) {
+    return new MatchOptions(Operator.OR, null, analyzer, null, false, zeroTermsMatchAll, true);
   }
 }

@@ -1,9 +1,7 @@
 package com.kavra.search.engine.search.plan;
 
-import java.util.function.Function;
-import com.kavra.search.model.mapping.IndexSchema;
-import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.google.common.collect.Lists;
+import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermPattern;
@@ -13,6 +11,7 @@ import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
@@ -21,6 +20,7 @@ import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -33,14 +33,15 @@ final class ValueQueryCompiler {
   private static final int MAX_SEPARATE_TERMS = 8;
 
   private final Mapping mapping;
- private final IndexAnalyzers analyzers;
+  private final IndexAnalyzers analyzers;
   private final WeightTable weights;
   private final ClauseCounter clauses;
   private final long nowMillis;
 
-  ValueQueryCompiler(IndexSchema schema, WeightTable weights, ClauseCounter clauses, long nowMillis) {
+  ValueQueryCompiler(
+      IndexSchema schema, WeightTable weights, ClauseCounter clauses, long nowMillis) {
     this.mapping = schema.mapping();
- this.analyzers = IndexAnalyzers.forSettings(schema.analysis());
+    this.analyzers = IndexAnalyzers.forSettings(schema.analysis());
     this.weights = weights;
     this.clauses = clauses;
     this.nowMillis = nowMillis;
@@ -106,7 +107,7 @@ final class ValueQueryCompiler {
       return compileNumericTerms(field, texts);
     }
     texts = Lists.transform(texts, text -> analyzers.normalizeValue(field, text));
-if (texts.size() > MAX_SEPARATE_TERMS) {
+    if (texts.size() > MAX_SEPARATE_TERMS) {
       return matchPattern(field, TermPattern.Listed.fromTerms(texts));
     }
     return matchAny(
@@ -158,7 +159,8 @@ if (texts.size() > MAX_SEPARATE_TERMS) {
     return matchAny(alternatives);
   }
 
-  QueryPlan compileGlob(String queryName, String fieldName, String pattern, Function<String, Glob> parser) {
+  QueryPlan compileGlob(
+      String queryName, String fieldName, String pattern, Function<String, Glob> parser) {
     FieldMapping field = findSearchableField(fieldName);
     clauses.addClauses(1);
     if (field == null) {
@@ -169,7 +171,9 @@ if (texts.size() > MAX_SEPARATE_TERMS) {
           "Can only use %s queries on keyword and text fields - not on [%s] which is of type [%s]",
           queryName, fieldName, field.type());
     }
-    return matchPattern(field, new TermPattern.AnyGlob(List.of(parser.apply(analyzers.normalizeValue(field, pattern)))));
+    return matchPattern(
+        field,
+        new TermPattern.AnyGlob(List.of(parser.apply(analyzers.normalizeValue(field, pattern)))));
   }
 
   static PostingsKey createTermKey(FieldMapping field, String term) {

@@ -1,12 +1,12 @@
 package com.kavra.search.engine.search.plan;
 
-import com.kavra.search.model.mapping.Mapping;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class WeightTable {
   private static final float MAX_WEIGHT = 1e30f;
 
   private final Mapping mapping;
-private final List<StatisticsKey> keys = new ArrayList<>();
+  private final List<StatisticsKey> keys = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
 
   /**
@@ -31,7 +31,9 @@ private final List<StatisticsKey> keys = new ArrayList<>();
    */
   private record Entry(int fieldIndex, boolean hasNorms, int[][] frequencyGroups, float boost) {}
 
- public WeightTable(Mapping mapping) { this.mapping = mapping; }
+  public WeightTable(Mapping mapping) {
+    this.mapping = mapping;
+  }
 
   /** Returns the statistics that the weights need. */
   public List<StatisticsKey> getKeys() {
@@ -110,7 +112,12 @@ private final List<StatisticsKey> keys = new ArrayList<>();
   private int addEntry(String field, int[][] frequencyGroups, float boost) {
     int fieldIndex = addKey(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field, ""));
     addKey(new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field, ""));
-    entries.add(new Entry(fieldIndex, requireNonNull(mapping.findField(field)).options().hasNorms(),  frequencyGroups, boost));
+    entries.add(
+        new Entry(
+            fieldIndex,
+            requireNonNull(mapping.findField(field)).options().hasNorms(),
+            frequencyGroups,
+            boost));
     return entries.size() - 1;
   }
 

@@ -10,14 +10,20 @@ import com.kavra.search.engine.search.result.AggregationResult.RangeResult;
 import com.kavra.search.engine.search.result.AggregationResult.TermsResult;
 import com.kavra.search.engine.search.result.PartialAggregation.Buckets;
 import com.kavra.search.engine.search.result.PartialAggregation.PartialBucket;
+import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.BucketOrder;
+import com.kavra.search.model.search.DateRounding;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Turns fully merged partial aggregations into results: orders and cuts buckets, and adds the empty
@@ -30,9 +36,13 @@ final class AggregationReducer {
     List<PartialAggregation> partials = new ArrayList<>(aggregations.size());
     for (Aggregation aggregation : aggregations) {
       partials.add(
-          aggregation instanceof Aggregation.Metric
-              ? new PartialAggregation.Metric(ValueFormat.UNMAPPED, ValueSummary.EMPTY)
-              : new Buckets(ValueFormat.UNMAPPED, 0, List.of()));
+          switch (aggregation) {
+            case Aggregation.Metric _ ->
+                new PartialAggregation.Metric(ValueFormat.UNMAPPED, ValueSummary.EMPTY);
+            case Aggregation.Cardinality cardinality ->
+                new PartialAggregation.Distinct(new DistinctCounter(cardinality.exactLimit()));
+            default -> new Buckets(ValueFormat.UNMAPPED, 0, List.of());
+          });
     }
     return partials;
   }
@@ -53,9 +63,18 @@ final class AggregationReducer {
       case Aggregation.Terms terms -> reduceTerms(terms, (Buckets) partial);
       case Aggregation.Histogram histogram -> reduceHistogram(histogram, (Buckets) partial);
       case Aggregation.Range range -> reduceRange(range, (Buckets) partial);
-      case Aggregation.Filter filter -> {
-        PartialBucket bucket = listIndexedBuckets(filter, (Buckets) partial, 1).getFirst();
-        yield new FilterResult(filter.name(), bucket.docCount(), reduceChildren(filter, bucket));
+      case Aggregation.DateHistogram histogram -> reduceDateHistogram(histogram, (Buckets) partial);
+      case Aggregation.Cardinality _ ->
+          new AggregationResult.CardinalityResult(
+              aggregation.name(), ((PartialAggregation.Distinct) partial).counter().getCount());
+      case Aggregation.Filter _, Aggregation.Global _ ->
+          reduceFilters(aggregation, (Buckets) partial, List.of(aggregation.name())).getFirst();
+      case Aggregation.Filters filters -> {
+        boolean isKeyed = !filters.keys().isEmpty();
+        List<String> names =
+            isKeyed ? filters.keys() : Collections.nCopies(filters.getBucketCount(), "");
+        yield new AggregationResult.FiltersResult(
+            filters.name(), isKeyed, reduceFilters(filters, (Buckets) partial, names));
       }
     };
   }
@@ -66,6 +85,21 @@ final class AggregationReducer {
     return buckets.stream()
         .filter(bucket -> bucket.docCount() >= terms.minDocCount())
         .collect(Comparators.least(terms.size(), createComparator(terms.order())));
+  }
+
+  private List<FilterResult> reduceFilters(
+      Aggregation aggregation, Buckets partial, List<String> names) {
+    String typeName = aggregation instanceof Aggregation.Global ? "global" : "filter";
+    List<FilterResult> results = new ArrayList<>(names.size());
+    for (PartialBucket bucket : listIndexedBuckets(aggregation, partial, names.size())) {
+      results.add(
+          new FilterResult(
+              names.get(results.size()),
+              typeName,
+              bucket.docCount(),
+              reduceChildren(aggregation, bucket)));
+    }
+    return results;
   }
 
   private TermsResult reduceTerms(Aggregation.Terms terms, Buckets partial) {
@@ -84,22 +118,22 @@ final class AggregationReducer {
   }
 
   private HistogramResult reduceHistogram(Aggregation.Histogram histogram, Buckets partial) {
-    List<PartialBucket> selected = new ArrayList<>(partial.buckets());
-    if (histogram.minDocCount() == 0) {
-      selected = fillHistogramGaps(histogram, selected);
-    }
-    selected.removeIf(bucket -> bucket.docCount() < histogram.minDocCount());
-    selected.sort(createComparator(histogram.order()));
-    addBuckets(histogram, selected.size());
+    List<PartialBucket> selected =
+        selectHistogramBuckets(
+            histogram,
+            partial,
+            histogram.minDocCount(),
+            histogram.order(),
+            filled -> listKeys(histogram, filled));
     List<Bucket> buckets = new ArrayList<>(selected.size());
     for (PartialBucket bucket : selected) {
       double key = bucket.key().toDouble() * histogram.interval() + histogram.offset();
       buckets.add(createBucket(histogram, partial.format(), new SortValue.OfDouble(key), bucket));
     }
-    return new HistogramResult(histogram.name(), histogram.keyed(), buckets);
+    return new HistogramResult(histogram.name(), "histogram", histogram.keyed(), buckets);
   }
 
-  private List<PartialBucket> fillHistogramGaps(
+  private static Stream<SortValue> listKeys(
       Aggregation.Histogram histogram, List<PartialBucket> buckets) {
     double first =
         Math.floor((histogram.extendedMin() - histogram.offset()) / histogram.interval());
@@ -108,22 +142,81 @@ final class AggregationReducer {
       first = Math.min(first, buckets.getFirst().key().toDouble());
       last = Math.max(last, buckets.getLast().key().toDouble());
     }
-    List<PartialBucket> filled = new ArrayList<>(buckets);
-    if (first > last) {
-      return filled;
-    }
-    BucketLimits.checkResponseCount((double) bucketCount + last - first + 1);
-    List<PartialAggregation> emptyChildren = createEmpty(histogram.subAggregations());
-    int nextIndex = 0;
+    double lastKey = last;
     // Past 2^53 adjacent doubles are more than 1 apart.
-    for (double key = first; key <= last; key = Math.max(key + 1, Math.nextUp(key))) {
-      if (nextIndex < buckets.size() && buckets.get(nextIndex).key().toDouble() == key) {
-        nextIndex++;
-      } else {
-        filled.add(new PartialBucket(new SortValue.OfDouble(key), 0, emptyChildren));
+    return DoubleStream.iterate(
+            first + 0.0, key -> key <= lastKey, key -> Math.max(key + 1, Math.nextUp(key)))
+        .mapToObj(SortValue.OfDouble::new);
+  }
+
+  private HistogramResult reduceDateHistogram(
+      Aggregation.DateHistogram histogram, Buckets partial) {
+    List<Bucket> buckets = new ArrayList<>();
+    for (PartialBucket bucket :
+        selectHistogramBuckets(
+            histogram,
+            partial,
+            histogram.minDocCount(),
+            histogram.order(),
+            filled -> listKeys(histogram.rounding(), filled))) {
+      String key =
+          DateFormat.forPattern(partial.format().datePattern())
+              .formatMillis(getMillis(bucket), histogram.rounding().zone());
+      buckets.add(
+          new Bucket(bucket.key(), key, bucket.docCount(), reduceChildren(histogram, bucket)));
+    }
+    return new HistogramResult(histogram.name(), "date_histogram", histogram.keyed(), buckets);
+  }
+
+  /** The shards have added a bucket for each of the extended bounds. */
+  private static Stream<SortValue> listKeys(DateRounding rounding, List<PartialBucket> buckets) {
+    return buckets.isEmpty()
+        ? Stream.empty()
+        : LongStream.iterate(
+                getMillis(buckets.getFirst()),
+                key -> key <= getMillis(buckets.getLast()),
+                rounding::getNextStart)
+            .mapToObj(SortValue.OfLong::new);
+  }
+
+  private static long getMillis(PartialBucket bucket) {
+    return ((SortValue.OfLong) bucket.key()).value();
+  }
+
+  /**
+   * Returns the buckets that the response shows, in order.
+   *
+   * @param keyLister lists every key from the first to the last, given the buckets that exist
+   */
+  private List<PartialBucket> selectHistogramBuckets(
+      Aggregation histogram,
+      Buckets partial,
+      long minDocCount,
+      List<BucketOrder> order,
+      Function<List<PartialBucket>, Stream<SortValue>> keyLister) {
+    List<PartialBucket> selected = new ArrayList<>(partial.buckets());
+    boolean hasTemplate =
+        !selected.isEmpty() && selected.getLast().key() instanceof SortValue.Missing;
+    List<PartialAggregation> emptyChildren =
+        hasTemplate
+            ? selected.removeLast().subAggregations()
+            : createEmpty(histogram.subAggregations());
+    if (minDocCount == 0) {
+      List<PartialBucket> existing = List.copyOf(selected);
+      int nextIndex = 0;
+      for (SortValue key :
+          keyLister.apply(existing).limit(BucketLimits.MAX_RESPONSE_BUCKETS + 1L).toList()) {
+        if (nextIndex < existing.size() && existing.get(nextIndex).key().equals(key)) {
+          nextIndex++;
+        } else {
+          selected.add(new PartialBucket(key, 0, emptyChildren));
+        }
       }
     }
-    return filled;
+    selected.removeIf(bucket -> bucket.docCount() < minDocCount);
+    addBuckets(histogram, selected.size());
+    selected.sort(createComparator(order));
+    return selected;
   }
 
   private RangeResult reduceRange(Aggregation.Range range, Buckets partial) {
@@ -209,11 +302,20 @@ final class AggregationReducer {
       case BucketOrder.Count _ -> Long.compare(sign * left.docCount(), sign * right.docCount());
       case BucketOrder.Key _ -> sign * Integer.signum(left.key().compareTo(right.key()));
       case BucketOrder.Metric(int index, Aggregation.MetricType type, _) -> {
-        double leftValue = getSummary(left.subAggregations().get(index)).getValue(type);
-        double rightValue = getSummary(right.subAggregations().get(index)).getValue(type);
+        double leftValue = getOrderValue(left.subAggregations().get(index), type);
+        double rightValue = getOrderValue(right.subAggregations().get(index), type);
         // Double.compare puts NaN last, where a bucket without a value belongs in both directions.
         yield Double.compare(sign * leftValue, sign * rightValue);
       }
+    };
+  }
+
+  private static double getOrderValue(PartialAggregation partial, Aggregation.MetricType type) {
+    return switch (partial) {
+      case PartialAggregation.Distinct(DistinctCounter counter) -> (double) counter.getCount();
+      case Buckets filter ->
+          filter.buckets().isEmpty() ? 0 : (double) filter.buckets().getFirst().docCount();
+      default -> getSummary(partial).getValue(type);
     };
   }
 }

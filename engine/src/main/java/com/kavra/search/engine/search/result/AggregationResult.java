@@ -30,12 +30,12 @@ public sealed interface AggregationResult {
     }
   }
 
-  /** A {@code histogram} aggregation. Every key is a {@link SortValue.OfDouble}. */
-  record HistogramResult(String name, boolean keyed, List<Bucket> buckets)
+  /** A {@code histogram} or {@code date_histogram} aggregation, as {@code typeName} says. */
+  record HistogramResult(String name, String typeName, boolean keyed, List<Bucket> buckets)
       implements AggregationResult {
     @Override
     public String getTypeName() {
-      return "histogram";
+      return typeName;
     }
   }
 
@@ -48,12 +48,30 @@ public sealed interface AggregationResult {
     }
   }
 
-  /** A {@code filter} aggregation. */
-  record FilterResult(String name, long docCount, List<AggregationResult> subAggregations)
+  /** A {@code filter} or {@code global} aggregation, or one bucket of {@link FiltersResult}. */
+  record FilterResult(
+      String name, String typeName, long docCount, List<AggregationResult> subAggregations)
       implements AggregationResult {
     @Override
     public String getTypeName() {
-      return "filter";
+      return typeName;
+    }
+  }
+
+  /** A {@code filters} aggregation. If it is {@code keyed}, the name of a bucket is its key. */
+  record FiltersResult(String name, boolean keyed, List<FilterResult> buckets)
+      implements AggregationResult {
+    @Override
+    public String getTypeName() {
+      return "filters";
+    }
+  }
+
+  /** A {@code cardinality} aggregation. */
+  record CardinalityResult(String name, long value) implements AggregationResult {
+    @Override
+    public String getTypeName() {
+      return "cardinality";
     }
   }
 

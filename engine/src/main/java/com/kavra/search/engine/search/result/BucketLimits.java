@@ -42,7 +42,7 @@ public final class BucketLimits {
   static void checkResponseCount(double bucketCount) {
     if (bucketCount > MAX_RESPONSE_BUCKETS) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "too many buckets: a response may have at most %d, got %.0f",
+          "too many buckets: a response may have at most %d, got at least %.0f",
           MAX_RESPONSE_BUCKETS, bucketCount);
     }
   }

@@ -15,10 +15,22 @@ public sealed interface PartialAggregation {
   Codec<PartialAggregation> CODEC = Codec.of(PartialAggregation::write, PartialAggregation::read);
 
   /** Returns how the values of the aggregated field are shown. */
-  ValueFormat format();
+  default ValueFormat format() {
+    return ValueFormat.UNMAPPED;
+  }
+
+  /** Identifies the kind of state in a message. */
+  enum Tag {
+    BUCKETS,
+    METRIC,
+    DISTINCT
+  }
 
   /** The state of a metric aggregation. */
   record Metric(ValueFormat format, ValueSummary summary) implements PartialAggregation {}
+
+  /** The state of a cardinality aggregation. The counter is not changed any more. */
+  record Distinct(DistinctCounter counter) implements PartialAggregation {}
 
   /**
    * The state of a bucket aggregation.
@@ -47,7 +59,8 @@ public sealed interface PartialAggregation {
    * One bucket.
    *
    * @param key the term; for a histogram the number of intervals from the offset, as a double; for
-   *     a range or filter aggregation the index of the range or 0
+   *     a range or filter aggregation the index of the range or filter. A histogram has a last
+   *     bucket without a key and without documents, which is the template of its empty buckets
    * @param maxMissingDocCount the most documents that the key has on shards that left it out
    */
   record PartialBucket(
@@ -74,6 +87,8 @@ public sealed interface PartialAggregation {
     return switch (this) {
       case Metric metric ->
           new Metric(mergedFormat, metric.summary().merge(((Metric) other).summary()));
+      case Distinct distinct ->
+          new Distinct(distinct.counter().merge(((Distinct) other).counter()));
       case Buckets left -> {
         Buckets right = (Buckets) other;
         yield new Buckets(
@@ -89,7 +104,9 @@ public sealed interface PartialAggregation {
   static long estimateMemoryBytes(List<PartialAggregation> aggregations) {
     long byteCount = aggregations.size() * BucketLimits.RESULT_BYTES;
     for (PartialAggregation aggregation : aggregations) {
-      if (aggregation instanceof Buckets parent) {
+      if (aggregation instanceof Distinct(DistinctCounter counter)) {
+        byteCount += counter.getMemoryBytes();
+      } else if (aggregation instanceof Buckets parent) {
         for (PartialBucket bucket : parent.buckets()) {
           byteCount +=
               BucketLimits.RESULT_BYTES
@@ -155,15 +172,17 @@ public sealed interface PartialAggregation {
     switch (aggregation) {
       case Metric(_, ValueSummary summary) ->
           writer
-              .writeBoolean(true)
+              .writeEnum(Tag.METRIC)
               .writeVarLong(summary.count())
               .writeDouble(summary.roundedSum())
               .writeDouble(summary.sumError())
               .writeDouble(summary.minimum())
               .writeDouble(summary.maximum());
+      case Distinct(DistinctCounter counter) ->
+          DistinctCounter.CODEC.write(writer.writeEnum(Tag.DISTINCT), counter);
       case Buckets(_, long omittedDocCount, List<PartialBucket> buckets, MissingBuckets missing) ->
           writer
-              .writeBoolean(false)
+              .writeEnum(Tag.BUCKETS)
               .writeVarLong(omittedDocCount)
               .writeList(buckets, PartialAggregation::writeBucket)
               .writeVarLong(missing.bucketCount())
@@ -181,21 +200,24 @@ public sealed interface PartialAggregation {
 
   private static PartialAggregation read(BinaryReader reader) {
     ValueFormat format = ValueFormat.CODEC.read(reader);
-    if (!reader.readBoolean()) {
-      return new Buckets(
-          format,
-          reader.readVarLong(),
-          reader.readList(PartialAggregation::readBucket),
-          new MissingBuckets(reader.readVarLong(), reader.readVarLong()));
-    }
-    return new Metric(
-        format,
-        new ValueSummary(
-            reader.readVarLong(),
-            reader.readDouble(),
-            reader.readDouble(),
-            reader.readDouble(),
-            reader.readDouble()));
+    return switch (reader.readEnum(Tag.values())) {
+      case BUCKETS ->
+          new Buckets(
+              format,
+              reader.readVarLong(),
+              reader.readList(PartialAggregation::readBucket),
+              new MissingBuckets(reader.readVarLong(), reader.readVarLong()));
+      case DISTINCT -> new Distinct(DistinctCounter.CODEC.read(reader));
+      case METRIC ->
+          new Metric(
+              format,
+              new ValueSummary(
+                  reader.readVarLong(),
+                  reader.readDouble(),
+                  reader.readDouble(),
+                  reader.readDouble(),
+                  reader.readDouble()));
+    };
   }
 
   private static PartialBucket readBucket(BinaryReader reader) {

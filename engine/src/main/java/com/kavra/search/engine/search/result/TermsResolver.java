@@ -207,11 +207,14 @@ public final class TermsResolver {
         if (definitions.get(i) instanceof Aggregation.Terms terms
             && buckets.missing().bucketCount() > 0) {
           found = new Incomplete(terms, path, buckets);
-        } else if (definitions.get(i) instanceof Aggregation.Filter filter
+        } else if ((definitions.get(i) instanceof Aggregation.Filter
+                || definitions.get(i) instanceof Aggregation.Global)
             && !buckets.buckets().isEmpty()) {
           found =
               findIncomplete(
-                  filter.subAggregations(), buckets.buckets().getFirst().subAggregations(), path);
+                  definitions.get(i).subAggregations(),
+                  buckets.buckets().getFirst().subAggregations(),
+                  path);
         }
       }
     }

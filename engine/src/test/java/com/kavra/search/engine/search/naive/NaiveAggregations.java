@@ -62,6 +62,7 @@ public final class NaiveAggregations {
               .toString();
       case AggregationResult.FilterResult filter ->
           filter.docCount() + describeResults(filter.subAggregations());
+      default -> result.toString();
     };
   }
 
@@ -99,6 +100,7 @@ public final class NaiveAggregations {
               .toString();
       case Aggregation.Filter filter ->
           describeSubset.apply(queries.compile(filter.filter(), 1)::matches);
+      default -> throw new UnsupportedOperationException("not modelled: " + aggregation);
     };
   }
 
@@ -116,7 +118,9 @@ public final class NaiveAggregations {
     Map<SortValue, List<NaiveDocument>> groups = group(documents, listKeys);
     group(searchedDocuments, listKeys).keySet().forEach(key -> groups.putIfAbsent(key, List.of()));
     FieldMapping field = mapping.findField(terms.field());
-    terms.exclude().forEach(value -> groups.remove(parseValue(field, value.asText())));
+    if (terms.exclude() instanceof Aggregation.ValueSet.Listed(List<Scalar> excluded)) {
+      excluded.forEach(value -> groups.remove(parseValue(field, value.asText())));
+    }
     long totalCount = groups.values().stream().mapToLong(List::size).sum();
     List<SortValue> keys =
         selectKeys(terms, groups, terms.order(), terms.minDocCount()).limit(terms.size()).toList();

@@ -1,8 +1,8 @@
 package com.kavra.search.server.rest.index;
 
-import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.analysis.Token;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -37,11 +37,14 @@ public final class AnalyzeEndpoint {
       List<String> texts,
       @Nullable String analyzer,
       @Nullable String field,
-      List<Definition> charFilters, @Nullable Definition tokenizer, List<Definition> filters) {
+      List<Definition> charFilters,
+      @Nullable Definition tokenizer,
+      List<Definition> filters) {
 
     /** Building a filter, such as one with many synonyms, can take longer than any short text. */
     boolean isSlow() {
-      return tokenizer != null || texts.stream().mapToInt(text -> 1 + text.length()).sum() > MAX_FAST_CHAR_COUNT;
+      return tokenizer != null
+          || texts.stream().mapToInt(text -> 1 + text.length()).sum() > MAX_FAST_CHAR_COUNT;
     }
   }
 
@@ -95,7 +98,8 @@ public final class AnalyzeEndpoint {
       AnalyzeRequest request, Mapping mapping, AnalysisSettings settings) {
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(settings);
     if (request.tokenizer() != null) {
-      return IndexAnalyzers.listTokens(settings, request.charFilters(), request.tokenizer(), request.filters(), request.texts());
+      return IndexAnalyzers.listTokens(
+          settings, request.charFilters(), request.tokenizer(), request.filters(), request.texts());
     }
     FieldMapping field = request.field() == null ? null : mapping.findField(request.field());
     if (request.analyzer() == null && field != null) {
@@ -112,7 +116,7 @@ public final class AnalyzeEndpoint {
     String analyzer = null;
     String field = null;
     Definition tokenizer = null;
- List<Definition> charFilters = List.of();
+    List<Definition> charFilters = List.of();
     List<Definition> filters = List.of();
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
@@ -120,7 +124,7 @@ public final class AnalyzeEndpoint {
         case "analyzer" -> analyzer = cursor.readString();
         case "field" -> field = cursor.readString();
         case "tokenizer" -> tokenizer = readComponent(cursor);
- case "char_filter" -> charFilters = cursor.readList(() -> readComponent(cursor));
+        case "char_filter" -> charFilters = cursor.readList(() -> readComponent(cursor));
         case "filter" -> filters = cursor.readList(() -> readComponent(cursor));
         case "explain" -> cursor.readConstant("false");
         default -> throw JsonCursor.rejectField("analyze", key);
@@ -134,14 +138,21 @@ public final class AnalyzeEndpoint {
       throw JsonCursor.createError("[analyzer] excludes [tokenizer], [filter] and [char_filter]");
     }
     if (filterCount > MAX_FILTER_COUNT) {
-      throw JsonCursor.createError("[filter] and [char_filter] may have at most %d entries, got %d", MAX_FILTER_COUNT, filterCount);
+      throw JsonCursor.createError(
+          "[filter] and [char_filter] may have at most %d entries, got %d",
+          MAX_FILTER_COUNT, filterCount);
     }
     return new AnalyzeRequest(
-        JsonCursor.require(texts, "analyze", "text"), analyzer, field, charFilters, tokenizer, filters);
+        JsonCursor.require(texts, "analyze", "text"),
+        analyzer,
+        field,
+        charFilters,
+        tokenizer,
+        filters);
   }
 
   /** Reads the name or the definition of a tokenizer or filter. */
- private static Definition readComponent(JsonCursor cursor) {
+  private static Definition readComponent(JsonCursor cursor) {
     SortedMap<String, List<String>> parameters = new TreeMap<>();
     if (cursor.isObject()) {
       for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
@@ -155,7 +166,8 @@ public final class AnalyzeEndpoint {
 
   private static void writeTokens(JsonGenerator json, List<Token> tokens) {
     if (tokens.size() == TextAnalyzer.MAX_LISTED_TOKEN_COUNT) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException("an analyze request must produce fewer than %d tokens", tokens.size());
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "an analyze request must produce fewer than %d tokens", tokens.size());
     }
     json.writeStartObject().writeArrayPropertyStart("tokens");
     for (Token token : tokens) {

@@ -22,7 +22,8 @@ final class SettingsRenderer {
           IndexSetting.PARTITIONS_PER_GENERATION);
 
   /** Analysis options that clients expect as an array even with one element. */
-  private static final Set<String> LIST_OPTIONS = Set.of("filter", "char_filter", "synonyms", "mappings");
+  private static final Set<String> LIST_OPTIONS =
+      Set.of("filter", "char_filter", "synonyms", "mappings");
 
   private SettingsRenderer() {}
 

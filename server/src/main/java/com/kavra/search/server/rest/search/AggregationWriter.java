@@ -40,7 +40,9 @@ record AggregationWriter(
                 countBuckets(histogram.buckets(), Bucket::subAggregations);
             case RangeResult range -> countBuckets(range.buckets(), RangeBucket::subAggregations);
             case FilterResult filter -> countBuckets(filter.subAggregations());
-            case MetricResult _ -> 0;
+            case AggregationResult.FiltersResult filters ->
+                countBuckets(filters.buckets(), FilterResult::subAggregations);
+            case MetricResult _, AggregationResult.CardinalityResult _ -> 0;
           };
     }
     return count;
@@ -91,6 +93,11 @@ record AggregationWriter(
               range.keyed() ? RangeBucket::key : null,
               bucket -> writeRangeBucket(bucket, range.keyed()));
       case FilterResult filter -> writeContent(filter.docCount(), filter.subAggregations());
+      case AggregationResult.FiltersResult filters ->
+          writeBuckets(
+              filters.buckets(), filters.keyed() ? FilterResult::name : null, this::writeFields);
+      case AggregationResult.CardinalityResult cardinality ->
+          json.writeNumberProperty("value", cardinality.value());
       case MetricResult metric -> writeMetric(metric);
     }
   }

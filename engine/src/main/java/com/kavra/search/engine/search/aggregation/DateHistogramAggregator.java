@@ -1,0 +1,139 @@
+package com.kavra.search.engine.search.aggregation;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.kavra.search.engine.search.result.PartialAggregation;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.ValueFormat;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.DateFormat;
+import com.kavra.search.model.mapping.DateMath;
+import com.kavra.search.model.mapping.EncodedRange;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.search.Aggregation;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Keys a date by the start of its interval. */
+final class DateHistogramAggregator extends KeyedAggregator {
+  private static final int MAX_FORMAT_LENGTH = 256;
+
+  /**
+   * About 285,000 years. A numeric field can hold more, which date arithmetic would overflow on.
+   */
+  private static final long MAX_MILLIS = 1L << 53;
+
+  private final Aggregation.DateHistogram definition;
+  private final long[] extendedKeys;
+  private final EncodedRange keyRange;
+  private final LongKeys keys = new LongKeys();
+
+  private DateHistogramAggregator(
+      AggregationPlan plan,
+      Aggregation.DateHistogram definition,
+      long[] extendedKeys,
+      EncodedRange keyRange,
+      BucketBudget budget) {
+    super(plan, budget);
+    this.definition = definition;
+    this.extendedKeys = extendedKeys;
+    this.keyRange = keyRange;
+  }
+
+  /** Returns the field's values with the format of the keys, or throws a 400. */
+  static FieldValues resolveValues(
+      Aggregation.DateHistogram definition, Mapping mapping, long nowMillis) {
+    ValueFormat fieldFormat = FieldValues.resolve(mapping, definition.field(), null).format();
+    String pattern =
+        requireNonNullElse(
+            definition.format(),
+            fieldFormat.kind() == ValueFormat.Kind.DATE
+                ? fieldFormat.datePattern()
+                : DateFormat.DEFAULT_PATTERN);
+    try {
+      checkArgument(
+          pattern.length() <= MAX_FORMAT_LENGTH,
+          "it has more than %s characters",
+          MAX_FORMAT_LENGTH);
+      DateFormat.forPattern(pattern);
+    } catch (IllegalArgumentException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "invalid [format] of aggregation [%s]: %s", definition.name(), e.getMessage());
+    }
+    Scalar missing =
+        definition.missing() == null
+            ? null
+            : new Scalar.Integral(parseDate(definition.missing(), definition, pattern, nowMillis));
+    FieldValues values = FieldValues.resolve(mapping, definition.field(), missing);
+    return new FieldValues(
+        values.storedField(),
+        values.field(),
+        new ValueFormat(ValueFormat.Kind.DATE, pattern),
+        missing);
+  }
+
+  static AggregationPlan.Factory compileFactory(
+      Aggregation.DateHistogram definition, FieldValues values, long nowMillis) {
+    ToLongFunction<Scalar> keyParser =
+        bound ->
+            definition
+                .rounding()
+                .roundDown(parseDate(bound, definition, values.format().datePattern(), nowMillis));
+    long[] extendedKeys =
+        Stream.of(definition.extendedBounds().min(), definition.extendedBounds().max())
+            .filter(Objects::nonNull)
+            .mapToLong(keyParser)
+            .toArray();
+    Aggregation.DateBounds hard = definition.hardBounds();
+    EncodedRange keyRange =
+        new EncodedRange(
+            hard.min() == null ? Long.MIN_VALUE : keyParser.applyAsLong(hard.min()),
+            hard.max() == null ? Long.MAX_VALUE : keyParser.applyAsLong(hard.max()) - 1);
+    return (plan, budget, _) ->
+        new DateHistogramAggregator(plan, definition, extendedKeys, keyRange, budget);
+  }
+
+  @Override
+  int getKeyId(long value) {
+    long millis =
+        Math.clamp((long) plan.values().field().decodeValue(value), -MAX_MILLIS, MAX_MILLIS);
+    long key = definition.rounding().roundDown(millis);
+    return keyRange.contains(key) ? keys.getOrAssignId(key) : EXCLUDED;
+  }
+
+  @Override
+  SortValue getKey(int keyId) {
+    return new SortValue.OfLong(keys.getKey(keyId));
+  }
+
+  @Override
+  PartialAggregation build(int parent, boolean isOnlyResult) {
+    for (long key : extendedKeys) {
+      getOrCreateBucket(parent, keys.getOrAssignId(key));
+    }
+    return buildHistogram(parent, definition.minDocCount(), isOnlyResult);
+  }
+
+  private static long parseDate(
+      Scalar date, Aggregation.DateHistogram definition, String pattern, long nowMillis) {
+    try {
+      long millis =
+          date instanceof Scalar.Integral(long value)
+              ? value
+              : DateMath.evaluate(
+                  date.asText(),
+                  DateFormat.forPattern(pattern),
+                  /* roundUp= */ false,
+                  nowMillis,
+                  definition.rounding().zone());
+      return Math.clamp(millis, -MAX_MILLIS, MAX_MILLIS);
+    } catch (IllegalArgumentException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "invalid date [%s] in aggregation [%s]: %s",
+          date.asText(), definition.name(), e.getMessage());
+    }
+  }
+}

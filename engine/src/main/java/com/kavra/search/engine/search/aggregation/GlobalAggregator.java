@@ -1,0 +1,40 @@
+package com.kavra.search.engine.search.aggregation;
+
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.search.plan.LeafBinder;
+import com.kavra.search.engine.search.result.PartialAggregation;
+import com.kavra.search.engine.search.result.TermsSelection;
+import org.jspecify.annotations.Nullable;
+
+/** Has one bucket, which takes the live documents in place of the matching ones. */
+final class GlobalAggregator extends BucketAggregator {
+  GlobalAggregator(AggregationPlan plan, BucketBudget budget, @Nullable TermsSelection selection) {
+    super(plan, budget, selection == null ? null : selection.selectChildren());
+  }
+
+  @Override
+  void startLeaf(LeafBinder binder) {
+    children.startLeaf(binder);
+  }
+
+  @Override
+  void collect(int[] documents, int[] parents, int count, Scratch scratch) {}
+
+  @Override
+  void collectEmptyTerms(int[] documents, int count, Scratch scratch) {
+    ensureBucketCount(1);
+    addDocCount(0, count);
+    children.collect(documents, count, scratch);
+    super.collectEmptyTerms(documents, count, scratch);
+  }
+
+  @Override
+  boolean finishLeaf() {
+    return children.finishLeaf();
+  }
+
+  @Override
+  PartialAggregation build(int parent, boolean isOnlyResult) {
+    return buildIndexedBuckets(parent, 1, isOnlyResult);
+  }
+}

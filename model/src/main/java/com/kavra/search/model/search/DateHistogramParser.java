@@ -1,0 +1,127 @@
+package com.kavra.search.model.search;
+
+import static com.kavra.search.model.codec.JsonCursor.createError;
+import static com.kavra.search.model.codec.JsonCursor.rejectField;
+import static com.kavra.search.model.codec.JsonCursor.require;
+
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.query.Scalar;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses one {@code date_histogram} aggregation. An instance collects its options. */
+final class DateHistogramParser {
+  private static final String TYPE = "date_histogram";
+
+  private record Interval(long length, ChronoUnit unit) {}
+
+  private final JsonCursor cursor;
+  private @Nullable String field;
+  private @Nullable String format;
+  private @Nullable Scalar missing;
+  private @Nullable Interval interval;
+  private ZoneId zone = ZoneOffset.UTC;
+  private long offsetMillis;
+  private long minDocCount;
+  private boolean keyed;
+  private Aggregation.DateBounds extendedBounds = new Aggregation.DateBounds(null, null);
+  private Aggregation.DateBounds hardBounds = extendedBounds;
+  private List<BucketOrderParser.Criterion> order = List.of();
+
+  /** Reads the options. */
+  DateHistogramParser(JsonCursor cursor) {
+    this.cursor = cursor;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "field" -> field = cursor.readString();
+        case "format" -> format = cursor.readString();
+        case "missing" -> missing = Scalar.read(cursor);
+        case "calendar_interval", "fixed_interval", "interval" -> interval = readInterval(key);
+        case "time_zone" -> zone = readZone();
+        case "offset" -> offsetMillis = readOffsetMillis();
+        case "min_doc_count" -> minDocCount = cursor.readInt(0, Integer.MAX_VALUE);
+        case "keyed" -> keyed = cursor.readBoolean();
+        case "extended_bounds" -> extendedBounds = readBounds(key);
+        case "hard_bounds" -> hardBounds = readBounds(key);
+        case "order" -> order = BucketOrderParser.readCriteria(cursor);
+        default -> throw rejectField(TYPE, key);
+      }
+    }
+  }
+
+  Aggregation buildAggregation(String name, List<Aggregation> children) {
+    Interval required = require(interval, TYPE, "calendar_interval or fixed_interval");
+    return new Aggregation.DateHistogram(
+        name,
+        require(field, TYPE, "field"),
+        new DateRounding(required.length(), required.unit(), zone, offsetMillis),
+        format,
+        minDocCount,
+        extendedBounds,
+        hardBounds,
+        BucketOrderParser.resolveOrder(order, new BucketOrder.Key(false), children),
+        keyed,
+        missing,
+        children);
+  }
+
+  private Interval readInterval(String key) {
+    if (interval != null) {
+      throw createError("[%s] has [%s] and another interval", TYPE, key);
+    }
+    Interval calendarInterval =
+        switch (key.equals("fixed_interval") ? "" : cursor.readString()) {
+          case "second", "1s" -> new Interval(1000, ChronoUnit.MILLIS);
+          case "minute", "1m" -> new Interval(60_000, ChronoUnit.MILLIS);
+          case "hour", "1h" -> new Interval(3_600_000, ChronoUnit.MILLIS);
+          case "day", "1d" -> new Interval(1, ChronoUnit.DAYS);
+          case "week", "1w" -> new Interval(1, ChronoUnit.WEEKS);
+          case "month", "1M" -> new Interval(1, ChronoUnit.MONTHS);
+          case "quarter", "1q" -> new Interval(3, ChronoUnit.MONTHS);
+          case "year", "1y" -> new Interval(12, ChronoUnit.MONTHS);
+          default -> null;
+        };
+    if (calendarInterval != null) {
+      return calendarInterval;
+    }
+    if (key.equals("calendar_interval")) {
+      throw cursor.rejectValue("one second, minute, hour, day, week, month, quarter or year");
+    }
+    long millis = TimeValues.parseDateDistance(key, cursor.readString()).toMillis();
+    if (millis == 0) {
+      throw cursor.rejectValue("at least 1ms");
+    }
+    return new Interval(millis, ChronoUnit.MILLIS);
+  }
+
+  private ZoneId readZone() {
+    try {
+      return ZoneId.of(cursor.readString()).normalized();
+    } catch (DateTimeException e) {
+      throw cursor.rejectValue("a time zone such as +01:00 or Europe/Berlin");
+    }
+  }
+
+  private long readOffsetMillis() {
+    String text = cursor.readString() + (cursor.isLong() ? "ms" : "");
+    return TimeValues.parseDateDistance("offset", text.replaceFirst("^[+-]", "")).toMillis()
+        * (text.startsWith("-") ? -1 : 1);
+  }
+
+  private Aggregation.DateBounds readBounds(String option) {
+    Scalar min = null;
+    Scalar max = null;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "min" -> min = cursor.isNull() ? null : Scalar.read(cursor);
+        case "max" -> max = cursor.isNull() ? null : Scalar.read(cursor);
+        default -> throw rejectField(option, key);
+      }
+    }
+    return new Aggregation.DateBounds(min, max);
+  }
+}
