@@ -2,7 +2,9 @@ package com.kavra.search.cluster.shard;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Maps;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.EntryResult;
@@ -22,6 +24,7 @@ import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -47,6 +50,12 @@ public final class ShardReplica implements ReadableReplica {
       new PartitionSizes(ImmutableSortedMap.of(), ImmutableSortedSet.of());
   private volatile long documentCount;
   private boolean isSizeUpdateScheduled;
+  private PartitionTable countedTable = PartitionTable.EMPTY;
+
+  /**
+   * The partitions of {@link #countedTable} that the engine holds but this shard does not own yet.
+   */
+  private List<PartitionId> importingPartitions = List.of();
 
   private record PartitionSizes(
       SortedMap<PartitionId, PartitionStatistics> statistics,
@@ -207,12 +216,27 @@ public final class ShardReplica implements ReadableReplica {
     }
   }
 
+  /** Runs after each log entry, so it visits the partitions only when their table was replaced. */
+  @SuppressWarnings("ReferenceEquality")
   private void updateDocumentCount() {
-    documentCount =
-        streamHeldPartitions()
-            .map(stateMachine.getEngine()::getPartitionStatistics)
-            .mapToLong(PartitionStatistics::documentCount)
-            .sum();
+    ShardSnapshot snapshot = stateMachine.acquireSnapshot();
+    if (snapshot == null) {
+      return;
+    }
+    if (snapshot.partitions() != countedTable) {
+      countedTable = snapshot.partitions();
+      importingPartitions =
+          List.copyOf(
+              Maps.filterValues(
+                      countedTable.getStates(), state -> state.phase() == PartitionPhase.IMPORTING)
+                  .keySet());
+    }
+    long liveCount = snapshot.engine().getLiveDocumentCount();
+    snapshot.release();
+    for (PartitionId partition : importingPartitions) {
+      liveCount -= stateMachine.getEngine().getPartitionStatistics(partition).documentCount();
+    }
+    documentCount = liveCount;
   }
 
   private Stream<PartitionId> streamHeldPartitions() {

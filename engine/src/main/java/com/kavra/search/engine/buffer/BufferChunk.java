@@ -4,13 +4,16 @@ import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
@@ -41,7 +44,8 @@ public final class BufferChunk implements LeafContent {
 
   private final WorkingDirectory workingDirectory;
   private final int maxTailTokenCount;
-  private final BufferedDocuments documents = new BufferedDocuments();
+  private final ChunkCapacity initialCapacity;
+  private final BufferedDocuments documents;
   private final SlicePool pool = new SlicePool();
 
   private volatile @Nullable BufferField[] fieldsByOrdinal = new BufferField[0];
@@ -58,7 +62,10 @@ public final class BufferChunk implements LeafContent {
    *
    * @param maxTailTokenCount the tokens that a field collects before it gives them postings
    */
-  public BufferChunk(WorkingDirectory workingDirectory, int maxTailTokenCount) {
+  public BufferChunk(
+      WorkingDirectory workingDirectory, int maxTailTokenCount, ChunkCapacity initialCapacity) {
+    this.initialCapacity = initialCapacity;
+    this.documents = new BufferedDocuments(initialCapacity.documentCount());
     this.workingDirectory = workingDirectory;
     this.maxTailTokenCount = maxTailTokenCount;
   }
@@ -66,7 +73,7 @@ public final class BufferChunk implements LeafContent {
   /** Loads a chunk from {@code files} in the working directory, which it then owns. */
   public static BufferChunk load(WorkingDirectory workingDirectory, LeafFiles files)
       throws IOException {
-    BufferChunk chunk = new BufferChunk(workingDirectory, 0);
+    BufferChunk chunk = new BufferChunk(workingDirectory, 0, ChunkCapacity.MINIMUM);
     FORMAT.read(workingDirectory.getDirectory(), files.getFileNames().getFirst(), chunk::readFrom);
     chunk.setPersisted(files, chunk.getDocumentCount());
     return chunk;
@@ -101,6 +108,15 @@ public final class BufferChunk implements LeafContent {
     }
   }
 
+  /** Returns the capacity that this chunk's content needs. */
+  public ChunkCapacity measureCapacity() {
+    Map<Integer, Integer> termCounts = new HashMap<>();
+    for (int ordinal : fieldOrdinals) {
+      termCounts.put(ordinal, Objects.requireNonNull(getField(ordinal)).getTerms().getCount());
+    }
+    return new ChunkCapacity(getDocumentCount(), termCounts);
+  }
+
   /** Adds a tombstone as the next document. */
   public void addTombstone(DocumentKey key, int partitionOrdinal, long deletedAtMillis) {
     documents.add(key, partitionOrdinal, new byte[0], deletedAtMillis);
@@ -128,43 +144,43 @@ public final class BufferChunk implements LeafContent {
 
   @Override
   public long touchSourceRecord(int document) {
-    byte[] sourceRecord = documents.get(document).sourceRecord();
+    BytesRef sourceRecord = documents.getSourceRecord(document);
     int limit = Math.min(sourceRecord.length, Prefetch.RECORD_BYTES);
     long sum = 0;
     for (int offset = 0; offset < limit; offset += Prefetch.LINE_BYTES) {
-      sum += sourceRecord[offset];
+      sum += sourceRecord.bytes[sourceRecord.offset + offset];
     }
     return sum;
   }
 
   @Override
   public byte[] getId(int document) {
-    return documents.get(document).id();
+    return BytesRef.deepCopyOf(documents.getId(document)).bytes;
   }
 
   @Override
   public long getIdHash(int document) {
-    return documents.get(document).idHash();
+    return documents.getIdHash(document);
   }
 
   @Override
   public int getPartitionOrdinal(int document) {
-    return documents.get(document).partitionOrdinal();
+    return documents.getPartitionOrdinal(document);
   }
 
   @Override
   public BytesRef readSourceRecord(int document) {
-    return new BytesRef(documents.get(document).sourceRecord());
+    return documents.getSourceRecord(document);
   }
 
   @Override
   public int getSourceRecordLength(int document) {
-    return readSourceRecord(document).length;
+    return documents.getSourceRecordLength(document);
   }
 
   @Override
   public long getDeletedAtMillis(int document) {
-    return documents.get(document).deletedAtMillis();
+    return documents.getDeletedAtMillis(document);
   }
 
   @Override
@@ -193,7 +209,7 @@ public final class BufferChunk implements LeafContent {
     if (persistedFiles != null && persistedCount == documentCount) {
       return persistedFiles;
     }
-    delete();
+    deleteFile();
     LeafFiles files = new LeafFiles(workingDirectory.createBaseName(), List.of(EXTENSION));
     try {
       FORMAT.write(
@@ -228,7 +244,13 @@ public final class BufferChunk implements LeafContent {
   }
 
   @Override
-  public synchronized void delete() throws IOException {
+  public void delete() throws IOException {
+    documents.releasePages();
+    pool.releasePages();
+    deleteFile();
+  }
+
+  private synchronized void deleteFile() throws IOException {
     if (persistedFiles != null) {
       workingDirectory.delete(persistedFiles);
       persistedFiles = null;
@@ -247,7 +269,12 @@ public final class BufferChunk implements LeafContent {
   }
 
   private BufferField addField(int fieldOrdinal, boolean hasPositions) {
-    BufferField field = new BufferField(hasPositions, maxTailTokenCount, pool);
+    BufferField field =
+        new BufferField(
+            hasPositions,
+            maxTailTokenCount,
+            initialCapacity.termCounts().getOrDefault(fieldOrdinal, 0),
+            pool);
     @Nullable BufferField[] fields =
         Arrays.copyOf(fieldsByOrdinal, Math.max(fieldsByOrdinal.length, fieldOrdinal + 1));
     fields[fieldOrdinal] = field;
@@ -261,11 +288,10 @@ public final class BufferChunk implements LeafContent {
   private void writeTo(DataOutput output, int documentCount) throws IOException {
     output.writeVInt(documentCount);
     for (int document = 0; document < documentCount; document++) {
-      BufferedDocuments.Row row = documents.get(document);
-      writeByteArray(output, row.id());
-      output.writeVInt(row.partitionOrdinal());
-      writeByteArray(output, row.sourceRecord());
-      output.writeZLong(row.deletedAtMillis());
+      writeByteArray(output, documents.getId(document));
+      output.writeVInt(getPartitionOrdinal(document));
+      writeByteArray(output, readSourceRecord(document));
+      output.writeZLong(getDeletedAtMillis(document));
     }
     int[] ordinals = fieldOrdinals;
     output.writeVInt(ordinals.length);
@@ -289,9 +315,9 @@ public final class BufferChunk implements LeafContent {
     return this;
   }
 
-  private static void writeByteArray(DataOutput output, byte[] bytes) throws IOException {
+  private static void writeByteArray(DataOutput output, BytesRef bytes) throws IOException {
     output.writeVInt(bytes.length);
-    output.writeBytes(bytes, bytes.length);
+    output.writeBytes(bytes.bytes, bytes.offset, bytes.length);
   }
 
   private static byte[] readByteArray(DataInput input) throws IOException {

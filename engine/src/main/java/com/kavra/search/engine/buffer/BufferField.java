@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class BufferField implements FieldLengths {
   private final boolean hasPositions;
   private final int maxTailTokenCount;
-  private final ByteStringTable terms = new ByteStringTable();
-  private final SortedTermIds sortedTermIds = new SortedTermIds(terms);
-  private final BufferTermIds keywordIds = new BufferTermIds(terms);
+  private final ByteStringTable terms;
+  private final SortedTermIds sortedTermIds;
+  private final BufferTermIds keywordIds;
   private final PostingsLists lists;
 
   /** The oldest tail that is not in the lists. No later one holds a published document. */
@@ -39,10 +39,13 @@ public final class BufferField implements FieldLengths {
   /** Each document's token count plus 1, and 0 if it lacks the field. */
   private volatile char[] lengths = new char[0];
 
-  BufferField(boolean hasPositions, int maxTailTokenCount, SlicePool pool) {
+  BufferField(boolean hasPositions, int maxTailTokenCount, int expectedTermCount, SlicePool pool) {
     this.hasPositions = hasPositions;
     this.maxTailTokenCount = maxTailTokenCount;
-    this.lists = new PostingsLists(pool);
+    terms = new ByteStringTable(expectedTermCount);
+    sortedTermIds = new SortedTermIds(terms);
+    keywordIds = new BufferTermIds(terms);
+    lists = new PostingsLists(pool, expectedTermCount);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.kavra.search.engine.io.Prefetch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /**
@@ -25,7 +26,7 @@ final class PostingsLists {
   private static final int HEADER_LENGTH = 4;
 
   private final SlicePool pool;
-  private volatile int[] headers = new int[0];
+  private volatile int[] headers;
 
   /** Scratch space of the appending thread. */
   private final int[] writeAddresses = new int[PREFETCH_DISTANCE];
@@ -36,7 +37,8 @@ final class PostingsLists {
     private int address;
   }
 
-  PostingsLists(SlicePool pool) {
+  PostingsLists(SlicePool pool, int expectedTermCount) {
+    headers = new int[ArrayUtil.oversize(expectedTermCount, Integer.BYTES) * HEADER_LENGTH];
     this.pool = pool;
   }
 

@@ -117,6 +117,16 @@ public final class LeafColumns {
     return sum;
   }
 
+  /**
+   * Returns an undo log position from which no document has changed. Each change has a revision or
+   * a status.
+   */
+  public long getSettledVersion() {
+    return Math.max(
+        revisions.getSettledVersion(),
+        Math.max(liveDocuments.getSettledVersion(), tombstones.getSettledVersion()));
+  }
+
   public VersionedBits getLiveDocuments() {
     return liveDocuments;
   }

@@ -74,6 +74,10 @@ public final class VersionedBits {
     return new DocumentBits(words.openReader(version), documentCount);
   }
 
+  long getSettledVersion() {
+    return words.getSettledVersion();
+  }
+
   public long getMemoryBytes() {
     return words.getMemoryBytes();
   }

@@ -8,6 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -38,13 +39,25 @@ public final class ByteStringTable {
 
   private static final long TAG_SEED = ThreadLocalRandom.current().nextLong();
 
-  private volatile long[] slots = new long[2 * 8];
-  private volatile byte[] bytes = new byte[32];
+  private volatile long[] slots;
+  private volatile byte[] bytes;
 
   /** String i spans from {@code offsets[i]} to {@code offsets[i + 1]}. */
-  private volatile int[] offsets = new int[4];
+  private volatile int[] offsets;
 
   private volatile int count;
+
+  public ByteStringTable() {
+    this(0);
+  }
+
+  /** Creates a table that takes about {@code expectedCount} short strings before it grows. */
+  public ByteStringTable(int expectedCount) {
+    int capacity = Math.max(4, ArrayUtil.oversize(expectedCount, Integer.BYTES));
+    slots = new long[8 * Integer.highestOneBit(Math.max(2, expectedCount - 1))];
+    bytes = new byte[capacity * Long.BYTES];
+    offsets = new int[capacity];
+  }
 
   public int getCount() {
     return count;

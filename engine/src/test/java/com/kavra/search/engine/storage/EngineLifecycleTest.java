@@ -164,6 +164,22 @@ final class EngineLifecycleTest {
   }
 
   @Test
+  void checkpointLinksColumnsUntilTheyChange() throws IOException {
+    try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(10))) {
+      indexDocuments(harness, EngineHarness.PARTITION, 0, 10);
+      harness.runAllTasks();
+      Path firstColumns = harness.writeCheckpoint().resolve("0.columns");
+
+      indexDocuments(harness, EngineHarness.PARTITION, 10, 1);
+      assertThat(isSameFile(harness.writeCheckpoint().resolve("0.columns"), firstColumns)).isTrue();
+
+      harness.update("3", "{\"stock\":77}");
+      harness.reopen(harness.writeCheckpoint());
+      assertThat(harness.getSource("3")).contains("77");
+    }
+  }
+
+  @Test
   void failedFlushKeepsItsDocuments() throws IOException {
     try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(10))) {
       indexDocuments(harness, EngineHarness.PARTITION, 0, 10);

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.storage.state.ColumnsFile;
 import com.kavra.search.engine.storage.state.LeafView;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,23 +22,34 @@ import org.apache.lucene.store.Directory;
  * added separately, in the same order. Not thread-safe.
  */
 final class CheckpointDirectory {
+  private final WorkingDirectory workingDirectory;
   private final Path path;
   private final List<Manifest.LeafEntry> entries = new ArrayList<>();
   private int columnsCount;
 
-  CheckpointDirectory(Path path) {
+  CheckpointDirectory(WorkingDirectory workingDirectory, Path path) {
+    this.workingDirectory = workingDirectory;
     this.path = path;
   }
 
   void addColumns(LeafView view, long version) throws IOException {
+    ColumnsFile file = view.getOpenLeaf().getColumnsFile();
+    String baseName = Integer.toString(columnsCount);
+    if (file.tryLink(version, Files.createDirectories(path), baseName)) {
+      columnsCount++;
+      return;
+    }
     addColumns(view.getOpenLeaf().getColumns(), view.getMaxDocument(), version);
+    if (!view.getOpenLeaf().isBuffered()) {
+      file.keepFile(workingDirectory, version, path, baseName);
+    }
   }
 
   void addColumns(LeafColumns columns, int documentCount, long version) throws IOException {
     try (Directory directory = WorkingDirectory.openDirectory(path)) {
-      Manifest.COLUMNS_FORMAT.write(
+      ColumnsFile.FORMAT.write(
           directory,
-          Manifest.getColumnsFileName(Integer.toString(columnsCount++)),
+          ColumnsFile.getFileName(Integer.toString(columnsCount++)),
           output -> columns.writeTo(output, documentCount, version));
     }
   }

@@ -7,6 +7,7 @@ import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.segment.Segment;
+import com.kavra.search.engine.storage.state.ColumnsFile;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
@@ -62,9 +63,9 @@ public final class CheckpointReader {
       for (Manifest.LeafEntry entry : manifest.leaves()) {
         context.checkNotClosed();
         LeafColumns columns =
-            Manifest.COLUMNS_FORMAT.read(
+            ColumnsFile.FORMAT.read(
                 directory,
-                Manifest.getColumnsFileName(entry.files().baseName()),
+                ColumnsFile.getFileName(entry.files().baseName()),
                 input -> LeafColumns.readFrom(input, context.undoLog()));
         leaves.add(
             new OpenLeaf(

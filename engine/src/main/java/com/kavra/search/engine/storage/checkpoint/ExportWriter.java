@@ -50,7 +50,11 @@ public final class ExportWriter implements SnapshotWriter {
       EngineContext context, List<Request> requests, @Nullable SourceDictionary dictionary) {
     this.context = context;
     this.requests = requests;
-    this.directories = requests.stream().map(Request::path).map(CheckpointDirectory::new).toList();
+    this.directories =
+        requests.stream()
+            .map(Request::path)
+            .map(path -> new CheckpointDirectory(context.workingDirectory(), path))
+            .toList();
     this.dictionary = dictionary;
   }
 

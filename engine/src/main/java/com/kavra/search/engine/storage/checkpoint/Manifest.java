@@ -20,18 +20,12 @@ public record Manifest(
     List<PartitionCounters> partitions,
     long textChangeCount,
     byte[] state) {
-  static final FileFormat COLUMNS_FORMAT = new FileFormat("KavraLeafColumns", 2);
 
   private static final FileFormat FORMAT = new FileFormat("KavraManifest", 1, 2);
   private static final String FILE_NAME = "manifest";
 
   /** The content files of one leaf, and the partitions that may have a document in it. */
   record LeafEntry(LeafFiles files, int[] partitionOrdinals) {}
-
-  /** Returns the name of the file that holds the columns of the leaf named {@code baseName}. */
-  static String getColumnsFileName(String baseName) {
-    return baseName + ".columns";
-  }
 
   static Manifest read(Directory directory) throws IOException {
     return FORMAT.readVersioned(directory, FILE_NAME, Manifest::readFrom);

@@ -54,6 +54,7 @@ public final class SegmentVerifier {
   private void verifyAndRelease(OpenLeaf segment) {
     try {
       segment.getContent().verifyChecksums();
+      segment.getColumnsFile().verifyChecksum();
     } catch (IOException e) {
       context.workingDirectory().getDamageRecorder().recordDamage(e);
     } finally {

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
 import com.kavra.search.engine.buffer.BufferChunk;
+import com.kavra.search.engine.buffer.ChunkCapacity;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -35,6 +36,7 @@ public final class LeafSet {
   private final List<OpenLeaf> leaves = new ArrayList<>();
 
   private @Nullable OpenLeaf growingLeaf;
+  private ChunkCapacity nextCapacity = ChunkCapacity.MINIMUM;
   private long uncheckedBytes;
   private long growingBytes;
   private long frozenBytes;
@@ -71,7 +73,8 @@ public final class LeafSet {
     if (growingLeaf == null) {
       growingLeaf =
           new OpenLeaf(
-              new BufferChunk(context.workingDirectory(), context.settings().maxTailTokenCount()),
+              new BufferChunk(
+                  context.workingDirectory(), context.settings().maxTailTokenCount(), nextCapacity),
               new LeafColumns(context.undoLog()),
               IntSet.of(),
               context.backgroundExecutor());
@@ -128,7 +131,9 @@ public final class LeafSet {
 
   private void freezeChunk(OpenLeaf leaf) {
     context.tokenPipeline().finishTasks();
-    ((BufferChunk) leaf.getContent()).freeze();
+    BufferChunk chunk = (BufferChunk) leaf.getContent();
+    chunk.freeze();
+    nextCapacity = chunk.measureCapacity();
     leaf.markFrozen();
     growingLeaf = null;
     updateFrozenBytes();

@@ -35,6 +35,7 @@ public final class OpenLeaf {
 
   private final LeafContent content;
   private final LeafColumns columns;
+  private final ColumnsFile columnsFile;
   private final ReferenceCount references;
   private final Executor closeExecutor;
   private final CloseableScope cacheScope = new CloseableScope();
@@ -59,6 +60,7 @@ public final class OpenLeaf {
       LeafContent content, LeafColumns columns, IntSet partitionOrdinals, Executor closeExecutor) {
     this.content = content;
     this.columns = columns;
+    this.columnsFile = new ColumnsFile(columns);
     this.partitionOrdinals = new IntOpenHashSet(partitionOrdinals);
     this.closeExecutor = closeExecutor;
     this.references = new ReferenceCount(() -> runInBackground(this::close));
@@ -66,6 +68,10 @@ public final class OpenLeaf {
 
   public LeafContent getContent() {
     return content;
+  }
+
+  public ColumnsFile getColumnsFile() {
+    return columnsFile;
   }
 
   public LeafColumns getColumns() {
@@ -233,6 +239,7 @@ public final class OpenLeaf {
     cacheScope.closeScope();
     try {
       content.delete();
+      columnsFile.deleteFile();
     } catch (IOException e) {
       LOGGER.warn("Could not delete the files of an unused leaf; the next start removes them", e);
     }

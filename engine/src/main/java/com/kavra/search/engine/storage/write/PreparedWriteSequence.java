@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.write;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.engine.ColumnValue;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteOperation;
@@ -10,8 +11,6 @@ import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.engine.storage.state.CurrentDocument;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.model.PartitionId;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -24,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class PreparedWriteSequence implements WriteSequence {
-  /** The most column updates whose data stays in the processor's cache until they are applied. */
-  private static final int SLICE_COST = 64;
+  /** Enough lookups for their cache misses to overlap, and few enough to stay in the cache. */
+  private static final int SLICE_WRITE_COUNT = 64;
 
   /** The work of preparing a document, in column updates. */
   private static final int DOCUMENT_COST = 12;
 
-  /** Fewer slices take the writer less than the time in which a busy machine runs a helper. */
-  private static final int SLICES_PER_HELPER = 16;
+  /** Less work takes the writer less than the time in which a busy machine runs a helper. */
+  private static final int COST_PER_HELPER = 1_024;
 
   /**
    * The writer and the token stages take three cores, and more threads than cores slow the writer.
@@ -43,14 +42,13 @@ public final class PreparedWriteSequence implements WriteSequence {
   private final BudgetMeter meter;
   private final long timestampMillis;
   private final ReferenceCount references;
-  private final IntList sliceStarts;
+
   private final SharedTasks<PreparedWrite[]> slices;
 
   /** Every document that this sequence adds lies in a leaf from this index on. */
   private final int firstGrowingLeafIndex;
 
   private int sliceNumber = -1;
-  private int sliceStart;
   private PreparedWrite[] slice = {};
 
   /**
@@ -70,17 +68,11 @@ public final class PreparedWriteSequence implements WriteSequence {
     this.store = store;
     this.timestampMillis = timestampMillis;
     this.references = references;
-    IntList starts = findSliceStarts(operations);
-    int sliceCount = starts.size() - 1;
-    sliceStarts = starts;
-    slices =
-        new SharedTasks<>(
-            sliceCount,
-            number ->
-                preparer.prepareWrites(
-                    operations.subList(starts.getInt(number), starts.getInt(number + 1))));
+    List<List<WriteOperation>> parts = Lists.partition(operations, SLICE_WRITE_COUNT);
+    slices = new SharedTasks<>(parts.size(), number -> preparer.prepareWrites(parts.get(number)));
+    int helperCount = Math.min(MAX_HELPER_COUNT, estimateCost(operations) / COST_PER_HELPER);
     firstGrowingLeafIndex = Math.max(0, preparer.leaves().size() - 1);
-    for (int i = 0; i < Math.min(MAX_HELPER_COUNT, sliceCount / SLICES_PER_HELPER); i++) {
+    for (int i = 0; i < helperCount; i++) {
       context.tokenPipeline().enableHelpers();
       context.helperExecutor().execute(this::prepareAsHelper);
     }
@@ -129,15 +121,12 @@ public final class PreparedWriteSequence implements WriteSequence {
   }
 
   private PreparedWrite getWrite(int index) {
-    if (index - sliceStart >= slice.length) {
-      while (sliceStarts.getInt(sliceNumber + 1) <= index) {
-        sliceNumber++;
-      }
-      sliceStart = sliceStarts.getInt(sliceNumber);
+    if (index / SLICE_WRITE_COUNT != sliceNumber) {
+      sliceNumber = index / SLICE_WRITE_COUNT;
       slice = slices.takeResult(sliceNumber);
       touchColumns(slice);
     }
-    return slice[index - sliceStart];
+    return slice[index % SLICE_WRITE_COUNT];
   }
 
   /**
@@ -154,19 +143,12 @@ public final class PreparedWriteSequence implements WriteSequence {
         : store.find(write.key, partitionFilter, firstGrowingLeafIndex);
   }
 
-  /** Returns the index at which each slice starts, and then the number of writes. */
-  private static IntList findSliceStarts(List<WriteOperation> operations) {
-    IntList starts = new IntArrayList();
-    int cost = SLICE_COST;
-    for (int index = 0; index < operations.size(); index++) {
-      if (cost >= SLICE_COST) {
-        starts.add(index);
-        cost = 0;
-      }
-      cost += WritePreparer.needsDocument(operations.get(index)) ? DOCUMENT_COST : 1;
+  private static int estimateCost(List<WriteOperation> operations) {
+    int cost = 0;
+    for (WriteOperation operation : operations) {
+      cost += WritePreparer.needsDocument(operation) ? DOCUMENT_COST : 1;
     }
-    starts.add(operations.size());
-    return starts;
+    return cost;
   }
 
   /** Loads what the writes will change into the writer's own cache, with the misses overlapped. */
