@@ -5,6 +5,8 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +60,17 @@ public interface ClusterAdmin {
 
   /** Makes draining nodes eligible for replicas again. Other nodes are left as they are. */
   CompletableFuture<Void> cancelDrain(List<String> nodeNames);
+
+  /** Registers or replaces a snapshot repository. */
+  CompletableFuture<Void> putRepository(RepositoryInfo repository);
+
+  /** Unregisters a repository, and leaves its files. */
+  CompletableFuture<Void> deleteRepository(String name);
+
+  /**
+   * Adds {@code job} to the map. {@link ClusterMap#isSnapshotJobActive} tells when it has ended.
+   */
+  CompletableFuture<Void> startSnapshotJob(SnapshotJob job);
 
   /** Returns health, sizes and move progress from the controller, and brings the map up to date. */
   CompletableFuture<ClusterStatus> fetchStatus();

@@ -3,6 +3,7 @@ package com.kavra.search.engine;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,12 @@ public interface EngineFactory {
    * @throws IOException if it cannot be read or fails its checksum
    */
   void verifyCheckpointFile(Path checkpointDirectory, String fileName) throws IOException;
+
+  /**
+   * Returns the ids of those files of a checkpoint that later checkpoints may share, by file name.
+   * Files with equal ids have equal bytes. Blocks on file I/O.
+   */
+  Map<String, String> readCheckpointFileIds(Path checkpointDirectory) throws IOException;
 
   /**
    * Opens an engine. Blocks on file I/O, and may be called on any thread.

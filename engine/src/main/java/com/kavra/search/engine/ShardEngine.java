@@ -80,10 +80,13 @@ public interface ShardEngine extends AutoCloseable {
   /** Makes the next periodic checks verify every file, because one may be damaged. */
   default void requestVerification() {}
 
-  /** Verifies and loads an export in the background, leaving {@code directory} intact. */
+  /**
+   * Verifies and loads an export or a checkpoint in the background, leaving {@code directory}
+   * intact.
+   */
   CompletableFuture<PreparedImport> prepareImport(Path directory);
 
-  /** Adds an import that this engine prepared, replacing any content of that partition. */
+  /** Adds an import that this engine prepared, replacing any content of its partitions. */
   void attachPartition(PreparedImport preparedImport);
 
   /** Removes the documents, tombstones and counter of {@code partition}. */

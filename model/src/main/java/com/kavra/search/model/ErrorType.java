@@ -14,12 +14,16 @@ public enum ErrorType {
   INVALID_QUERY(400, "query_shard_exception"),
   INVALID_INDEX_NAME(400, "invalid_index_name_exception"),
   ALREADY_EXISTS(400, "resource_already_exists_exception"),
+  INVALID_REPOSITORY(400, "repository_exception"),
+  INVALID_SNAPSHOT_NAME(400, "invalid_snapshot_name_exception"),
   UNAUTHENTICATED(401, "security_exception"),
   FORBIDDEN(403, "security_exception"),
   INDEX_BLOCKED(403, "cluster_block_exception"),
   NOT_FOUND(404, "resource_not_found_exception"),
   INDEX_NOT_FOUND(404, "index_not_found_exception"),
   DOCUMENT_MISSING(404, "document_missing_exception"),
+  REPOSITORY_MISSING(404, "repository_missing_exception"),
+  SNAPSHOT_MISSING(404, "snapshot_missing_exception"),
   METHOD_NOT_ALLOWED(405, "method_not_allowed_exception"),
   UNSUPPORTED_CONTENT_TYPE(406, "content_type_header_exception"),
   REQUEST_TIMEOUT(408, "request_timeout_exception"),
@@ -34,6 +38,7 @@ public enum ErrorType {
 
   /** A write may or may not apply, at most once. Not 503, because clients resend on that status. */
   WRITE_OUTCOME_UNKNOWN(500, "write_outcome_unknown"),
+  SNAPSHOT_FAILED(500, "snapshot_exception"),
   INTERNAL(500, "internal_server_error");
 
   private final int httpStatus;

@@ -3,6 +3,7 @@ package com.kavra.search.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.simulation.RandomRun.Summary;
+import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -28,9 +29,15 @@ final class SimulationTest {
   }
 
   @ParameterizedTest(name = "seed {0}")
-  @MethodSource("getIndexNameSeeds")
+  @MethodSource("getOperationSeeds")
   void neverServesAReplacedIndex(long seed) {
     IndexNameRun.run(seed);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getOperationSeeds")
+  void restoresEverySnapshotWhole(long seed) throws IOException {
+    new SnapshotRun(seed).run();
   }
 
   @Test
@@ -46,8 +53,8 @@ final class SimulationTest {
     runSeeds(Long.getLong("kavra.first.seed", 0), Long.getLong("kavra.seed.count", 100_000));
   }
 
-  static LongStream getIndexNameSeeds() {
-    return LongStream.range(0, Long.getLong("kavra.name.seed.count", 6));
+  static LongStream getOperationSeeds() {
+    return LongStream.range(0, Long.getLong("kavra.operation.seed.count", 6));
   }
 
   private static void runSeeds(long firstSeed, long seedCount) {

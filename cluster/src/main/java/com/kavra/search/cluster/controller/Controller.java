@@ -7,13 +7,17 @@ import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.snapshot.JobRunner;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One term of leadership of the metadata group.
@@ -42,6 +46,7 @@ final class Controller {
   private final MoveCoordinator moves;
   private final VoterChangeCoordinator voterChanges;
   private final Rebalancer rebalancer;
+  private final SnapshotCoordinator snapshots;
   private final CoalescedOperation<Void> reconciliation;
   private final CoalescedOperation<Void> planning;
   private final CoalescedOperation<ClusterStatus> statusCollection;
@@ -54,7 +59,8 @@ final class Controller {
       ControllerSettings settings,
       LocalClusterMap localMap,
       ReplicatedGroup<Boolean> group,
-      ShardClient shardClient) {
+      ShardClient shardClient,
+      JobRunner snapshotRunner) {
     SerialExecutor executor = environment.executor();
     reconciliation = new CoalescedOperation<>(executor, this::reconcile);
     planning = new CoalescedOperation<>(executor, this::runPlanner);
@@ -74,6 +80,7 @@ final class Controller {
     schemas = new SchemaCoordinator(context);
     generations = new GenerationCoordinator(context);
     moves = new MoveCoordinator(context);
+    snapshots = new SnapshotCoordinator(context, snapshotRunner, schemas, () -> stopped);
     voterChanges = new VoterChangeCoordinator(context, poller);
     rebalancer = new Rebalancer(context);
   }
@@ -138,6 +145,12 @@ final class Controller {
               .startManualMove(move.indexId(), move.partition(), move.target())
               .thenApply(
                   moveId -> new ControllerReply.MoveStarted(context.getMap().getVersion(), moveId));
+      case ControllerRequest.PutRepository put ->
+          commitAndReply(map -> SnapshotPlanner.planRegistration(map, put.repository()));
+      case ControllerRequest.DeleteRepository delete ->
+          commitAndReply(map -> SnapshotPlanner.planRemoval(map, delete.name()));
+      case ControllerRequest.StartSnapshotJob start ->
+          commitAndReply(map -> SnapshotPlanner.planStart(map, start.job()));
       case ControllerRequest.GetStatus _ ->
           statusCollection
               .requestRun()
@@ -150,6 +163,12 @@ final class Controller {
     long deadlineNanos = computeDeadline();
     return replyAfterPush(
         confirmMap().thenCompose(_ -> schemas.changeSchema(request, deadlineNanos)));
+  }
+
+  private CompletableFuture<ControllerReply> commitAndReply(
+      Function<ClusterMap, List<? extends MapChange>> planChanges) {
+    return replyAfterPush(
+        confirmMap().thenCompose(_ -> context.committer().commitChanges(planChanges)));
   }
 
   private CompletableFuture<Void> confirmMap() {
@@ -197,6 +216,7 @@ final class Controller {
       schemas.reconcile(map);
       generations.reconcile(map);
       moves.reconcile(map);
+      snapshots.reconcile(map);
       voterChanges.reconcile(map);
     }
     return completedFuture(null);

@@ -19,6 +19,8 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.cluster.IndexNames;
+import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
@@ -166,6 +168,21 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> cancelDrain(List<String> nodeNames) {
     return sendChange(() -> new ControllerRequest.CancelDrain(nodeNames));
+  }
+
+  @Override
+  public CompletableFuture<Void> putRepository(RepositoryInfo repository) {
+    return sendChange(() -> new ControllerRequest.PutRepository(repository));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteRepository(String name) {
+    return sendChange(() -> new ControllerRequest.DeleteRepository(name));
+  }
+
+  @Override
+  public CompletableFuture<Void> startSnapshotJob(SnapshotJob job) {
+    return sendChange(() -> new ControllerRequest.StartSnapshotJob(job));
   }
 
   @Override

@@ -8,6 +8,8 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
@@ -48,4 +50,10 @@ sealed interface ControllerRequest {
   record CancelDrain(List<String> nodeNames) implements ControllerRequest {}
 
   record AbortMove(long moveId) implements ControllerRequest {}
+
+  record PutRepository(RepositoryInfo repository) implements ControllerRequest {}
+
+  record DeleteRepository(String name) implements ControllerRequest {}
+
+  record StartSnapshotJob(SnapshotJob job) implements ControllerRequest {}
 }

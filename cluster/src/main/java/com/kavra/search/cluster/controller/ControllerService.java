@@ -6,6 +6,7 @@ import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.snapshot.JobRunner;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupStatus;
@@ -37,6 +38,7 @@ public final class ControllerService {
   private final LocalClusterMap localMap;
   private final MetadataReplica metadataReplica;
   private final ShardClient shardClient;
+  private final JobRunner snapshotRunner;
   private long leadingTerm = NOT_LEADING;
   private @Nullable Controller controller;
 
@@ -45,12 +47,14 @@ public final class ControllerService {
       ControllerSettings settings,
       LocalClusterMap localMap,
       MetadataReplica metadataReplica,
-      ShardClient shardClient) {
+      ShardClient shardClient,
+      JobRunner snapshotRunner) {
     this.environment = environment;
     this.settings = settings;
     this.localMap = localMap;
     this.metadataReplica = metadataReplica;
     this.shardClient = shardClient;
+    this.snapshotRunner = snapshotRunner;
   }
 
   public void start() {
@@ -101,7 +105,8 @@ public final class ControllerService {
     }
     if (metadataReplica.isInitialized()) {
       LOGGER.info("This node is the controller in term {}", term);
-      controller = new Controller(environment, settings, localMap, group, shardClient);
+      controller =
+          new Controller(environment, settings, localMap, group, shardClient, snapshotRunner);
       controller.start();
     } else {
       group

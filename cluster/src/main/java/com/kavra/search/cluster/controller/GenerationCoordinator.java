@@ -70,6 +70,9 @@ final class GenerationCoordinator {
   void reconcile(ClusterMap map) {
     confirmedPartitions.keySet().removeIf(step -> findGeneration(map, step) == null);
     for (IndexMetadata index : map.getIndices()) {
+      if (map.isBeingRestored(index)) {
+        continue;
+      }
       Map<Integer, GenerationLoad> loads = context.reports().getGenerationLoads(map, index.id());
       for (Generation generation : map.getRouting(index.id()).getAllGenerations()) {
         Step step = new Step(index.id(), generation.number(), generation.state());

@@ -78,9 +78,24 @@ final class SchemaChangePlanner {
     aliases.forEach(this::checkNewAlias);
   }
 
+  /** Opens those of {@code indexIds} that are not open, with the aliases of their definitions. */
+  void openRestoredIndices(List<IndexId> indexIds) {
+    for (IndexId indexId : indexIds) {
+      IndexMetadata index = map.findIndex(indexId);
+      if (index != null && !index.open()) {
+        putIndex(index.asOpen(index.aliases()));
+        index.aliases().forEach(this::checkNewAlias);
+      }
+    }
+  }
+
   /** Like {@link #createIndex}, but does nothing if the name is in use. */
   void autoCreateIndex(IndexMetadata index) {
     affectedNames.add(index.name());
+    if (map.getIndices().stream()
+        .anyMatch(other -> other.name().equals(index.name()) && map.isBeingRestored(other))) {
+      throw ErrorType.UNAVAILABLE.createException("index [%s] is being restored", index.name());
+    }
     if (map.getNameResolver().findIndices(index.name()).isEmpty()) {
       createIndex(index, List.of());
     }

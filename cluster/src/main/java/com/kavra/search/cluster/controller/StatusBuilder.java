@@ -62,6 +62,9 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
               ? Health.YELLOW
               : Health.GREEN;
     }
+    if (map.isBeingRestored(map.getIndex(shard.indexId()))) {
+      health = Health.YELLOW;
+    }
     List<GenerationLoad> loads = context.reports().getShardLoads(shard);
     return new ShardStatus(
         shard.id(),

@@ -16,6 +16,13 @@ import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.shard.LearnerUpdater;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.snapshot.DownloadService;
+import com.kavra.search.cluster.snapshot.JobRunner;
+import com.kavra.search.cluster.snapshot.RepositoryAdmin;
+import com.kavra.search.cluster.snapshot.SnapshotAdmin;
+import com.kavra.search.cluster.snapshot.SnapshotContext;
+import com.kavra.search.cluster.snapshot.UploadService;
+import com.kavra.search.cluster.snapshot.repository.RepositoryRoots;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -43,6 +50,8 @@ public final class ClusterNode {
   private final SeedCheck seedCheck;
   private final MapExchange mapSource;
   private final ControllerClient admin;
+  private final RepositoryAdmin repositoryAdmin;
+  private final SnapshotAdmin snapshotAdmin;
   private final ShardService shardService;
   private final LocalReplicas replicas;
   private final MembershipService membership;
@@ -113,9 +122,21 @@ public final class ClusterNode {
         searchService.getReplay()::replaySearches);
 
     replicas = new LocalReplicas(environment, resources.executors(), metadataReplica, shardService);
+    SnapshotContext snapshotContext =
+        new SnapshotContext(
+            environment, mapSource, new RepositoryRoots(settings.repositoryRoots()));
+    UploadService.start(snapshotContext, shardService, resources.engineFactory());
+    DownloadService.start(snapshotContext, shardService);
+    repositoryAdmin = new RepositoryAdmin(snapshotContext, admin);
+    snapshotAdmin = new SnapshotAdmin(snapshotContext, admin);
     controllerService =
         new ControllerService(
-            environment, settings.controller(), localMap, metadataReplica, shardClient);
+            environment,
+            settings.controller(),
+            localMap,
+            metadataReplica,
+            shardClient,
+            new JobRunner(snapshotContext, shardClient, settings.shard().tombstoneRetention()));
     membership =
         new MembershipService(
             environment,
@@ -152,6 +173,14 @@ public final class ClusterNode {
 
   public ClusterAdmin getAdmin() {
     return admin;
+  }
+
+  public RepositoryAdmin getRepositoryAdmin() {
+    return repositoryAdmin;
+  }
+
+  public SnapshotAdmin getSnapshotAdmin() {
+    return snapshotAdmin;
   }
 
   public WriteCoordinator getWriteCoordinator() {

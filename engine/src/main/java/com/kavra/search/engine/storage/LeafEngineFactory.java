@@ -15,6 +15,7 @@ import com.kavra.search.model.mapping.IndexSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -67,6 +68,11 @@ public final class LeafEngineFactory implements EngineFactory {
   @Override
   public byte[] readCheckpointState(Path checkpointDirectory) throws IOException {
     return CheckpointReader.readManifest(checkpointDirectory).state();
+  }
+
+  @Override
+  public Map<String, String> readCheckpointFileIds(Path checkpointDirectory) throws IOException {
+    return CheckpointReader.readFileIds(checkpointDirectory);
   }
 
   @Override

@@ -2,6 +2,7 @@ package com.kavra.search.model.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -35,6 +36,8 @@ public final class ClusterMap {
   final Map<ShardId, ShardInfo> shards;
   final Map<Long, MoveInfo> moves;
   final Map<Long, SchemaChange> schemaChanges;
+  final Map<String, RepositoryInfo> repositories;
+  final Map<String, SnapshotJob> snapshotJobs;
   private final IndexNameResolver nameResolver;
 
   ClusterMap(long version, ClusterMapBuilder builder) {
@@ -50,6 +53,8 @@ public final class ClusterMap {
     shards = builder.shards.freeze();
     moves = builder.moves.freeze();
     schemaChanges = builder.schemaChanges.freeze();
+    repositories = builder.repositories.freeze();
+    snapshotJobs = builder.snapshotJobs.freeze();
     nameResolver = new IndexNameResolver(indices.values());
   }
 
@@ -186,6 +191,40 @@ public final class ClusterMap {
         .findFirst();
   }
 
+  public Collection<RepositoryInfo> getRepositories() {
+    return repositories.values();
+  }
+
+  /** Returns the repository {@code name}, or throws a 404. */
+  public RepositoryInfo resolveRepository(String name) {
+    RepositoryInfo repository = repositories.get(name);
+    if (repository == null) {
+      throw ErrorType.REPOSITORY_MISSING.createException("[%s] missing", name);
+    }
+    return repository;
+  }
+
+  /** Returns the jobs that wait or run, and the latest that have failed, oldest first. */
+  public Collection<SnapshotJob> getSnapshotJobs() {
+    return snapshotJobs.values();
+  }
+
+  public @Nullable SnapshotJob findSnapshotJob(String jobId) {
+    return snapshotJobs.get(jobId);
+  }
+
+  public boolean isSnapshotJobActive(String jobId) {
+    SnapshotJob job = snapshotJobs.get(jobId);
+    return job != null && job.isActive();
+  }
+
+  /** Returns whether an index is unopened because its restore has not finished. */
+  public boolean isBeingRestored(IndexMetadata index) {
+    return !index.open()
+        && getSnapshotJobs().stream()
+            .anyMatch(job -> job.getRestoredIndexIds().contains(index.id()));
+  }
+
   /**
    * Returns the map after {@code update}, which must be based on this version or be a whole map.
    */
@@ -226,6 +265,8 @@ public final class ClusterMap {
     getShards().forEach(shard -> changes.add(new MapChange.PutShard(shard)));
     getMoves().forEach(move -> changes.add(new MapChange.PutMove(move)));
     getSchemaChanges().forEach(change -> changes.add(new MapChange.PutSchemaChange(change)));
+    getRepositories().forEach(repository -> changes.add(new MapChange.PutRepository(repository)));
+    getSnapshotJobs().forEach(job -> changes.add(new MapChange.PutSnapshotJob(job)));
     return new MapUpdate(0, version, changes);
   }
 

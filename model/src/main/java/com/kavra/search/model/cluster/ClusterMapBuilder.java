@@ -22,6 +22,8 @@ final class ClusterMapBuilder {
   CopyOnWriteTable<ShardId, ShardInfo> shards = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<Long, MoveInfo> moves = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<Long, SchemaChange> schemaChanges = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<String, RepositoryInfo> repositories = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<String, SnapshotJob> snapshotJobs = new CopyOnWriteTable<>(Map.of());
 
   ClusterMapBuilder() {}
 
@@ -37,6 +39,8 @@ final class ClusterMapBuilder {
     shards = new CopyOnWriteTable<>(base.shards);
     moves = new CopyOnWriteTable<>(base.moves);
     schemaChanges = new CopyOnWriteTable<>(base.schemaChanges);
+    repositories = new CopyOnWriteTable<>(base.repositories);
+    snapshotJobs = new CopyOnWriteTable<>(base.snapshotJobs);
   }
 
   void apply(MapChange change) {
@@ -73,6 +77,11 @@ final class ClusterMapBuilder {
         nextOperationId = Math.max(nextOperationId, schemaChange.id() + 1);
       }
       case MapChange.RemoveSchemaChange(long changeId) -> schemaChanges.edit().remove(changeId);
+      case MapChange.PutRepository(RepositoryInfo repository) ->
+          repositories.edit().put(repository.name(), repository);
+      case MapChange.RemoveRepository(String name) -> repositories.edit().remove(name);
+      case MapChange.PutSnapshotJob(SnapshotJob job) -> snapshotJobs.edit().put(job.id(), job);
+      case MapChange.RemoveSnapshotJob(String jobId) -> snapshotJobs.edit().remove(jobId);
     }
   }
 

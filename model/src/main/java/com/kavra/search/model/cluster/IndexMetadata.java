@@ -60,6 +60,16 @@ public record IndexMetadata(
         id, name, creationEpochMillis, true, slotCount, settings, schema, initialAliases);
   }
 
+  public IndexMetadata withSchema(IndexSchema newSchema) {
+    return new IndexMetadata(
+        id, name, creationEpochMillis, open, slotCount, settings, newSchema, aliases);
+  }
+
+  public IndexMetadata withSettings(IndexSettings newSettings) {
+    return new IndexMetadata(
+        id, name, creationEpochMillis, open, slotCount, newSettings, schema, aliases);
+  }
+
   /** Returns the definition of the next epoch. */
   public IndexMetadata createSuccessor(
       IndexSettings newSettings, Mapping newMapping, List<String> newAliases) {

@@ -43,4 +43,12 @@ public sealed interface MapChange {
   record PutSchemaChange(SchemaChange change) implements MapChange {}
 
   record RemoveSchemaChange(long changeId) implements MapChange {}
+
+  record PutRepository(RepositoryInfo repository) implements MapChange {}
+
+  record RemoveRepository(String name) implements MapChange {}
+
+  record PutSnapshotJob(SnapshotJob job) implements MapChange {}
+
+  record RemoveSnapshotJob(String jobId) implements MapChange {}
 }

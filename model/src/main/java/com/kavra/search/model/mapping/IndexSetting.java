@@ -1,12 +1,10 @@
 package com.kavra.search.model.mapping;
 
+import com.kavra.search.model.ByteSizes;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.PartitionId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** The numeric index settings, with their defaults and limits. */
 public enum IndexSetting {
@@ -18,9 +16,6 @@ public enum IndexSetting {
   NUMBER_OF_SHARDS("number_of_shards", 1, 1, 1024, false),
   MAX_RESULT_WINDOW("max_result_window", 10_000, 1, Integer.MAX_VALUE, true),
   TOTAL_FIELDS_LIMIT("mapping.total_fields.limit", 1000, 0, 50_000, true);
-
-  private static final Pattern VALUE = Pattern.compile("(\\d{1,15})(b|kb|mb|gb)?");
-  private static final List<String> BYTE_UNITS = List.of("b", "kb", "mb", "gb");
 
   private final String key;
   private final long defaultValue;
@@ -58,13 +53,12 @@ public enum IndexSetting {
 
   long parseValue(List<String> values) {
     String text = String.join(",", values);
-    Matcher matcher = VALUE.matcher(text.toLowerCase(Locale.ROOT));
-    if (matcher.matches() && (matcher.group(2) == null || this == PARTITION_MAX_BYTES)) {
-      int shift = matcher.group(2) == null ? 0 : 10 * BYTE_UNITS.indexOf(matcher.group(2));
-      long count = Long.parseLong(matcher.group(1));
-      if (count <= max >> shift && count << shift >= min) {
-        return count << shift;
-      }
+    long value =
+        this == PARTITION_MAX_BYTES || text.matches("\\d+")
+            ? ByteSizes.parseBytes(text).orElse(-1)
+            : -1;
+    if (value >= min && value <= max) {
+      return value;
     }
     throw ErrorType.ILLEGAL_ARGUMENT.createException(
         "setting [%s] must be from %d to %d, got [%s]", key, min, max, text);

@@ -79,6 +79,7 @@ public record NodeConfig(
         new NodeSettings(
             readNodeDescription(reader, bindHost),
             reader.getAddresses("cluster.seeds"),
+            reader.getList("path.repo").stream().map(Path::of).toList(),
             readControllerSettings(reader),
             readReplicationSettings(reader),
             ShardSettings.DEFAULT.withTombstoneRetention(

@@ -18,6 +18,8 @@ import com.kavra.search.server.http.Router;
 import com.kavra.search.server.metrics.MonitoringApi;
 import com.kavra.search.server.metrics.StatisticsCollector;
 import com.kavra.search.server.rest.RestApi;
+import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
+import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
 import com.kavra.search.transport.NettyTransport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -166,6 +168,8 @@ final class NodeInstance implements Closeable {
         node.getWriteCoordinator(),
         node.getSearchService());
     ClusterEndpoints.register(router, node.getMapSource(), node.getAdmin());
+    new RepositoryEndpoints(node.getMapSource(), node.getRepositoryAdmin()).register(router);
+    new SnapshotEndpoints(node.getMapSource(), node.getSnapshotAdmin()).register(router);
     MonitoringApi.register(
         router,
         new StatisticsCollector(

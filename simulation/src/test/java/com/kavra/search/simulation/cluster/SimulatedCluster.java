@@ -1,5 +1,7 @@
 package com.kavra.search.simulation.cluster;
 
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.shard.ShardReplica;
@@ -14,6 +16,7 @@ import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.engine.Listing;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,6 +41,7 @@ public final class SimulatedCluster {
   private final SimulationSettings settings;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<ClusterObserver> observers = new ArrayList<>();
+  private final Path sharedDirectory = Jimfs.newFileSystem(Configuration.unix()).getPath("/shared");
   private Object lastStatus = "none";
 
   private SimulatedCluster(long seed, SimulationSettings settings) {
@@ -101,6 +105,11 @@ public final class SimulatedCluster {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  /** Returns the {@code path.repo} of every node. */
+  public Path getSharedDirectory() {
+    return sharedDirectory;
   }
 
   public List<SimulatedNode> getNodes() {

@@ -150,6 +150,7 @@ public final class SimulatedNode {
             new NodeSettings(
                 description,
                 cluster.getSeeds(),
+                List.of(cluster.getSharedDirectory()),
                 settings.controller(),
                 settings.replication(),
                 settings.shard(),

@@ -35,7 +35,7 @@ import java.util.function.Predicate;
  * numbers and tombstones. A patch replaces the whole document.
  */
 final class MemoryEngine implements ShardEngine {
-  private record MemoryImport(MemoryPartition partition) implements PreparedImport {
+  private record MemoryImport(List<MemoryPartition> partitions) implements PreparedImport {
     @Override
     public void discard() {}
   }
@@ -186,7 +186,7 @@ final class MemoryEngine implements ShardEngine {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return new MemoryImport(Content.read(directory).partitions().getFirst());
+            return new MemoryImport(Content.read(directory).partitions());
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -196,7 +196,7 @@ final class MemoryEngine implements ShardEngine {
 
   @Override
   public void attachPartition(PreparedImport preparedImport) {
-    putPartition(((MemoryImport) preparedImport).partition());
+    ((MemoryImport) preparedImport).partitions().forEach(this::putPartition);
   }
 
   @Override

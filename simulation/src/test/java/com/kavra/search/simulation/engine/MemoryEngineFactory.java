@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 
 /** Opens {@link MemoryEngine}s, and reads and writes their one kind of file. */
@@ -58,6 +59,11 @@ public final class MemoryEngineFactory implements EngineFactory {
   @Override
   public byte[] readCheckpointState(Path checkpointDirectory) throws IOException {
     return Content.read(checkpointDirectory).state();
+  }
+
+  @Override
+  public Map<String, String> readCheckpointFileIds(Path checkpointDirectory) {
+    return Map.of();
   }
 
   @Override

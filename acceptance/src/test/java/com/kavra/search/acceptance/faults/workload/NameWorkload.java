@@ -4,6 +4,7 @@ import com.kavra.search.acceptance.faults.history.Exchange;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -18,6 +19,7 @@ import java.util.random.RandomGenerator;
  * once that is acknowledged. One thread is the operator; any may be a client.
  */
 final class NameWorkload {
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(500);
   private static final String DEFINITION =
       "{\"settings\":{\"partitions_per_generation\":2},\"aliases\":{%s}}";
   private static final String SWAP =
@@ -41,8 +43,9 @@ final class NameWorkload {
   }
 
   /**
-   * Tries the operator's next request. It outwaits every fault, because a deletion that was
-   * abandoned in the socket of a paused node would hit a later index.
+   * Tries the operator's next request, on a node that reaches the metadata group. Its timeout
+   * exceeds every fault, because a deletion that was abandoned in the socket of a paused node would
+   * hit a later index.
    */
   void runOperatorStep(RandomGenerator random) {
     if (operatorSteps.isEmpty()) {
@@ -50,7 +53,8 @@ final class NameWorkload {
     }
     RestClient client = clients.get(random.nextInt(clients.size()));
     try {
-      if (operatorSteps.element().test(client.withTimeout(RestClient.DEFAULT_TIMEOUT))) {
+      if (client.withTimeout(SHORT_TIMEOUT).get("/_alias").isSuccess()
+          && operatorSteps.element().test(client.withTimeout(RestClient.DEFAULT_TIMEOUT))) {
         operatorSteps.remove();
       }
     } catch (UncheckedIOException _) {
@@ -66,7 +70,7 @@ final class NameWorkload {
     }
     boolean wasReplaced = number <= lastReplacedNumber;
     long startNanos = recorder.getElapsedNanos();
-    RestClient client = clients.get(nodeIndex);
+    RestClient client = clients.get(nodeIndex).withTimeout(SHORT_TIMEOUT);
     RestResponse response;
     try {
       response =

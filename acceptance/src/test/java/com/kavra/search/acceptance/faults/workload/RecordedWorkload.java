@@ -39,7 +39,7 @@ public final class RecordedWorkload {
   private static final int SCAN_KEY_COUNT = 500;
   private static final Duration CLIENT_INTERVAL = Duration.ofMillis(15);
   private static final Duration OPERATOR_INTERVAL = Duration.ofMillis(250);
-  private static final Duration NAME_OPERATOR_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration NAME_OPERATOR_INTERVAL = Duration.ofMillis(700);
   private static final Duration NAME_CLIENT_INTERVAL = Duration.ofMillis(100);
   private static final Duration FILLER_INTERVAL = Duration.ofMillis(100);
   private static final Duration LARGE_BULK_INTERVAL = Duration.ofSeconds(2);

@@ -65,17 +65,12 @@ final class CoverResolver {
     boolean wholeShard =
         readable.size() >= table.getOwnedPartitions().size()
             && readable.size()
-                == table.getStates().values().stream().filter(CoverResolver::hasDocuments).count();
+                == table.getStates().values().stream()
+                    .filter(state -> state.phase().hasDocuments())
+                    .count();
     return new Resolution(
         PartitionSet.copyOf(readable),
         wholeShard,
         reports.isEmpty() ? ShardCover.COMPLETE : new ShardCover(null, List.copyOf(reports)));
-  }
-
-  private static boolean hasDocuments(PartitionState state) {
-    return switch (state.phase()) {
-      case ACTIVE, EXPORTING, FENCED, IMPORTING -> true;
-      case ABSENT, MOVED, RETIRED -> false;
-    };
   }
 }

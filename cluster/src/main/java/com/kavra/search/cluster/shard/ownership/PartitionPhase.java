@@ -35,4 +35,9 @@ public enum PartitionPhase {
   public boolean isOwned() {
     return this == ACTIVE || this == EXPORTING;
   }
+
+  /** Returns whether the shard's engine holds documents of the partition, visible or not. */
+  public boolean hasDocuments() {
+    return isOwned() || this == FENCED || this == IMPORTING;
+  }
 }

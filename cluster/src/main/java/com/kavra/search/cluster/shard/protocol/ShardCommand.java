@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.shard.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.kavra.search.cluster.shard.ownership.AssignedPartition;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
@@ -47,6 +48,20 @@ public sealed interface ShardCommand {
 
   /** Removes tombstones older than {@code limitMillis} from the partitions that are not moving. */
   record ExpireTombstones(long limitMillis) implements ShardCommand {}
+
+  /**
+   * Fills a new shard from a checkpoint that a majority has staged as {@code export}. Only the
+   * first such record takes effect.
+   *
+   * @param schema at least as new as that of the checkpoint
+   * @param droppedPartitions those in the checkpoint that the snapshot takes from another shard
+   */
+  record Restore(
+      ExportId export,
+      IndexSchema schema,
+      List<AssignedPartition> partitions,
+      List<PartitionId> droppedPartitions)
+      implements ShardCommand {}
 
   /** A step of a move in the source's log. Results in {@link CommandResult.SourceState}. */
   sealed interface SourceCommand extends ShardCommand {

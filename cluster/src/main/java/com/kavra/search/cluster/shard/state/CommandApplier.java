@@ -21,6 +21,7 @@ final class CommandApplier {
   private final ShardMetadata metadata;
   private final ShardEngine engine;
   private final MoveApplier moveApplier;
+  private final AssignmentApplier assignmentApplier;
 
   CommandApplier(
       ShardMetadata metadata,
@@ -29,6 +30,7 @@ final class CommandApplier {
     this.metadata = metadata;
     this.engine = engine;
     this.moveApplier = new MoveApplier(metadata, engine, preparedImports);
+    this.assignmentApplier = new AssignmentApplier(metadata, engine, moveApplier);
   }
 
   CommandResult applyCommand(long logIndex, ShardCommand command) {
@@ -46,6 +48,8 @@ final class CommandApplier {
           runAction(() -> metadata.getSessions().expireSessionsIdleSince(expire.logIndex()));
       case ShardCommand.ExpireTombstones expire ->
           runAction(() -> expireTombstones(expire.limitMillis()));
+      case ShardCommand.Restore restore ->
+          runAction(() -> assignmentApplier.restorePartitions(restore));
       case ShardCommand.SourceCommand step -> moveApplier.applySourceCommand(step);
       case ShardCommand.TargetCommand step -> moveApplier.applyTargetCommand(step);
     };

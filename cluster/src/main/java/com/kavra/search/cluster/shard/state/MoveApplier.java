@@ -78,6 +78,16 @@ final class MoveApplier {
         metadata.getSchema().epoch());
   }
 
+  /** Adds staged files to the engine, or changes nothing and asks for a peer's checkpoint. */
+  void attachExport(ExportId export, IndexSchema schema) {
+    PreparedImport prepared = preparedImports.apply(export);
+    if (prepared == null) {
+      throw new CheckpointRequiredException("this replica lacks the files of export " + export);
+    }
+    metadata.upgradeSchema(schema, engine);
+    engine.attachPartition(prepared);
+  }
+
   private void beginMove(MoveId move, ShardLocation target) {
     PartitionState state = getState(move);
     if (state.phase() == PartitionPhase.ACTIVE && move.epoch() > state.epoch()) {
@@ -129,13 +139,7 @@ final class MoveApplier {
     if (!holdsNoData || move.epoch() <= state.epoch()) {
       return;
     }
-    PreparedImport prepared = preparedImports.apply(request.export());
-    if (prepared == null) {
-      throw new CheckpointRequiredException(
-          "this replica lacks the files of export " + request.export());
-    }
-    metadata.upgradeSchema(request.schema(), engine);
-    engine.attachPartition(prepared);
+    attachExport(request.export(), request.schema());
     putState(move, state.withEpoch(move.epoch()).withPhase(PartitionPhase.IMPORTING, null));
   }
 

@@ -225,6 +225,11 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return checkpoints.pinNewest();
   }
 
+  /** Returns the metadata that a pinned checkpoint holds. Blocks; callable on any thread. */
+  public ShardMetadata readCheckpointMetadata(FileSet files) {
+    return readCheckpointState(files.directory()).metadata();
+  }
+
   @Override
   public CompletableFuture<Void> verifyCheckpoint(FileSet files) {
     return CompletableFuture.runAsync(

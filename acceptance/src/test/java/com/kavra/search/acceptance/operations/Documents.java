@@ -1,0 +1,34 @@
+package com.kavra.search.acceptance.operations;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.client.RestClient;
+import java.util.stream.IntStream;
+
+/** Numbered documents for tests that check which writes an index holds. */
+final class Documents {
+  private Documents() {}
+
+  /** Writes the ids from {@code firstId} to before {@code endId}, each with its id as its price. */
+  static void writeRange(RestClient client, String index, int firstId, int endId) {
+    String lines =
+        IntStream.range(firstId, endId)
+            .mapToObj(
+                id ->
+                    "{\"index\":{\"_id\":\"%d\"}}\n{\"title\":\"oak table %x\",\"price\":%d}\n"
+                        .formatted(id, id * 2654435761L, id))
+            .collect(joining());
+    assertThat(
+            client.post("/" + index + "/_bulk", lines).requireSuccess().get("errors").asBoolean())
+        .isFalse();
+  }
+
+  /** Returns the number of documents that a text search finds among the ids below {@code endId}. */
+  static int countBelow(RestClient client, String index, int endId) {
+    String query =
+        "{\"query\":{\"bool\":{\"must\":{\"match\":{\"title\":\"oak\"}},\"filter\":{\"range\":{\"price\":{\"lt\":%d}}}}}}"
+            .formatted(endId);
+    return client.post("/" + index + "/_count", query).requireSuccess().get("count").asInt();
+  }
+}

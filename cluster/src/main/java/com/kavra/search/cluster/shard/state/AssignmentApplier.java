@@ -1,0 +1,39 @@
+package com.kavra.search.cluster.shard.state;
+
+import com.kavra.search.cluster.shard.ownership.AssignedPartition;
+import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.ownership.PartitionTable;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.engine.ShardEngine;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Applies the records that give a shard its partitions without a move. Confined to the writer
+ * thread.
+ */
+record AssignmentApplier(ShardMetadata metadata, ShardEngine engine, MoveApplier moveApplier) {
+
+  void restorePartitions(ShardCommand.Restore restore) {
+    MoveId marker = restore.export().move();
+    if (metadata.getPartitions().hasSeenEpoch(marker)) {
+      return;
+    }
+    moveApplier.attachExport(restore.export(), restore.schema());
+    restore.droppedPartitions().forEach(engine::dropPartition);
+    metadata.putPartitionState(
+        marker.partition(), PartitionState.UNKNOWN.withEpoch(marker.epoch()));
+    assignPartitions(restore.partitions());
+  }
+
+  private void assignPartitions(List<AssignedPartition> partitions) {
+    PartitionTable table = metadata.getPartitions();
+    metadata.putPartitionStates(
+        partitions.stream()
+            .collect(
+                Collectors.toMap(
+                    AssignedPartition::id,
+                    partition -> partition.applyTo(table.getState(partition.id())))));
+  }
+}

@@ -1,0 +1,95 @@
+package com.kavra.search.cluster.snapshot;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.snapshot.SnapshotMessages.JobReference;
+import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
+import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredIndex;
+import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
+import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.SnapshotJob;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Does the work of snapshot jobs on the controller's node. Every job can be run again after any
+ * step. Confined to the control executor.
+ */
+public record JobRunner(
+    SnapshotContext context, ShardClient shardClient, Duration tombstoneRetention) {
+
+  /**
+   * Runs {@code job}, and stops soon after {@code isActive} turns false. A restore leaves its
+   * indices unopened.
+   */
+  public CompletableFuture<Void> runJob(SnapshotJob job, BooleanSupplier isActive) {
+    JobRun run =
+        new JobRun(
+            context,
+            new JobReference(job.id(), job.repository(), context.getMap().getVersion()),
+            isActive);
+    return switch (job.task()) {
+      case SnapshotJob.Create create ->
+          context
+              .callRepository(
+                  job.repository(),
+                  repository -> repository.beginSnapshot(job.id(), job.snapshot()))
+              .thenCompose(
+                  isUnfinished ->
+                      isUnfinished ? createSnapshot(run, job, create) : completedFuture(null));
+      case SnapshotJob.Delete delete ->
+          context.runOnRepository(
+              job.repository(), repository -> repository.deleteSnapshots(delete.snapshotIds()));
+      case SnapshotJob.Restore restore ->
+          context
+              .callRepository(
+                  job.repository(), repository -> repository.readContent(restore.snapshotId()))
+              .thenCompose(content -> restoreIndices(run, restore, content));
+    };
+  }
+
+  private CompletableFuture<Void> createSnapshot(
+      JobRun run, SnapshotJob job, SnapshotJob.Create create) {
+    List<CompletableFuture<StoredIndex>> backups = new ArrayList<>();
+    for (int i = 0; i < create.indexIds().size(); i++) {
+      IndexMetadata index =
+          JobRun.requireIndex(
+              context.getMap(), create.indexIds().get(i), create.indexNames().get(i));
+      backups.add(new IndexBackup(run, index, tombstoneRetention).storeIndex());
+    }
+    return Futures.collectUntilFailure(backups)
+        .thenCompose(
+            indices -> {
+              SnapshotSummary summary =
+                  new SnapshotSummary(
+                      job.snapshot(),
+                      job.id(),
+                      create.indexNames(),
+                      indices.stream().mapToInt(index -> index.shards().size()).sum(),
+                      job.startEpochMillis(),
+                      context.getExecutor().getEpochMillis(),
+                      create.metadata());
+              return context.runOnRepository(
+                  job.repository(),
+                  repository -> repository.commitSnapshot(summary, new SnapshotContent(indices)));
+            });
+  }
+
+  private CompletableFuture<Void> restoreIndices(
+      JobRun run, SnapshotJob.Restore restore, SnapshotContent content) {
+    List<CompletableFuture<CommandResult.Done>> restores = new ArrayList<>();
+    for (SnapshotJob.RestoredIndex index : restore.indices()) {
+      for (StoredShard shard : content.findIndex(index.sourceName()).orElseThrow().shards()) {
+        restores.add(new ShardRestore(run, shardClient, index.definition(), shard).restoreShard());
+      }
+    }
+    return Futures.collectUntilFailure(restores).thenAccept(_ -> {});
+  }
+}

@@ -1,0 +1,93 @@
+package com.kavra.search.cluster.snapshot;
+
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.snapshot.SnapshotMessages.Probe;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.RepositoryInfo;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/** Registers and checks repositories, on any node. Thread-safe. */
+public final class RepositoryAdmin {
+  private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9][\\w.-]{0,199}");
+
+  private final SnapshotContext context;
+  private final ClusterAdmin admin;
+
+  /** Registers the message handler. */
+  public RepositoryAdmin(SnapshotContext context, ClusterAdmin admin) {
+    this.context = context;
+    this.admin = admin;
+    context.registerHandler(
+        SnapshotMessages.CHECK_PROBE,
+        probe ->
+            context
+                .runOnRepository(
+                    probe.repository(), repository -> repository.checkProbe(probe.token()))
+                .thenApply(_ -> true));
+  }
+
+  /** Registers {@code info} if it passes {@link #verifyRepository}. */
+  public CompletableFuture<Void> putRepository(RepositoryInfo info) {
+    if (!NAME_SYNTAX.matcher(info.name()).matches()) {
+      throw ErrorType.INVALID_REPOSITORY.createException(
+          "a repository name must match %s, got [%s]", NAME_SYNTAX, info.name());
+    }
+    info.validateSettings();
+    return verifyRepository(info).thenCompose(_ -> admin.putRepository(info));
+  }
+
+  public CompletableFuture<Void> deleteRepository(String name) {
+    return admin.deleteRepository(name);
+  }
+
+  /** Checks that every reachable node sees a file that this one writes, and returns those nodes. */
+  public CompletableFuture<List<NodeInfo>> verifyRepository(RepositoryInfo info) {
+    return context
+        .getExecutor()
+        .submit(
+            () ->
+                info.isReadOnly()
+                    ? checkNodes(new Probe(info, null))
+                    : checkNewProbe(info, context.generateId()))
+        .exceptionally(
+            failure -> {
+              KavraException error = KavraException.from(failure);
+              throw error.getType() != ErrorType.SNAPSHOT_FAILED
+                  ? error
+                  : ErrorType.INVALID_REPOSITORY.createException(
+                      "location [%s] is not a %s that every node shares: %s",
+                      info.getLocation(),
+                      info.isReadOnly() ? "repository" : "writable directory",
+                      error.getMessage());
+            });
+  }
+
+  private CompletableFuture<List<NodeInfo>> checkNewProbe(RepositoryInfo info, String token) {
+    CompletableFuture<List<NodeInfo>> check =
+        context
+            .runOnRepository(info, repository -> repository.writeProbe(token))
+            .thenCompose(_ -> checkNodes(new Probe(info, token)));
+    return check
+        .handle(
+            (_, _) -> context.runOnRepository(info, repository -> repository.deleteProbe(token)))
+        .thenCompose(deletion -> deletion)
+        .thenCompose(_ -> check);
+  }
+
+  private CompletableFuture<List<NodeInfo>> checkNodes(Probe probe) {
+    return Futures.collectAll(
+        context.getMap().getNodes().stream()
+            .filter(NodeInfo::reachable)
+            .map(
+                node ->
+                    context
+                        .sendRequest(node.id(), SnapshotMessages.CHECK_PROBE, probe)
+                        .thenApply(_ -> node))
+            .toList());
+  }
+}

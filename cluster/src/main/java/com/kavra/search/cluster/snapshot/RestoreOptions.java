@@ -1,0 +1,62 @@
+package com.kavra.search.cluster.snapshot;
+
+import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
+import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNames;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.mapping.IndexSettings;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/**
+ * Which indices of a snapshot to restore, and as what.
+ *
+ * @param selectIndices chooses among the indices of a map that holds only those of the snapshot
+ * @param settingChanges applied like an update of each index's settings
+ */
+public record RestoreOptions(
+    Function<ClusterMap, List<IndexMetadata>> selectIndices,
+    UnaryOperator<String> renameIndex,
+    boolean includeAliases,
+    UnaryOperator<String> renameAlias,
+    IndexSettings settingChanges) {
+
+  /** Returns the indices to create, with new ids, or throws a 4xx. */
+  List<SnapshotJob.RestoredIndex> planIndices(SnapshotContent content, RandomGenerator random) {
+    ClusterMap storedIndices =
+        ClusterMap.EMPTY.applyChanges(
+            content.indices().stream()
+                .map(index -> new MapChange.PutIndex(index.definition()))
+                .toList());
+    return selectIndices.apply(storedIndices).stream()
+        .map(
+            source ->
+                new SnapshotJob.RestoredIndex(
+                    source.name(),
+                    defineIndex(source, IndexId.generate(random)),
+                    content.findIndex(source.name()).orElseThrow().shards().stream()
+                        .map(StoredShard::partitions)
+                        .toList()))
+        .toList();
+  }
+
+  private IndexMetadata defineIndex(IndexMetadata source, IndexId indexId) {
+    String name = renameIndex.apply(source.name());
+    IndexNames.validateIndexName(name);
+    return new IndexMetadata(
+        indexId,
+        name,
+        source.creationEpochMillis(),
+        /* open= */ false,
+        source.slotCount(),
+        source.settings().merge(settingChanges),
+        source.schema(),
+        includeAliases ? source.aliases().stream().map(renameAlias).toList() : List.of());
+  }
+}

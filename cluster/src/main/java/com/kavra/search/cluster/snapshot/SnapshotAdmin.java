@@ -1,0 +1,220 @@
+package com.kavra.search.cluster.snapshot;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.snapshot.SnapshotMessages.NodeProgress;
+import com.kavra.search.cluster.snapshot.repository.Repository;
+import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
+import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, lists, deletes and restores snapshots, on any node. Thread-safe. */
+public record SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
+  private static final Pattern NAME_SYNTAX = Pattern.compile("[a-z0-9][a-z0-9._:+@=-]{0,199}");
+
+  /** How often a node that waits for a job checks that it can still hear of its end. */
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(30);
+
+  /** Starts a snapshot of {@code indices}. */
+  public CompletableFuture<SnapshotJob> startSnapshot(
+      RepositoryInfo repository,
+      String name,
+      List<IndexMetadata> indices,
+      @Nullable String metadata) {
+    if (!NAME_SYNTAX.matcher(name).matches()) {
+      throw ErrorType.INVALID_SNAPSHOT_NAME.createException(
+          "Invalid snapshot name [%s], must be lowercase and match %s", name, NAME_SYNTAX);
+    }
+    checkWritable(repository);
+    SnapshotJob.Task task =
+        new SnapshotJob.Create(
+            indices.stream().map(IndexMetadata::id).toList(),
+            indices.stream().map(IndexMetadata::name).toList(),
+            metadata);
+    return context
+        .callRepository(repository, Repository::listSnapshots)
+        .thenCompose(
+            summaries -> {
+              if (summaries.stream().anyMatch(summary -> summary.name().equals(name))) {
+                throw Repository.createNameInUseException(name);
+              }
+              return startJob(repository, name, () -> task);
+            });
+  }
+
+  /** Starts to delete {@code snapshots}, which aborts those that are running, and unused files. */
+  public CompletableFuture<SnapshotJob> startDeletion(
+      RepositoryInfo repository, String expression, List<SnapshotInfo> snapshots) {
+    checkWritable(repository);
+    return startJob(
+        repository,
+        expression,
+        () ->
+            new SnapshotJob.Delete(
+                snapshots.stream().map(snapshot -> snapshot.summary().id()).toList()));
+  }
+
+  public CompletableFuture<SnapshotJob> startRestore(
+      SnapshotInfo snapshot, RestoreOptions options) {
+    SnapshotSummary summary = snapshot.summary();
+    if (snapshot.state() != SnapshotInfo.State.SUCCESS) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "snapshot [%s] cannot be restored in state %s", summary.name(), snapshot.state());
+    }
+    return readContent(snapshot)
+        .thenCompose(
+            content ->
+                startJob(
+                    snapshot.repository(),
+                    summary.name(),
+                    () ->
+                        new SnapshotJob.Restore(
+                            summary.id(),
+                            options.planIndices(content, context.environment().random()))));
+  }
+
+  /**
+   * Completes when a started job has ended, or fails with the job's failure. An abort is an end.
+   */
+  public CompletableFuture<Void> awaitJob(SnapshotJob job) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    followJob(job, context.mapSource().confirmLatestMap(), result);
+    return result;
+  }
+
+  /**
+   * Returns the snapshots of a repository: the finished ones, oldest first, and then the others.
+   */
+  public CompletableFuture<List<SnapshotInfo>> listSnapshots(RepositoryInfo repository) {
+    // Read first: a job leaves the map only after its snapshot is in the repository.
+    List<SnapshotInfo> unfinished = SnapshotInfo.listUnfinished(context.getMap());
+    return context
+        .callRepository(repository, Repository::listSnapshots)
+        .thenApply(
+            summaries -> {
+              Map<String, SnapshotInfo> snapshotsByName = new LinkedHashMap<>();
+              summaries.forEach(
+                  summary ->
+                      snapshotsByName.put(
+                          summary.name(),
+                          new SnapshotInfo(repository, summary, SnapshotInfo.State.SUCCESS, null)));
+              unfinished.stream()
+                  .filter(snapshot -> snapshot.repository().name().equals(repository.name()))
+                  .forEach(
+                      snapshot -> snapshotsByName.putIfAbsent(snapshot.summary().name(), snapshot));
+              return List.copyOf(snapshotsByName.values());
+            });
+  }
+
+  /**
+   * Returns what each shard has stored: from the repository, or so far from the nodes that answer.
+   */
+  public CompletableFuture<List<ShardProgress>> fetchProgress(SnapshotInfo snapshot) {
+    String snapshotId = snapshot.summary().id();
+    if (snapshot.state() == SnapshotInfo.State.SUCCESS) {
+      return readContent(snapshot)
+          .thenApply(
+              content ->
+                  content.indices().stream()
+                      .flatMap(
+                          index ->
+                              index.shards().stream()
+                                  .map(
+                                      shard ->
+                                          ShardProgress.ofStoredFiles(
+                                              index.definition().name(),
+                                              snapshotId,
+                                              shard.files())))
+                      .toList());
+    }
+    return Futures.collectAll(
+            context.getMap().getNodes().stream()
+                .filter(NodeInfo::reachable)
+                .map(
+                    node ->
+                        context
+                            .sendRequest(node.id(), SnapshotMessages.GET_PROGRESS, snapshotId)
+                            .exceptionally(_ -> new NodeProgress(List.of())))
+                .toList())
+        .thenApply(nodes -> nodes.stream().flatMap(node -> node.shards().stream()).toList());
+  }
+
+  private CompletableFuture<SnapshotContent> readContent(SnapshotInfo snapshot) {
+    return context.callRepository(
+        snapshot.repository(), repository -> repository.readContent(snapshot.summary().id()));
+  }
+
+  /** {@code createTask} runs on the control executor. */
+  private CompletableFuture<SnapshotJob> startJob(
+      RepositoryInfo repository, String name, Supplier<SnapshotJob.Task> createTask) {
+    return context
+        .getExecutor()
+        .submit(
+            () -> {
+              SnapshotJob job =
+                  new SnapshotJob(
+                      context.generateId(),
+                      repository,
+                      name,
+                      context.getExecutor().getEpochMillis(),
+                      createTask.get(),
+                      null);
+              return admin.startSnapshotJob(job).thenApply(_ -> job);
+            });
+  }
+
+  private void followJob(
+      SnapshotJob job, CompletableFuture<ClusterMap> nextMap, CompletableFuture<Void> result) {
+    ClusterMapSource mapSource = context.mapSource();
+    nextMap.whenComplete(
+        (map, failure) -> {
+          if (failure != null) {
+            result.completeExceptionally(failure);
+            return;
+          }
+          SnapshotJob current = map.findSnapshotJob(job.id());
+          if (current == null) {
+            result.complete(null);
+          } else if (!current.isActive()) {
+            result.completeExceptionally(
+                ErrorType.SNAPSHOT_FAILED.createException(
+                    "cannot %s snapshot [%s:%s]: %s",
+                    job.getTaskName(), job.repository().name(), job.snapshot(), current.failure()));
+          } else {
+            followJob(
+                job,
+                mapSource
+                    .awaitNewerMap(map.getVersion(), CONFIRMATION_INTERVAL)
+                    .thenCompose(
+                        newer ->
+                            newer.getVersion() > map.getVersion()
+                                ? completedFuture(newer)
+                                : mapSource.confirmLatestMap()),
+                result);
+          }
+        });
+  }
+
+  private static void checkWritable(RepositoryInfo repository) {
+    if (repository.isReadOnly()) {
+      throw ErrorType.INVALID_REPOSITORY.createException(
+          "repository [%s] is readonly", repository.name());
+    }
+  }
+}

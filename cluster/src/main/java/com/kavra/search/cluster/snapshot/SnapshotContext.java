@@ -1,0 +1,116 @@
+package com.kavra.search.cluster.snapshot;
+
+import com.google.common.base.Throwables;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.metadata.CorruptStateException;
+import com.kavra.search.cluster.snapshot.repository.Repository;
+import com.kavra.search.cluster.snapshot.repository.RepositoryRoots;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.MessageType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** What the snapshot code of one node shares. Its futures complete on the control executor. */
+public record SnapshotContext(
+    NodeEnvironment environment, ClusterMapSource mapSource, RepositoryRoots roots) {
+  private static final Duration MESSAGE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A blocking operation on {@code T}. */
+  @FunctionalInterface
+  interface FileFunction<T, R> {
+    R apply(T input) throws IOException;
+  }
+
+  /** A blocking operation on a repository that has no result. */
+  @FunctionalInterface
+  interface RepositoryAction {
+    void run(Repository repository) throws IOException;
+  }
+
+  ClusterMap getMap() {
+    return mapSource.getMap();
+  }
+
+  SerialExecutor getExecutor() {
+    return environment.executor();
+  }
+
+  /** Runs {@code function} on {@code executor}, and reports a file error as a failed snapshot. */
+  <T, R> CompletableFuture<R> callBlocking(
+      Executor executor, T input, FileFunction<T, R> function) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                return function.apply(input);
+              } catch (IOException | UncheckedIOException | CorruptStateException e) {
+                throw new KavraException(
+                    ErrorType.SNAPSHOT_FAILED, Throwables.getRootCause(e).toString(), e);
+              }
+            },
+            executor)
+        .whenCompleteAsync((_, _) -> {}, getExecutor());
+  }
+
+  <R> CompletableFuture<R> callRepository(
+      RepositoryInfo info, FileFunction<Repository, R> function) {
+    return callBlocking(
+        environment.fileExecutor(), info, _ -> function.apply(roots.openRepository(info)));
+  }
+
+  CompletableFuture<Void> runOnRepository(RepositoryInfo info, RepositoryAction action) {
+    return callRepository(
+            info,
+            repository -> {
+              action.run(repository);
+              return true;
+            })
+        .thenAccept(_ -> {});
+  }
+
+  /** Sends a request. An error names the node, and is a 503 if the node did not answer. */
+  <Q, R> CompletableFuture<R> sendRequest(NodeId nodeId, MessageType<Q, R> type, Q request) {
+    NodeInfo node = getMap().findNode(nodeId);
+    return environment
+        .transport()
+        .send(nodeId, type, request, MESSAGE_TIMEOUT)
+        .handleAsync(
+            (response, failure) -> {
+              if (failure == null) {
+                return response;
+              }
+              Throwable cause = KavraException.unwrap(failure);
+              ErrorType errorType =
+                  cause instanceof KavraException error ? error.getType() : ErrorType.UNAVAILABLE;
+              throw new KavraException(
+                  errorType,
+                  "node [%s]: %s"
+                      .formatted(node == null ? nodeId : node.name(), cause.getMessage()),
+                  cause);
+            },
+            getExecutor());
+  }
+
+  /** Answers requests of {@code type} on the control executor. */
+  <Q, R> void registerHandler(MessageType<Q, R> type, Function<Q, CompletableFuture<R>> handler) {
+    environment
+        .transport()
+        .register(type, (_, request) -> getExecutor().submit(() -> handler.apply(request)));
+  }
+
+  /** Returns a random name that is valid as a file name. Call it on the control executor. */
+  String generateId() {
+    return new UUID(environment.random().nextLong(), environment.random().nextLong()).toString();
+  }
+}

@@ -1,0 +1,21 @@
+package com.kavra.search.cluster.snapshot.repository;
+
+import com.kavra.search.model.codec.Codec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a listing shows of a snapshot.
+ *
+ * @param metadata the client's own JSON object, if it gave one
+ */
+public record SnapshotSummary(
+    String name,
+    String id,
+    List<String> indexNames,
+    int shardCount,
+    long startEpochMillis,
+    long endEpochMillis,
+    @Nullable String metadata) {
+  static final Codec<SnapshotSummary> CODEC = Codec.ofRecord(SnapshotSummary.class);
+}

@@ -1,0 +1,190 @@
+package com.kavra.search.server.rest.snapshot;
+
+import static com.kavra.search.server.rest.snapshot.RepositoryEndpoints.createRoute;
+import static com.kavra.search.server.rest.snapshot.RepositoryEndpoints.parseBody;
+
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.snapshot.RestoreOptions;
+import com.kavra.search.cluster.snapshot.SnapshotAdmin;
+import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.common.Responses;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Creates, lists, deletes and restores snapshots. */
+public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin) {
+  private static final String PATH = "/_snapshot/{repository}/{snapshot}";
+  private static final String WAIT_FOR_COMPLETION = "wait_for_completion";
+  private static final String IGNORE_UNAVAILABLE = "ignore_unavailable";
+  private static final String CURRENT = "_current";
+  private static final RestResponse ACCEPTED = RestResponse.ofValue(Map.of("accepted", true));
+
+  public void register(Router router) {
+    router.register(
+        createRoute(Role.ADMIN, "PUT POST", PATH).withParameters(WAIT_FOR_COMPLETION).withBody(),
+        this::createSnapshot);
+    router.register(
+        createRoute(Role.SEARCH, "GET", PATH).withParameters(IGNORE_UNAVAILABLE, "verbose"),
+        this::getSnapshots);
+    router.register(
+        createRoute(
+                Role.SEARCH,
+                "GET",
+                "/_snapshot/_status",
+                "/_snapshot/{repository}/_status",
+                PATH + "/_status")
+            .withParameters(IGNORE_UNAVAILABLE),
+        this::getStatuses);
+    router.register(createRoute(Role.ADMIN, "DELETE", PATH), this::deleteSnapshots);
+    router.register(
+        createRoute(Role.ADMIN, "POST", PATH + "/_restore")
+            .withParameters(WAIT_FOR_COMPLETION)
+            .withBody(),
+        this::restoreSnapshot);
+  }
+
+  private CompletableFuture<RestResponse> createSnapshot(RestRequest request) {
+    boolean waits = request.getBoolean(WAIT_FOR_COMPLETION, false);
+    SnapshotBodies.Creation creation = parseBody(request, SnapshotBodies::readCreation);
+    CompletableFuture<SnapshotJob> start =
+        fetchRepository(request)
+            .thenCompose(
+                repository ->
+                    admin.startSnapshot(
+                        repository,
+                        request.getPathVariable("snapshot"),
+                        creation.indices().resolve(mapSource.getMap()),
+                        creation.metadata()));
+    if (!waits) {
+      return start.thenApply(_ -> ACCEPTED);
+    }
+    return start
+        .thenCompose(admin::awaitJob)
+        .thenCompose(_ -> fetchSnapshots(request))
+        .thenApply(
+            snapshots ->
+                RestResponse.ofValue(
+                    Map.of("snapshot", SnapshotRenderer.renderSnapshot(snapshots.getFirst()))));
+  }
+
+  private CompletableFuture<RestResponse> getSnapshots(RestRequest request) {
+    return fetchSnapshots(request)
+        .thenApply(
+            snapshots ->
+                renderList(snapshots.stream().map(SnapshotRenderer::renderSnapshot).toList()));
+  }
+
+  private CompletableFuture<RestResponse> getStatuses(RestRequest request) {
+    CompletableFuture<List<SnapshotInfo>> selection =
+        request.findPathVariable("repository") == null
+            ? mapSource
+                .confirmLatestMap()
+                .thenApply(map -> selectRunning(SnapshotInfo.listUnfinished(map)))
+            : fetchSnapshots(request);
+    return selection
+        .thenCompose(
+            snapshots ->
+                Futures.collectAll(
+                    snapshots.stream()
+                        .map(
+                            snapshot ->
+                                admin
+                                    .fetchProgress(snapshot)
+                                    .thenApply(
+                                        shards -> SnapshotRenderer.renderStatus(snapshot, shards)))
+                        .toList()))
+        .thenApply(SnapshotEndpoints::renderList);
+  }
+
+  private CompletableFuture<RestResponse> deleteSnapshots(RestRequest request) {
+    return fetchSnapshots(request)
+        .thenCompose(
+            snapshots ->
+                admin.startDeletion(
+                    mapSource.getMap().resolveRepository(request.getPathVariable("repository")),
+                    request.getPathVariable("snapshot"),
+                    snapshots))
+        .thenCompose(admin::awaitJob)
+        .thenApply(_ -> Responses.ACKNOWLEDGED);
+  }
+
+  private CompletableFuture<RestResponse> restoreSnapshot(RestRequest request) {
+    boolean waits = request.getBoolean(WAIT_FOR_COMPLETION, false);
+    RestoreOptions options = parseBody(request, SnapshotBodies::readRestore);
+    String name = request.getPathVariable("snapshot");
+    return fetchSnapshots(request)
+        .thenCompose(
+            snapshots -> admin.startRestore(requireSnapshot(request, snapshots, name), options))
+        .thenCompose(
+            job ->
+                waits
+                    ? admin
+                        .awaitJob(job)
+                        .thenApply(
+                            _ ->
+                                RestResponse.ofValue(
+                                    Map.of(
+                                        "snapshot",
+                                        SnapshotRenderer.renderRestore(
+                                            name, (SnapshotJob.Restore) job.task()))))
+                    : ACCEPTED.toFuture());
+  }
+
+  private CompletableFuture<RepositoryInfo> fetchRepository(RestRequest request) {
+    return mapSource
+        .confirmLatestMap()
+        .thenApply(map -> map.resolveRepository(request.getPathVariable("repository")));
+  }
+
+  /** Returns the snapshots that the path names; the running ones if it names none. */
+  private CompletableFuture<List<SnapshotInfo>> fetchSnapshots(RestRequest request) {
+    String expression = request.findPathVariable("snapshot");
+    boolean ignoresUnavailable = request.getBoolean(IGNORE_UNAVAILABLE, false);
+    return fetchRepository(request)
+        .thenCompose(admin::listSnapshots)
+        .thenApply(
+            snapshots -> {
+              if (expression == null || expression.equals(CURRENT)) {
+                return selectRunning(snapshots);
+              }
+              NameExpression names = NameExpression.parse(expression);
+              if (!ignoresUnavailable) {
+                names.getExactNames().forEach(name -> requireSnapshot(request, snapshots, name));
+              }
+              return snapshots.stream()
+                  .filter(snapshot -> names.matches(snapshot.summary().name()))
+                  .toList();
+            });
+  }
+
+  private static SnapshotInfo requireSnapshot(
+      RestRequest request, List<SnapshotInfo> snapshots, String name) {
+    return snapshots.stream()
+        .filter(snapshot -> snapshot.summary().name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                ErrorType.SNAPSHOT_MISSING.createException(
+                    "[%s:%s] is missing", request.getPathVariable("repository"), name));
+  }
+
+  private static List<SnapshotInfo> selectRunning(List<SnapshotInfo> snapshots) {
+    return snapshots.stream()
+        .filter(snapshot -> snapshot.state() == SnapshotInfo.State.IN_PROGRESS)
+        .toList();
+  }
+
+  private static RestResponse renderList(List<ObjectNode> snapshots) {
+    return RestResponse.ofValue(Map.of("snapshots", snapshots));
+  }
+}
