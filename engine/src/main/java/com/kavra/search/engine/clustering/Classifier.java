@@ -1,5 +1,7 @@
 package com.kavra.search.engine.clustering;
 
+import com.kavra.search.engine.io.Prefetch;
+
 /**
  * Assigns documents to clusters by naive Bayes, in which each term votes for its few most likely
  * clusters. Not thread-safe.
@@ -22,6 +24,7 @@ final class Classifier {
 
   private final int[] termTable;
   private final int[] scores = new int[MAX_CLUSTER_COUNT];
+  private final int[] votedClusters = new int[SparseMatrixBuilder.MAX_ROW_LENGTH * VOTES_PER_TERM];
 
   /**
    * Creates a classifier.
@@ -49,19 +52,25 @@ final class Classifier {
     int[] terms = termsByDocument.columns();
     int start = termsByDocument.starts()[document];
     int end = termsByDocument.starts()[document + 1];
+    long sum = 0;
     for (int i = start; i < end; i++) {
-      for (int index = 0; index < VOTES_PER_TERM; index++) {
-        int vote = termTable[terms[i] * TERM_STRIDE + index];
-        scores[vote & CLUSTER_MASK] += vote & ~CLUSTER_MASK;
+      sum += termTable[terms[i] * TERM_STRIDE];
+    }
+    Prefetch.consume(sum);
+    int best = NO_VOTE;
+    int voteCount = 0;
+    for (int i = start; i < end; i++) {
+      int offset = terms[i] * TERM_STRIDE;
+      for (int index = 0; index < VOTES_PER_TERM && termTable[offset + index] != NO_VOTE; index++) {
+        int vote = termTable[offset + index];
+        int total = scores[getCluster(vote)] + vote;
+        scores[getCluster(vote)] = total & ~CLUSTER_MASK;
+        best = Math.max(best, total);
+        votedClusters[voteCount++] = getCluster(vote);
       }
     }
-    int best = NO_VOTE;
-    for (int i = start; i < end; i++) {
-      for (int index = 0; index < VOTES_PER_TERM; index++) {
-        int cluster = termTable[terms[i] * TERM_STRIDE + index] & CLUSTER_MASK;
-        best = Math.max(best, scores[cluster] | cluster);
-        scores[cluster] = 0;
-      }
+    for (int i = 0; i < voteCount; i++) {
+      scores[votedClusters[i]] = 0;
     }
     return best == NO_VOTE ? NO_CLUSTER : getCluster(best);
   }

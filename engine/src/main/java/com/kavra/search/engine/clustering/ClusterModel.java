@@ -37,9 +37,9 @@ final class ClusterModel {
   private static final double TAIL_SHARE = 0.08;
 
   /** A large leaf is read in several ranges, because the terms of a range are on the heap. */
-  private static final int MAX_RANGE_COUNT = 4;
+  private static final int MAX_RANGE_COUNT = 3;
 
-  private static final int MIN_RANGE_SIZE = 1 << 20;
+  private static final int MIN_RANGE_SIZE = 1 << 18;
 
   private final Int2IntMap termIdsByHash = new Int2IntOpenHashMap();
   private final int[] termTable;

@@ -36,4 +36,11 @@ final class DocumentMap {
   int get(int document) {
     return newNumbers[document];
   }
+
+  /** Replaces the documents from index {@code from} to {@code to} with their {@link #get}. */
+  void renumber(int[] documents, int from, int to) {
+    for (int i = from; i < to; i++) {
+      documents[i] = newNumbers[documents[i]];
+    }
+  }
 }

@@ -138,18 +138,22 @@ public final class PostingsBuffer {
    * {@code oldRepeatingCount} repeating ones their new numbers, and removes those that have none.
    */
   void renumberDocuments(int oldSize, int oldRepeatingCount, DocumentMap documentMap) {
+    // Loops of their own, because cache misses do not overlap across the stores below.
+    documentMap.renumber(documents, oldSize, size);
+    documentMap.renumber(repeatingDocuments, oldRepeatingCount, repeatingCount);
     int keptCount = oldSize;
     for (int i = oldSize; i < size; i++) {
-      int document = documentMap.get(documents[i]);
+      int document = documents[i];
+      int position = firstPositions[i];
       documents[keptCount] = document;
-      firstPositions[keptCount] = firstPositions[i];
+      firstPositions[keptCount] = position;
       keptCount += ~document >>> 31;
     }
     size = keptCount;
     keptCount = oldRepeatingCount;
     int start = laterStarts[oldRepeatingCount];
     for (int i = oldRepeatingCount; i < repeatingCount; i++) {
-      int document = documentMap.get(repeatingDocuments[i]);
+      int document = repeatingDocuments[i];
       int end = laterStarts[i + 1];
       if (document >= 0) {
         int position = laterStarts[keptCount];

@@ -24,11 +24,8 @@ final class PostingsSorter {
   }
 
   void sortPostings(PostingsBuffer buffer) {
-    if (isAscending(buffer.documents, buffer.size)) {
-      return;
-    }
-    sortPairs(buffer.documents, buffer.firstPositions, buffer.size);
-    if (!isAscending(buffer.repeatingDocuments, buffer.repeatingCount)) {
+    sortPairs(buffer.documents, buffer.firstPositions, 0, buffer.size);
+    if (findRunEnd(buffer.repeatingDocuments, 0, buffer.repeatingCount) < buffer.repeatingCount) {
       sortRepeats(buffer);
     }
   }
@@ -39,7 +36,7 @@ final class PostingsSorter {
     for (int rank = 0; rank < count; rank++) {
       repeatRanks[rank] = rank;
     }
-    sortPairs(buffer.repeatingDocuments, repeatRanks, count);
+    sortPairs(buffer.repeatingDocuments, repeatRanks, 0, count);
     int[] oldStarts = buffer.laterStarts;
     int[] oldPositions = buffer.laterPositions;
     int[] starts = ArrayUtil.growNoCopy(scratchStarts, count + 1);
@@ -58,27 +55,66 @@ final class PostingsSorter {
     scratchPositions = oldPositions;
   }
 
-  /** Sorts the first {@code count} keys, and moves each value with its key. */
-  private void sortPairs(int[] keys, int[] values, int count) {
-    if (count <= MAX_INSERTION_SORT_SIZE) {
-      sortByInsertion(keys, values, count);
+  /**
+   * Sorts a range of keys, and moves each value with its key. The largest inputs come first, and
+   * each is one ascending run if it was ordered by the same model.
+   */
+  private void sortPairs(int[] keys, int[] values, int from, int to) {
+    int runEnd = findRunEnd(keys, from, to);
+    if (runEnd >= to) {
       return;
     }
-    scratchKeys = ArrayUtil.growNoCopy(scratchKeys, count);
-    scratchValues = ArrayUtil.growNoCopy(scratchValues, count);
+    if (to - from <= MAX_INSERTION_SORT_SIZE) {
+      sortByInsertion(keys, values, from, to);
+      return;
+    }
+    scratchKeys = ArrayUtil.growNoCopy(scratchKeys, to);
+    scratchValues = ArrayUtil.growNoCopy(scratchValues, to);
+    if (runEnd - from >= to - runEnd) {
+      sortPairs(keys, values, runEnd, to);
+      mergeRuns(keys, values, from, runEnd, to);
+    } else {
+      sortByRadix(keys, values, from, to);
+    }
+  }
+
+  private void mergeRuns(int[] keys, int[] values, int from, int middle, int to) {
+    int left = from;
+    int right = middle;
+    int end = from;
+    for (; left < middle && right < to; end++) {
+      int leftKey = keys[left];
+      int rightKey = keys[right];
+      int rightMask = (rightKey - leftKey) >> (Integer.SIZE - 1);
+      scratchKeys[end] = Math.min(leftKey, rightKey);
+      scratchValues[end] = values[left + ((right - left) & rightMask)];
+      left += 1 + rightMask;
+      right -= rightMask;
+    }
+    System.arraycopy(keys, left, keys, end, middle - left);
+    System.arraycopy(values, left, values, end, middle - left);
+    copyFromScratch(keys, values, from, end);
+  }
+
+  private void copyFromScratch(int[] keys, int[] values, int from, int to) {
+    System.arraycopy(scratchKeys, from, keys, from, to - from);
+    System.arraycopy(scratchValues, from, values, from, to - from);
+  }
+
+  private void sortByRadix(int[] keys, int[] values, int from, int to) {
+    int count = to - from;
     int maxDigitBits = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(count));
     int passCount = Math.ceilDiv(documentBits, maxDigitBits);
     int digitBits = Math.ceilDiv(documentBits, passCount);
     for (int pass = 0; pass < passCount; pass++) {
       if (pass % 2 == 0) {
-        distribute(keys, values, scratchKeys, scratchValues, count, pass * digitBits, digitBits);
+        distribute(keys, values, scratchKeys, scratchValues, from, to, pass * digitBits, digitBits);
       } else {
-        distribute(scratchKeys, scratchValues, keys, values, count, pass * digitBits, digitBits);
+        distribute(scratchKeys, scratchValues, keys, values, from, to, pass * digitBits, digitBits);
       }
     }
     if (passCount % 2 == 1) {
-      System.arraycopy(scratchKeys, 0, keys, 0, count);
-      System.arraycopy(scratchValues, 0, values, 0, count);
+      copyFromScratch(keys, values, from, to);
     }
   }
 
@@ -88,33 +124,36 @@ final class PostingsSorter {
       int[] values,
       int[] targetKeys,
       int[] targetValues,
-      int count,
+      int from,
+      int to,
       int shift,
       int digitBits) {
     int[] starts = bucketStarts;
     int mask = (1 << digitBits) - 1;
     Arrays.fill(starts, 0, mask + 1, 0);
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       starts[keys[i] >>> shift & mask]++;
     }
-    for (int digit = 0, start = 0; digit <= mask; digit++) {
+    for (int digit = 0, start = from; digit <= mask; digit++) {
       int size = starts[digit];
       starts[digit] = start;
       start += size;
     }
-    for (int i = 0; i < count; i++) {
-      int index = starts[keys[i] >>> shift & mask]++;
-      targetKeys[index] = keys[i];
-      targetValues[index] = values[i];
+    for (int i = from; i < to; i++) {
+      int key = keys[i];
+      int value = values[i];
+      int index = starts[key >>> shift & mask]++;
+      targetKeys[index] = key;
+      targetValues[index] = value;
     }
   }
 
-  private static void sortByInsertion(int[] keys, int[] values, int count) {
-    for (int i = 1; i < count; i++) {
+  private static void sortByInsertion(int[] keys, int[] values, int from, int to) {
+    for (int i = from + 1; i < to; i++) {
       int key = keys[i];
       int value = values[i];
       int index = i;
-      for (; index > 0 && keys[index - 1] > key; index--) {
+      for (; index > from && keys[index - 1] > key; index--) {
         keys[index] = keys[index - 1];
         values[index] = values[index - 1];
       }
@@ -123,12 +162,12 @@ final class PostingsSorter {
     }
   }
 
-  private static boolean isAscending(int[] values, int count) {
-    for (int i = 1; i < count; i++) {
-      if (values[i - 1] > values[i]) {
-        return false;
-      }
+  /** Returns the end of the ascending run that starts at {@code from}. */
+  private static int findRunEnd(int[] keys, int from, int to) {
+    int end = from + 1;
+    while (end < to && keys[end - 1] < keys[end]) {
+      end++;
     }
-    return true;
+    return end;
   }
 }

@@ -36,6 +36,11 @@ record CheckedLongs(MappedFile file, long offset) {
     return value;
   }
 
+  /** Loads an element into the processor's cache. The result has no meaning. */
+  long touch(long index) {
+    return file.readLong(offset + index * ELEMENT_BYTES);
+  }
+
   private static int computeChecksum(long value, long index) {
     return (int) HashCommon.murmurHash3(value + (index + 1) * INDEX_MULTIPLIER);
   }

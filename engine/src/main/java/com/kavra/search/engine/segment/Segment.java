@@ -1,6 +1,7 @@
 package com.kavra.search.engine.segment;
 
 import com.kavra.search.engine.io.FileFormat;
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
@@ -35,6 +36,7 @@ public final class Segment implements LeafContent {
   private final DocumentRows rows;
   private final CheckedLongs longs;
   private final IdSlots idSlots;
+  private final IdFilter idFilter;
   private final int documentCount;
   private final Map<Object, Long> fileSizes;
   private final long diskBytes;
@@ -65,6 +67,10 @@ public final class Segment implements LeafContent {
     documentCount = metadata.documentCount();
     longs = new CheckedLongs(documents, metadata.getCheckedLongsOffset());
     idSlots = IdSlots.forCapacity(documentCount);
+    idFilter = new IdFilter(documentCount);
+    for (int document = 0; document < documentCount; document++) {
+      idFilter.add(longs.get(document));
+    }
     fileSizes = workingDirectory.readFileSizes(files);
     diskBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
     postings = SegmentPostings.open(workingDirectory.getDirectory(), files.baseName());
@@ -150,6 +156,9 @@ public final class Segment implements LeafContent {
 
   @Override
   public int findDocument(DocumentKey key, int documentCount, IntPredicate filter) {
+    if (idFilter.getMissingBits(key.hash()) != 0) {
+      return NOT_FOUND;
+    }
     for (int slot = idSlots.getFirstSlot(key.hash()); ; slot = idSlots.getNextSlot(slot)) {
       int entry = readIdEntry(slot);
       if (entry == IdSlots.EMPTY) {
@@ -166,7 +175,19 @@ public final class Segment implements LeafContent {
 
   @Override
   public void guessDocuments(long[] idHashes, int[] guessedDocuments) {
-    idSlots.guessDocuments(this::readIdEntry, idHashes, guessedDocuments);
+    for (int i = 0; i < guessedDocuments.length; i++) {
+      guessedDocuments[i] = Long.bitCount(idFilter.getMissingBits(idHashes[i]));
+    }
+    // A loop of its own, so that the cache misses overlap. An absent id loads slot 0.
+    long sum = 0;
+    for (int i = 0; i < guessedDocuments.length; i++) {
+      int presentMask = (guessedDocuments[i] - 1) >> (Integer.SIZE - 1);
+      sum += longs.touch(getSlotIndex(idSlots.getFirstSlot(idHashes[i]) & presentMask));
+    }
+    Prefetch.consume(sum);
+    for (int i = 0; i < guessedDocuments.length; i++) {
+      guessedDocuments[i] = guessedDocuments[i] == 0 ? guessDocument(idHashes[i]) : NOT_FOUND;
+    }
   }
 
   @Override
@@ -244,7 +265,7 @@ public final class Segment implements LeafContent {
 
   @Override
   public long getMemoryBytes() {
-    return metadata.partitions().getMemoryBytes();
+    return metadata.partitions().getMemoryBytes() + idFilter.getMemoryBytes();
   }
 
   @Override
@@ -284,8 +305,22 @@ public final class Segment implements LeafContent {
     return files.getFileName(SegmentMetadata.getSourceExtension(fileNumber));
   }
 
+  private int guessDocument(long idHash) {
+    for (int slot = idSlots.getFirstSlot(idHash); ; slot = idSlots.getNextSlot(slot)) {
+      int entry = readIdEntry(slot);
+      if (entry == IdSlots.EMPTY || idSlots.matchesFingerprint(entry, idHash)) {
+        return idSlots.getDocument(entry);
+      }
+    }
+  }
+
+  /** Returns the index of the long that holds a slot of the id table. */
+  private long getSlotIndex(int slot) {
+    return (long) documentCount + (slot >>> 1);
+  }
+
   private int readIdEntry(int slot) {
-    return (int) (longs.get((long) documentCount + (slot >>> 1)) >>> (slot & 1) * Integer.SIZE);
+    return (int) (longs.get(getSlotIndex(slot)) >>> (slot & 1) * Integer.SIZE);
   }
 
   private MappedFile mapFile(FileFormat format, String extension, DataAccessHint... hints)

@@ -33,6 +33,10 @@ public final class SourceCompressor {
   private byte[] input = new byte[0];
   private byte[] codes = new byte[0];
   private byte[] literals = new byte[0];
+
+  /** For each piece of the input: its length, above its code or 0 if it is a literal. */
+  private int[] pieces = new int[0];
+
   private int codesLength;
   private int literalsLength;
 
@@ -48,8 +52,9 @@ public final class SourceCompressor {
     input = ArrayUtil.growNoCopy(input, sourceRecord.length + ENTRY_BYTES);
     codes = ArrayUtil.growNoCopy(codes, sourceRecord.length * Short.BYTES);
     literals = ArrayUtil.growNoCopy(literals, sourceRecord.length + ENTRY_BYTES);
+    pieces = ArrayUtil.growNoCopy(pieces, sourceRecord.length);
     System.arraycopy(sourceRecord.bytes, sourceRecord.offset, input, 0, sourceRecord.length);
-    encodeInput(sourceRecord.length);
+    encodePieces(lookUpPieces(sourceRecord.length));
     int start = output.length();
     output.grow(start + Integer.BYTES);
     VH_LE_INT.set(output.bytes(), start, codesLength);
@@ -64,37 +69,49 @@ public final class SourceCompressor {
     return (int) (hash >>> (Long.SIZE - Character.SIZE));
   }
 
-  private void encodeInput(int inputLength) {
+  /** Returns the number of pieces. A loop of its own, so that the lookups overlap. */
+  private int lookUpPieces(int inputLength) {
+    int count = 0;
+    for (int start = 0; start < inputLength; ) {
+      int length = SourceDictionary.measurePiece(input, start, inputLength);
+      long firstMask = MASKS[2 * length];
+      long secondMask = MASKS[2 * length + 1];
+      long firstWord = (long) VH_LE_LONG.get(input, start) & firstMask;
+      long secondWord = (long) VH_LE_LONG.get(input, start + Long.BYTES) & secondMask;
+      int packedCode =
+          PackedWords.packCode(firstWord, length)
+              & PackedWords.computePackableMask(firstWord, secondWord, firstMask, secondMask);
+      secondWord |= (long) length << (Long.SIZE - Byte.SIZE);
+      int code = codesBySlot[computeSlot(firstWord, secondWord)];
+      long difference = (entries[2 * code] ^ firstWord) | (entries[2 * code + 1] ^ secondWord);
+      int missingMask = (int) ((difference | -difference) >> (Long.SIZE - 1));
+      pieces[count++] = length << Short.SIZE | code & ~missingMask | packedCode & missingMask;
+      start += length;
+    }
+    return count;
+  }
+
+  private void encodePieces(int pieceCount) {
     int codesEnd = 0;
     int literalsEnd = 0;
     // The length of the literal that the last code stands for, or too much to extend.
     int openLength = ENTRY_BYTES;
-    for (int start = 0; start < inputLength; ) {
-      int length = SourceDictionary.measurePiece(input, start, inputLength);
-      long firstWord = (long) VH_LE_LONG.get(input, start) & MASKS[2 * length];
-      long secondWord = (long) VH_LE_LONG.get(input, start + Long.BYTES) & MASKS[2 * length + 1];
-      int packableMask =
-          PackedWords.computePackableMask(
-              firstWord, secondWord, MASKS[2 * length], MASKS[2 * length + 1]);
-      long secondEntryWord = secondWord | (long) length << (Long.SIZE - Byte.SIZE);
-      int code = codesBySlot[computeSlot(firstWord, secondEntryWord)];
-      long difference = (entries[2 * code] ^ firstWord) | (entries[2 * code + 1] ^ secondEntryWord);
-      int missingMask = (int) ((difference | -difference) >> (Long.SIZE - 1));
-      int packedMask = missingMask & packableMask;
-      int literalMask = missingMask & ~packableMask;
+    for (int i = 0, start = 0; i < pieceCount; i++) {
+      int length = pieces[i] >>> Short.SIZE;
+      int code = (short) pieces[i];
+      int packedMask = PackedWords.getPackedMask(code);
+      int literalMask = ((char) code - 1) >> (Integer.SIZE - 1);
       int extensionMask = literalMask & (openLength + length - ENTRY_BYTES) >> (Integer.SIZE - 1);
       int literalLength = (openLength & extensionMask) + length;
-
+      long firstWord = (long) VH_LE_LONG.get(input, start);
+      long secondWord = (long) VH_LE_LONG.get(input, start + Long.BYTES);
       long packedLiteral = PackedWords.packLiteral(firstWord, secondWord);
+
       VH_LE_LONG.set(literals, literalsEnd, firstWord ^ (firstWord ^ packedLiteral) & packedMask);
       VH_LE_LONG.set(literals, literalsEnd + Long.BYTES, secondWord);
       literalsEnd += length & literalMask | PackedWords.getLiteralBytes(length) & packedMask;
       codesEnd -= Short.BYTES & extensionMask;
-      code =
-          code & ~missingMask
-              | literalLength & literalMask
-              | PackedWords.packCode(firstWord, length) & packedMask;
-      VH_LE_SHORT.set(codes, codesEnd, (short) code);
+      VH_LE_SHORT.set(codes, codesEnd, (short) (code | literalLength & literalMask));
       codesEnd += Short.BYTES;
       openLength = literalLength | ENTRY_BYTES & ~literalMask;
       start += length;

@@ -6,7 +6,6 @@ import static org.apache.lucene.util.BitUtil.VH_LE_INT;
 import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
 import static org.apache.lucene.util.BitUtil.VH_LE_SHORT;
 
-import com.kavra.search.engine.io.Prefetch;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -17,6 +16,8 @@ public final class SourceDecompressor {
   /** A larger record gets buffers of its own, so that no thread retains a large array. */
   private static final int SHARED_BUFFER_BYTES = 32 << 10;
 
+  private static final int BATCH_SIZE = 1 << Byte.SIZE;
+
   private static final ThreadLocal<SourceDecompressor> SHARED =
       ThreadLocal.withInitial(() -> new SourceDecompressor(SHARED_BUFFER_BYTES));
 
@@ -24,6 +25,15 @@ public final class SourceDecompressor {
   private final byte[] input;
 
   private final byte[] output;
+
+  // The pieces of one batch of codes, in the form of dictionary entries.
+  private final long[] firstWords = new long[BATCH_SIZE];
+  private final long[] secondWords = new long[BATCH_SIZE];
+
+  /** The codes of the batch that have literal bytes, each above its index in the batch. */
+  private final int[] literalCodes = new int[BATCH_SIZE];
+
+  private int literalOffset;
 
   private SourceDecompressor(int capacity) {
     input = new byte[capacity + ENTRY_BYTES];
@@ -47,47 +57,76 @@ public final class SourceDecompressor {
   public BytesRef decompress(SourceDictionary dictionary, int inputOffset, int recordLength) {
     int codesStart = inputOffset + Integer.BYTES;
     int codesEnd = codesStart + (int) VH_LE_INT.get(input, inputOffset);
-    prefetchEntries(dictionary.getEntries(), codesStart, codesEnd);
-    decodeCodes(dictionary.getEntries(), codesStart, codesEnd);
+    literalOffset = codesEnd;
+    int outputOffset = 0;
+    for (int offset = codesStart; offset < codesEnd; offset += BATCH_SIZE * Short.BYTES) {
+      int count = Math.min(BATCH_SIZE, (codesEnd - offset) / Short.BYTES);
+      loadEntries(dictionary.getEntries(), offset, count);
+      loadLiterals(findLiterals(offset, count));
+      outputOffset = concatenatePieces(count, outputOffset);
+    }
     return new BytesRef(output, 0, recordLength);
   }
 
-  /** A search evicts the dictionary, and the decoding loop is too long to overlap its misses. */
-  private void prefetchEntries(long[] entries, int codesStart, int codesEnd) {
-    long sum = 0;
-    for (int offset = codesStart; offset < codesEnd; offset += Short.BYTES) {
-      int code = readCode(offset);
-      sum += entries[2 * (code & ~PackedWords.getPackedMask(code))];
+  /** A search evicts the dictionary, and only a short loop overlaps its cache misses. */
+  private void loadEntries(long[] entries, int offset, int count) {
+    for (int i = 0; i < count; i++) {
+      int code = readCode(offset + i * Short.BYTES);
+      int entry = 2 * (code & ~PackedWords.getPackedMask(code));
+      secondWords[i] = entries[entry + 1];
+      firstWords[i] = entries[entry];
     }
-    Prefetch.consume(sum);
   }
 
-  /** Copies 16 bytes for each code, with no branch. The next code overwrites the excess. */
-  private void decodeCodes(long[] entries, int codesStart, int codesEnd) {
-    int literalOffset = codesEnd;
-    int outputOffset = 0;
-    for (int offset = codesStart; offset < codesEnd; offset += Short.BYTES) {
-      int signedCode = readCode(offset);
-      int packedMask = PackedWords.getPackedMask(signedCode);
-      int code = signedCode & ~packedMask;
-      int literalMask = (code - FIRST_PIECE_CODE) >> (Integer.SIZE - 1) & ~packedMask;
-      long firstWord = entries[2 * code];
-      long secondWord = entries[2 * code + 1];
-      int length =
-          SourceDictionary.getPieceLength(secondWord)
-              | PackedWords.getLength(signedCode) & packedMask;
-      long literal = (long) VH_LE_LONG.get(input, literalOffset);
-      // The entries of literals, and entry 0 of packed words, have no piece, so OR selects.
-      firstWord |=
-          literal & literalMask | PackedWords.unpackFirstWord(signedCode, literal) & packedMask;
-      secondWord |=
-          (long) VH_LE_LONG.get(input, literalOffset + Long.BYTES) & literalMask
-              | PackedWords.unpackSecondWord(literal) & packedMask;
-      VH_LE_LONG.set(output, outputOffset, firstWord);
-      VH_LE_LONG.set(output, outputOffset + Long.BYTES, secondWord);
-      literalOffset += code & literalMask | PackedWords.getLiteralBytes(length) & packedMask;
-      outputOffset += length;
+  /** Fills {@link #literalCodes}, and returns their number. */
+  private int findLiterals(int offset, int count) {
+    int literalCount = 0;
+    for (int i = 0; i < count; i++) {
+      int code = readCode(offset + i * Short.BYTES);
+      literalCodes[literalCount] = code << Byte.SIZE | i;
+      literalCount += (code - FIRST_PIECE_CODE) >>> (Integer.SIZE - 1);
     }
+    return literalCount;
+  }
+
+  private void loadLiterals(int literalCount) {
+    int offset = literalOffset;
+    for (int i = 0; i < literalCount; i++) {
+      int code = literalCodes[i] >> Byte.SIZE;
+      int index = literalCodes[i] & (BATCH_SIZE - 1);
+      long literal = (long) VH_LE_LONG.get(input, offset);
+      if (code < 0) {
+        int length = PackedWords.getLength(code);
+        setPiece(
+            index,
+            PackedWords.unpackFirstWord(code, literal),
+            PackedWords.unpackSecondWord(literal),
+            length);
+        offset += PackedWords.getLiteralBytes(length);
+      } else {
+        setPiece(index, literal, (long) VH_LE_LONG.get(input, offset + Long.BYTES), code);
+        offset += code;
+      }
+    }
+    literalOffset = offset;
+  }
+
+  private void setPiece(int index, long firstWord, long secondWord, int length) {
+    firstWords[index] = firstWord;
+    secondWords[index] = Long.rotateRight(secondWord << Byte.SIZE | length, Byte.SIZE);
+  }
+
+  /** Copies 16 bytes for each piece. The next piece overwrites the excess. */
+  private int concatenatePieces(int count, int startOffset) {
+    int offset = startOffset;
+    for (int i = 0; i < count; i++) {
+      long firstWord = firstWords[i];
+      long secondWord = secondWords[i];
+      VH_LE_LONG.set(output, offset, firstWord);
+      VH_LE_LONG.set(output, offset + Long.BYTES, secondWord);
+      offset += SourceDictionary.getPieceLength(secondWord);
+    }
+    return offset;
   }
 
   private int readCode(int offset) {

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compresses each source record by itself, so that a hit costs one short decode and not a block.
  *
- * <p>A record is cut into pieces: punctuation followed by a word, at most 15 bytes in all. A piece
- * in the dictionary becomes a 16-bit code. A code n below 16 stands for the next n of the literal
- * bytes that follow the codes, and the highest codes for {@link PackedWords}. See
+ * <p>A record is cut into pieces: punctuation followed by a word or a number, at most 15 bytes in
+ * all. A piece in the dictionary becomes a 16-bit code. A code n below 16 stands for the next n of
+ * the literal bytes that follow the codes, and the highest codes for {@link PackedWords}. See
  * journal/source-store.md. Immutable.
  */
 public final class SourceDictionary {
@@ -38,6 +38,7 @@ public final class SourceDictionary {
   /** A table of 256 KiB. Four times as many codes slow a fetch by a half. */
   private static final int MAX_CODE_COUNT = 16_384;
 
+  private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
   /** Segments share a dictionary, and so its lines in the processor's cache. */
@@ -154,10 +155,13 @@ public final class SourceDictionary {
   }
 
   /**
-   * Returns one bit for each of 8 bytes: whether it is 64 or more, as letters and non-ASCII are.
+   * Returns one bit for each of 8 bytes: whether it is a digit, or 64 or more, as letters and
+   * non-ASCII bytes are.
    */
   private static int findWordBytes(long word) {
-    long highBits = (word | word << 1) & HIGH_BITS;
+    long lowBits = word & ~HIGH_BITS;
+    long digits = (lowBits + (0x80 - '0') * LOW_BITS) & ~(lowBits + (0x7F - '9') * LOW_BITS);
+    long highBits = (word | word << 1 | digits) & HIGH_BITS;
     return (int) (highBits * 0x0002040810204081L >>> (Long.SIZE - Byte.SIZE));
   }
 

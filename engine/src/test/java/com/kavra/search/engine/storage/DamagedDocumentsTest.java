@@ -28,8 +28,8 @@ final class DamagedDocumentsTest {
   private static final List<String> IDS =
       IntStream.range(0, 10).mapToObj(number -> "id".repeat(1 + 4 * number)).toList();
 
-  /** More than the header and the footer, which no read depends on. */
-  private static final int MAX_FRAME_BYTES = 50;
+  /** No read depends on the header, the footer and a few empty slots of the id table. */
+  private static final int MAX_UNREAD_BYTES = 120;
 
   @TempDir Path directory;
 
@@ -52,7 +52,7 @@ final class DamagedDocumentsTest {
       }
       snapshot.release();
 
-      assertThat(detectedCount).isGreaterThan(Files.size(file) - MAX_FRAME_BYTES);
+      assertThat(detectedCount).isGreaterThan(Files.size(file) - MAX_UNREAD_BYTES);
       assertThatThrownBy(harness.getEngine()::createSnapshot)
           .isInstanceOf(DamagedFileException.class);
     }

@@ -34,6 +34,12 @@ final class MergePolicy {
   /** Outside a bulk load, a segment has over this many times the documents of all smaller ones. */
   private static final int SIZE_RATIO = 3;
 
+  /** A bulk load soon merges a smaller segment again, so ordering it would be wasted. */
+  private static final int LOADING_CLUSTERED_SCALE = 100;
+
+  /** Under a storm of text updates, this halves the rewrites of the largest segment. */
+  private static final double LOADING_DEAD_SHARE_SCALE = 1.6;
+
   private final EngineSettings settings;
 
   MergePolicy(EngineSettings settings) {
@@ -49,7 +55,7 @@ final class MergePolicy {
     sorted.sort(Comparator.comparingInt(candidate -> -candidate.currentCount));
     for (int index = 0; index < sorted.size(); index++) {
       List<Candidate<T>> merge = selectAffordable(sorted.subList(index, sorted.size()), limit);
-      if (!merge.isEmpty() && isDue(merge, workload)) {
+      if (!merge.isEmpty() && isDue(merge, workload, limit)) {
         return merge;
       }
     }
@@ -60,6 +66,14 @@ final class MergePolicy {
         selectAffordable(
             sorted.subList(sorted.size() - settings.mergeFactor(), sorted.size()), limit);
     return smallest.size() > 1 ? smallest : List.of();
+  }
+
+  /** Returns whether {@code merge} should order its documents by topic. */
+  <T> boolean shouldCluster(List<Candidate<T>> merge, Workload workload) {
+    long scale =
+        workload == Workload.LOADING && !merge.getFirst().isClustered ? LOADING_CLUSTERED_SCALE : 1;
+    return merge.stream().mapToLong(Candidate::currentCount).sum()
+        >= scale * settings.minClusteredDocumentCount();
   }
 
   /** Returns the first candidate and those that fit beside it, or none if the first does not. */
@@ -78,16 +92,20 @@ final class MergePolicy {
     return selected;
   }
 
-  private <T> boolean isDue(List<Candidate<T>> merge, Workload workload) {
+  private <T> boolean isDue(List<Candidate<T>> merge, Workload workload, Cost limit) {
     Candidate<T> largest = merge.getFirst();
     long smallerCount = merge.stream().skip(1).mapToLong(Candidate::currentCount).sum();
     // Half a segment of slack, because segments of one tier differ by their dead documents.
     boolean isTierFull =
         2 * smallerCount >= largest.currentCount * (2L * settings.mergeFactor() - 3);
     boolean isWasteful = largest.deadShare > settings.maxDeadShare();
+    boolean isDiskScarce = largest.mergeCost.diskBytes > limit.diskBytes / 2;
     return switch (workload) {
       case EXPORTING -> isTierFull;
-      case LOADING -> isTierFull || isWasteful;
+      case LOADING ->
+          isTierFull
+              || largest.deadShare > LOADING_DEAD_SHARE_SCALE * settings.maxDeadShare()
+              || (isWasteful && isDiskScarce);
       case SERVING ->
           isWasteful
               || SIZE_RATIO * smallerCount >= largest.currentCount

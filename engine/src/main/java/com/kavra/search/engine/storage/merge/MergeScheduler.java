@@ -2,6 +2,7 @@ package com.kavra.search.engine.storage.merge;
 
 import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.clustering.DocumentClusterer;
+import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
@@ -42,7 +43,6 @@ public final class MergeScheduler {
   /** The permutation and one sort or table at a time, beside the copy of the columns. */
   private static final int MERGE_HEAP_BYTES_PER_DOCUMENT = 20;
 
-  private static final int MAX_DEFERRED_SEGMENT_COUNT = 16;
   private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -89,9 +89,9 @@ public final class MergeScheduler {
     }
     isRetryPending = false;
     for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
-      start(flush, /* reservedHeapBytes= */ 0);
+      start(flush, /* reservedHeapBytes= */ 0, /* isClustered= */ false);
     }
-    while (mayStartMerge() && tryStartMerge()) {
+    while (mergeCount < MAX_MERGE_COUNT && tryStartMerge()) {
       mergeCount++;
     }
   }
@@ -139,19 +139,6 @@ public final class MergeScheduler {
     return unfinishedFlushes.size() == MAX_FLUSH_COUNT ? List.of() : chunks;
   }
 
-  private boolean mayStartMerge() {
-    // While flushes are more than one chunk behind, as in a bulk load, they get the CPU. One merge
-    // of many segments afterwards is also less work than several tiers of merges meanwhile.
-    boolean isDeferred =
-        2 * leaves.getBacklogBytes() > 3 * context.settings().chunkBytes()
-            && hasUnfinishedFlush()
-            && leaves.getLeaves().stream()
-                    .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
-                    .count()
-                < MAX_DEFERRED_SEGMENT_COUNT;
-    return !isDeferred && mergeCount < MAX_MERGE_COUNT;
-  }
-
   /** A merge may fill half of the free disk; the rest is for the log, flushes and another merge. */
   private boolean tryStartMerge() {
     List<Candidate<OpenLeaf>> merge =
@@ -166,7 +153,10 @@ public final class MergeScheduler {
     if (merge.isEmpty() || !context.mergeMemory().tryReserve(heapBytes)) {
       return false;
     }
-    start(merge.stream().map(Candidate::segment).toList(), heapBytes);
+    start(
+        merge.stream().map(Candidate::segment).toList(),
+        heapBytes,
+        policy.shouldCluster(merge, workloadDetector.getWorkload()));
     return true;
   }
 
@@ -187,7 +177,7 @@ public final class MergeScheduler {
             Math.min(heapBytes, context.mergeMemory().getLimitBytes())));
   }
 
-  private void start(List<OpenLeaf> inputs, long reservedHeapBytes) {
+  private void start(List<OpenLeaf> inputs, long reservedHeapBytes, boolean isClustered) {
     Mapping mapping = mappingSupplier.get();
     MergeTask task =
         new MergeTask(
@@ -195,7 +185,9 @@ public final class MergeScheduler {
             inputs,
             reservedHeapBytes,
             (contents, cancellationCheck) ->
-                clusterer.createOrder(contents, mapping, cancellationCheck),
+                isClustered
+                    ? clusterer.createOrder(contents, mapping, cancellationCheck)
+                    : DocumentOrder.CONCATENATED,
             findSharedDictionary());
     boolean isUrgent = task.isFlush() && isBufferFilling();
     StartedTask started =

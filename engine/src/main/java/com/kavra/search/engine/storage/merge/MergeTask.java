@@ -33,8 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class MergeTask {
   private static final int MAX_CATCH_UP_ROUNDS = 8;
   private static final int MAX_CHANGES_FOR_WRITER = 1_000;
+  private static final int STEPS_PER_CANCELLATION_CHECK = 256;
 
-  /** Creates the clustered order of the documents of {@code leaves}. */
+  /** Creates the new order of the documents of {@code leaves}. */
   interface OrderFactory {
     DocumentOrder createOrder(List<LeafContent> leaves, Runnable cancellationCheck);
   }
@@ -48,6 +49,7 @@ final class MergeTask {
   private final @Nullable SourceDictionary dictionary;
   private final List<ChangedDocuments> changedDocuments;
   private @Nullable Output output;
+  private int stepCount;
 
   /** Takes over {@code reservedHeapBytes} of the merge memory of {@code context}. */
   MergeTask(
@@ -89,7 +91,9 @@ final class MergeTask {
     Runnable pacer = isUrgent ? () -> {} : context.mergePacers().get();
     Runnable cancellationCheck =
         () -> {
-          checkNotObsolete();
+          if (++stepCount % STEPS_PER_CANCELLATION_CHECK == 0) {
+            checkNotObsolete();
+          }
           pacer.run();
         };
     DocumentSelection selection =
@@ -98,7 +102,8 @@ final class MergeTask {
             LATEST,
             /* outputCount= */ 1,
             _ -> 0,
-            chooseOrder(cancellationCheck));
+            orderFactory.createOrder(
+                inputLeaves.stream().map(OpenLeaf::getContent).toList(), cancellationCheck));
     SelectedSegment selected = selection.getSegments().getFirst();
     if (selected.getDocumentCount() == 0) {
       return;
@@ -156,15 +161,6 @@ final class MergeTask {
     if (output != null) {
       output.leaf.release();
     }
-  }
-
-  /** A flush keeps the arrival order, so that it frees the write buffer as early as possible. */
-  private DocumentOrder chooseOrder(Runnable cancellationCheck) {
-    List<LeafContent> contents = inputLeaves.stream().map(OpenLeaf::getContent).toList();
-    long documentCount = contents.stream().mapToLong(LeafContent::getDocumentCount).sum();
-    return isFlush() || documentCount < context.settings().minClusteredDocumentCount()
-        ? DocumentOrder.CONCATENATED
-        : orderFactory.createOrder(contents, cancellationCheck);
   }
 
   private void checkNotObsolete() {

@@ -45,7 +45,7 @@ public record EngineSettings(
     long heapBytes = Runtime.getRuntime().maxMemory();
     long chunkBytes = Math.clamp(heapBytes / 24, 2 * MEBIBYTE, 96 * MEBIBYTE);
     return new EngineSettings(
-        32_768, chunkBytes, Duration.ofSeconds(3), heapBytes / 3, 512, 10, 0.3, 50_000);
+        32_768, chunkBytes, Duration.ofSeconds(3), heapBytes / 3, 512, 16, 0.3, 50_000);
   }
 
   /**

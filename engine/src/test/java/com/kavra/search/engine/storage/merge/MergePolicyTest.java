@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
 import com.kavra.search.engine.storage.merge.MergePolicy.Cost;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,9 @@ import org.junit.jupiter.api.Test;
 final class MergePolicyTest {
   private static final Cost UNLIMITED = new Cost(Long.MAX_VALUE, Long.MAX_VALUE);
 
-  private final MergePolicy policy = new MergePolicy(EngineSettings.createDefault());
+  private final MergePolicy policy =
+      new MergePolicy(
+          new EngineSettings(100, 1 << 24, Duration.ZERO, 1 << 28, 16, 10, 0.3, 50_000));
 
   @Test
   void servingKeepsFewSegmentsAndLoadingWaitsForAFullTier() {
@@ -35,7 +38,7 @@ final class MergePolicyTest {
 
   @Test
   void deadDocumentsAreRemovedUnlessPartitionsAreLeaving() {
-    List<Candidate<Integer>> wasteful = List.of(new Candidate<>(0, 10, 0.4, true, new Cost(1, 1)));
+    List<Candidate<Integer>> wasteful = List.of(new Candidate<>(0, 10, 0.5, true, new Cost(1, 1)));
 
     assertThat(policy.findMerge(wasteful, Workload.LOADING, UNLIMITED)).isEqualTo(wasteful);
     assertThat(policy.findMerge(wasteful, Workload.EXPORTING, UNLIMITED)).isEmpty();
