@@ -85,6 +85,15 @@ public final class BufferChunk implements LeafContent {
    * @param inversionExecutor runs tasks one at a time and in order, before the document is read
    */
   public void addTokens(int document, DocumentTokens tokens, Executor inversionExecutor) {
+    long sum = 0;
+    for (DocumentTokens.Field range : tokens.getFields()) {
+      BufferField field = getField(range.ordinal());
+      sum +=
+          field == null
+              ? 0
+              : field.getTerms().touchRange(tokens.getTerms(), range.start(), range.end());
+    }
+    Prefetch.consume(sum);
     for (DocumentTokens.Field range : tokens.getFields()) {
       BufferField field = getField(range.ordinal());
       if (field == null) {

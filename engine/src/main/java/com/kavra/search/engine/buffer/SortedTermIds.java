@@ -3,8 +3,10 @@ package com.kavra.search.engine.buffer;
 import com.kavra.search.engine.leaf.ByteStringTable;
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IntroSorter;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.BytesRefComparator;
 import org.apache.lucene.util.Sorter;
+import org.apache.lucene.util.StringSorter;
 
 /**
  * Keeps the terms of a growing table in byte order, sorting only those added since the last call.
@@ -71,18 +73,10 @@ final class SortedTermIds {
   }
 
   private Sorter createSorter(int[] ids) {
-    return new IntroSorter() {
-      private final BytesRef pivot = new BytesRef();
-      private final BytesRef term = new BytesRef();
-
+    return new StringSorter(BytesRefComparator.NATURAL) {
       @Override
-      protected void setPivot(int index) {
-        terms.get(ids[index], pivot);
-      }
-
-      @Override
-      protected int comparePivot(int index) {
-        return pivot.compareTo(terms.get(ids[index], term));
+      protected void get(BytesRefBuilder builder, BytesRef result, int index) {
+        terms.get(ids[index], result);
       }
 
       @Override

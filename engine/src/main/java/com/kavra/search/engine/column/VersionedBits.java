@@ -22,13 +22,18 @@ public final class VersionedBits {
 
   /**
    * Copies those of {@code documents} that are members now to {@code members}, and returns their
-   * number. A negative document is no member. No branch depends on a bit, so cache misses overlap.
+   * number. A negative document is no member. No branch or address depends on a bit while they are
+   * loaded, so cache misses overlap.
    */
   public int selectLatest(int[] documents, int[] members) {
+    for (int i = 0; i < documents.length; i++) {
+      members[i] = (int) (words.get(documents[i] >>> 6) >>> documents[i]) & 1;
+    }
     int count = 0;
-    for (int document : documents) {
-      members[count] = document;
-      count += (int) (words.get(document >>> 6) >>> document) & 1;
+    for (int i = 0; i < documents.length; i++) {
+      int bit = members[i];
+      members[count] = documents[i];
+      count += bit;
     }
     return count;
   }

@@ -18,7 +18,7 @@ public final class ByteStringBatch {
    */
   private long[] words;
 
-  /** The hash of each string during a lookup, and its id afterwards. */
+  /** The hash of each string until its only lookup, and its id afterwards. */
   int[] ids;
 
   final BytesRefBuilder longBytes = new BytesRefBuilder();
@@ -49,6 +49,7 @@ public final class ByteStringBatch {
     }
     words[2 * count] = ByteStringTable.readWord(source, offset, length);
     words[2 * count + 1] = tag;
+    ids[count] = ByteStringTable.computeHash(getHead(count), getTag(count));
     return count++;
   }
 
@@ -73,7 +74,7 @@ public final class ByteStringBatch {
         : longOffsets.getInt(getLongIndex(index) + 1) - getLongOffset(index);
   }
 
-  /** Returns what the last lookup of this batch gave for the string at {@code index}. */
+  /** Returns what the lookup of this batch gave for the string at {@code index}. */
   public int getId(int index) {
     return ids[index];
   }

@@ -82,26 +82,26 @@ public final class ByteStringTable {
 
   /** Sets the ids of {@code batch}, and adds its new strings. */
   public void addAll(ByteStringBatch batch) {
+    Prefetch.consume(touchRange(batch, 0, batch.getCount()));
     addRange(batch, 0, batch.getCount());
   }
 
-  /** Like {@link #addAll}, for the strings from index {@code from} to {@code to}, exclusive. */
+  /**
+   * Like {@link #addAll}, for the strings from index {@code from} to {@code to}, exclusive, after
+   * {@link #touchRange}.
+   */
   public void addRange(ByteStringBatch batch, int from, int to) {
-    for (int start = from; start < to; start += ByteStringBatch.CAPACITY) {
-      int end = Math.min(to, start + ByteStringBatch.CAPACITY);
-      prefetch(batch, start, end);
-      for (int i = start; i < end; i++) {
-        int id = find(batch, i);
-        batch.ids[i] =
-            id != NOT_FOUND
-                ? id
-                : addNew(
-                    batch.getHead(i),
-                    batch.getTag(i),
-                    batch.longBytes.bytes(),
-                    batch.getLongOffset(i),
-                    batch.getLength(i));
-      }
+    for (int i = from; i < to; i++) {
+      int id = find(batch, i);
+      batch.ids[i] =
+          id != NOT_FOUND
+              ? id
+              : addNew(
+                  batch.getHead(i),
+                  batch.getTag(i),
+                  batch.longBytes.bytes(),
+                  batch.getLongOffset(i),
+                  batch.getLength(i));
     }
   }
 
@@ -125,18 +125,15 @@ public final class ByteStringTable {
     return (long) slots.length * Long.BYTES + bytes.length + (long) offsets.length * Integer.BYTES;
   }
 
-  /** Leaves the hash of each string in the ids of {@code batch}. */
-  private void prefetch(ByteStringBatch batch, int from, int to) {
+  /** Loads the slots of a range of {@code batch} into the cache. The result has no meaning. */
+  public long touchRange(ByteStringBatch batch, int from, int to) {
     int[] hashes = batch.ids;
-    for (int i = from; i < to; i++) {
-      hashes[i] = computeHash(batch.getHead(i), batch.getTag(i));
-    }
     long[] table = slots;
     long sum = 0;
     for (int i = from; i < to; i++) {
       sum += table[getFirstIndex(hashes[i], table) + 1];
     }
-    Prefetch.consume(sum);
+    return sum;
   }
 
   private int find(ByteStringBatch batch, int i) {
@@ -236,7 +233,7 @@ public final class ByteStringTable {
     return (int) (tag >>> ID_BITS) & TAG_LENGTH_MASK;
   }
 
-  private static int computeHash(long head, long tag) {
+  static int computeHash(long head, long tag) {
     return (int) mix(mix(head ^ HEAD_SEED) ^ tag);
   }
 

@@ -1,17 +1,11 @@
 package com.kavra.search.model.document;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.Ascii;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.ObjectMapping;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -24,10 +18,6 @@ import tools.jackson.core.ObjectReadContext;
 
 /** Validates a JSON document against a mapping, and extracts the values of its mapped fields. */
 public final class DocumentParser {
-  /** Lucene's limit on the length of a term. */
-  private static final int MAX_KEYWORD_BYTES = 32_766;
-
-  private static final int MAX_PREVIEW_CHARS = 100;
 
   private final Mapping mapping;
   private final JsonParser parser;
@@ -35,9 +25,8 @@ public final class DocumentParser {
 
   private final DynamicUpdateBuilder dynamicUpdate;
 
-  private final List<FieldValue> values = new ArrayList<>();
+  private final ValueCollector values = new ValueCollector();
 
-  private boolean hasOnlyMappedScalars = true;
   private int startOffset;
 
   private DocumentParser(
@@ -53,7 +42,8 @@ public final class DocumentParser {
    * dynamic update has only the first unmapped field; {@link InferenceContext} infers them all.
    */
   public static ParsedDocument parse(Mapping mapping, byte[] json) {
-    return parse(mapping, json, null);
+    ParsedDocument flat = FlatDocumentScanner.tryParse(mapping, json);
+    return flat != null ? flat : parse(mapping, json, null);
   }
 
   static ParsedDocument parse(Mapping mapping, byte[] json, @Nullable InferenceContext inference) {
@@ -101,16 +91,15 @@ public final class DocumentParser {
       throw ErrorType.MAPPER_PARSING.createException("unexpected content after the document");
     }
     boolean isTrimmed = startOffset == 0 && endOffset == json.length;
-    return new ParsedDocument(
-        isTrimmed ? json : Arrays.copyOfRange(json, startOffset, endOffset),
-        values,
-        hasOnlyMappedScalars,
-        dynamicUpdate.build());
+    return values.createDocument(
+        isTrimmed ? json : Arrays.copyOfRange(json, startOffset, endOffset), dynamicUpdate.build());
   }
 
   private void parseMembers(String objectPath, boolean hasPlainPath) {
     String name = parser.nextName();
-    hasOnlyMappedScalars &= name != null;
+    if (name == null) {
+      values.recordOtherMember();
+    }
     for (; name != null; name = parser.nextName()) {
       String path = ObjectMapping.joinPath(objectPath, ObjectMapping.trimName(name));
       parseOrSkipValue(path, parser.nextToken(), hasPlainPath && name.indexOf('.') < 0);
@@ -131,29 +120,30 @@ public final class DocumentParser {
   private void parseValue(String path, JsonToken token, boolean hasPlainPath) {
     List<FieldMapping> fields = mapping.findFieldsAt(path);
     if (fields.isEmpty() && !dynamicUpdate.isContentMapped(path)) {
-      hasOnlyMappedScalars = false;
+      values.recordOtherMember();
       parser.skipChildren();
     } else if (token == JsonToken.START_ARRAY) {
-      hasOnlyMappedScalars = false;
+      values.recordOtherMember();
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         parseOrSkipValue(path, parser.currentToken(), /* hasPlainPath= */ false);
       }
     } else if (token == JsonToken.VALUE_NULL) {
-      hasOnlyMappedScalars = false;
+      values.recordOtherMember();
       addNullValues(fields);
       copyValue(fields);
     } else if (token == JsonToken.START_OBJECT) {
       if (!fields.isEmpty()) {
-        throw createValueError(fields.getFirst(), "{...}", "expected a value, got an object");
+        throw ValueCollector.createValueError(
+            fields.getFirst(), "{...}", "expected a value, got an object");
       }
       if (dynamicUpdate.enterObject(path)) {
         parseMembers(path, hasPlainPath);
       } else {
-        hasOnlyMappedScalars = false;
+        values.recordOtherMember();
         parser.skipChildren();
       }
     } else if (fields.isEmpty()) {
-      hasOnlyMappedScalars = false;
+      values.recordOtherMember();
       dynamicUpdate.addField(path, token, parser.getString());
     } else {
       addScalar(fields, hasPlainPath);
@@ -166,7 +156,7 @@ public final class DocumentParser {
     List<String> targets =
         fields.isEmpty() ? List.of() : fields.getFirst().options().getCopyTargets();
     for (int i = 0; i < targets.size(); i++) {
-      hasOnlyMappedScalars = false;
+      values.recordOtherMember();
       List<FieldMapping> targetFields = mapping.findFieldsAt(targets.get(i));
       if (parser.currentToken() == JsonToken.VALUE_NULL) {
         addNullValues(targetFields);
@@ -179,73 +169,18 @@ public final class DocumentParser {
   }
 
   private void addNullValues(List<FieldMapping> fields) {
-    for (FieldMapping field : fields) {
-      String text = field.options().nullValue();
-      if (text != null) {
-        addValue(field, text, 0, /* hasPlainPath= */ false);
-      }
-    }
+    values.addNullValues(fields, getTokenOffset() - startOffset);
   }
 
   private void addScalar(List<FieldMapping> fields, boolean hasPlainPath) {
     String text = parser.getString();
-    int length =
-        parser.currentToken() == JsonToken.VALUE_STRING
-            ? (int) parser.currentLocation().getByteOffset() - getTokenOffset()
-            : text.length();
-    for (FieldMapping field : fields) {
-      addValue(field, text, length, hasPlainPath);
-    }
-  }
-
-  private void addValue(FieldMapping field, String text, int length, boolean hasPlainPath) {
-    if (isIgnored(field, text)) {
-      hasOnlyMappedScalars = false;
-      if (field.type().isNumeric()) {
-        addNullValues(List.of(field));
-      }
-      return;
-    }
-    if (field.type() == FieldType.KEYWORD) {
-      checkKeywordLength(field, text);
-    }
-    try {
-      checkArgument(
-          field.options().coerces() || parser.currentToken() != JsonToken.VALUE_STRING,
-          "expected a number without quotes, since [coerce] is false");
-      long number = field.type().isNumeric() ? field.encodeValue(text) : 0;
-      values.add(
-          new FieldValue(
-              field, text, number, getTokenOffset() - startOffset, length, hasPlainPath));
-    } catch (IllegalArgumentException e) {
-      if (!field.options().ignoresMalformed()) {
-        throw createValueError(field, text, String.valueOf(e.getMessage()));
-      }
-      hasOnlyMappedScalars = false;
-    }
-  }
-
-  private static boolean isIgnored(FieldMapping field, String text) {
-    return switch (field.type()) {
-      case TEXT, BOOLEAN, DATE -> false;
-      case KEYWORD -> {
-        Integer ignoreAbove = field.options().ignoreAbove();
-        yield ignoreAbove != null && text.length() > ignoreAbove;
-      }
-      default -> text.isEmpty();
-    };
-  }
-
-  private static void checkKeywordLength(FieldMapping field, String text) {
-    if (text.length() > MAX_KEYWORD_BYTES / 3 && text.getBytes(UTF_8).length > MAX_KEYWORD_BYTES) {
-      throw createValueError(field, text, "expected at most " + MAX_KEYWORD_BYTES + " bytes");
-    }
-  }
-
-  private static KavraException createValueError(FieldMapping field, String text, String cause) {
-    return ErrorType.MAPPER_PARSING.createException(
-        "failed to parse field [%s] of type [%s] with value [%s]: %s",
-        field.name(), field.type(), Ascii.truncate(text, MAX_PREVIEW_CHARS, "..."), cause);
+    boolean isQuoted = parser.currentToken() == JsonToken.VALUE_STRING;
+    int offset = getTokenOffset();
+    int length = isQuoted ? (int) parser.currentLocation().getByteOffset() - offset : text.length();
+    values.addScalar(
+        fields,
+        new ValueCollector.Literal(text, isQuoted, offset - startOffset, length),
+        hasPlainPath);
   }
 
   private int getTokenOffset() {

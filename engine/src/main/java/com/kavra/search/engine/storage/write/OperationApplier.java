@@ -175,19 +175,19 @@ final class OperationApplier {
           "[%s]: a document must be at most %d bytes, but the update would make it %d",
           operation.id(), WriteBudget.MAX_DOCUMENT_BYTES, json.length);
     }
-    ParsedDocument parsed = DocumentParser.parse(store.getMapping(), json);
+
     long seqNo = partition.getNextSequenceNumber();
     try {
       store
           .getIndexer()
           .indexDocument(
               operation.id(),
-              parsed,
+              parseSource(json),
               budget.documentMemoryBytes(),
               prepared -> storeDocument(prepared, version));
     } catch (KavraException e) {
-      // The tokens were counted up to the limit.
-      meter.addUsedBytes(budget.documentMemoryBytes());
+      // A document that is too large was expanded up to its limit.
+      meter.addUsedBytes(e.getType() == ErrorType.TOO_LARGE ? budget.indexingBytes() : json.length);
       throw e;
     }
     return createSuccess(version, seqNo);
@@ -196,6 +196,18 @@ final class OperationApplier {
   private static OperationOutcome createNoop(CurrentDocument document) {
     return new OperationOutcome.Success(
         WriteResult.NOOP, document.getVersion(), document.getSequenceNumber());
+  }
+
+  /** Release 0.1.0 had no limit on the values of a document, and may have acknowledged this one. */
+  private ParsedDocument parseSource(byte[] json) {
+    try {
+      return DocumentParser.parse(store.getMapping(), json);
+    } catch (KavraException e) {
+      if (e.getType() == ErrorType.TOO_LARGE && meter.getBudget().isUnlimited()) {
+        return DocumentParser.parseStored(store.getMapping(), json);
+      }
+      throw e;
+    }
   }
 
   private OperationOutcome replaceDocument(PreparedDocument document, long version) {

@@ -75,16 +75,31 @@ public record WritePreparer(
     Arrays.setAll(idHashes, i -> writes[i].key.hash());
     int pendingCount = writes.length;
     for (int leafIndex = 0; leafIndex < leaves.size() && pendingCount > 0; leafIndex++) {
-      OpenLeaf leaf = leaves.get(leafIndex);
-      int[] candidates = new int[pendingCount];
-      leaf.getContent().guessDocuments(idHashes, candidates);
-      touchCandidates(leaf, candidates);
+      locateInLeaf(leaves.get(leafIndex), pending, idHashes, pendingCount);
+      int previousCount = pendingCount;
       pendingCount = 0;
-      for (int i = 0; i < candidates.length; i++) {
-        if (candidates[i] == LeafContent.NOT_FOUND || !tryLocate(pending[i], leaf, candidates[i])) {
+      for (int i = 0; i < previousCount; i++) {
+        if (pending[i].located == null) {
           pending[pendingCount] = pending[i];
           idHashes[pendingCount++] = idHashes[i];
         }
+      }
+    }
+  }
+
+  private static void locateInLeaf(
+      OpenLeaf leaf, PreparedWrite[] writes, long[] idHashes, int count) {
+    int[] indexes = leaf.selectPossibleIds(idHashes, count);
+    long[] selectedHashes = new long[indexes.length];
+    for (int i = 0; i < indexes.length; i++) {
+      selectedHashes[i] = idHashes[indexes[i]];
+    }
+    int[] candidates = new int[indexes.length];
+    leaf.getContent().guessDocuments(selectedHashes, candidates);
+    touchCandidates(leaf, candidates);
+    for (int i = 0; i < indexes.length; i++) {
+      if (candidates[i] != LeafContent.NOT_FOUND) {
+        locateWrite(writes[indexes[i]], leaf, candidates[i]);
       }
     }
   }
@@ -100,7 +115,7 @@ public record WritePreparer(
     Prefetch.consume(sum);
   }
 
-  private static boolean tryLocate(PreparedWrite write, OpenLeaf leaf, int candidate) {
+  private static void locateWrite(PreparedWrite write, OpenLeaf leaf, int candidate) {
     boolean isCandidateRight =
         leaf.getColumns().getLiveDocuments().contains(candidate, LATEST)
             && Arrays.equals(leaf.getContent().getId(candidate), write.key.id());
@@ -112,7 +127,6 @@ public record WritePreparer(
       write.located = found;
       write.locatedPartitionOrdinal = found.getPartitionOrdinal();
     }
-    return found != null;
   }
 
   private static long touchPatchedDocument(PreparedWrite write) {

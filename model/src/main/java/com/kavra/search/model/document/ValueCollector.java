@@ -1,0 +1,111 @@
+package com.kavra.search.model.document;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and encodes the values of one document's mapped fields. Not thread-safe. */
+final class ValueCollector {
+  /** A JSON scalar. See {@link FieldValue} for the components. */
+  record Literal(String text, boolean isQuoted, int offset, int length) {}
+
+  /** Lucene's limit on the length of a term. */
+  private static final int MAX_KEYWORD_BYTES = 32_766;
+
+  /** Sub-fields and {@code copy_to} multiply a document's scalars, and each value is an object. */
+  private static final int MAX_VALUE_COUNT = 1_000_000;
+
+  private static final int MAX_PREVIEW_CHARS = 100;
+
+  private final List<FieldValue> values = new ArrayList<>();
+  private boolean hasOnlyMappedScalars = true;
+
+  /** Records a member that is not a scalar with exactly the values of its fields. */
+  void recordOtherMember() {
+    hasOnlyMappedScalars = false;
+  }
+
+  /** Adds {@code literal} to each of {@code fields}, or throws a 4xx. */
+  void addScalar(List<FieldMapping> fields, Literal literal, boolean hasPlainPath) {
+    for (int i = 0; i < fields.size(); i++) {
+      addValue(fields.get(i), literal, hasPlainPath);
+    }
+  }
+
+  void addNullValues(List<FieldMapping> fields, int offset) {
+    for (FieldMapping field : fields) {
+      String text = field.options().nullValue();
+      if (text != null) {
+        addValue(
+            field, new Literal(text, /* isQuoted= */ false, offset, 0), /* hasPlainPath= */ false);
+      }
+    }
+  }
+
+  ParsedDocument createDocument(byte[] source, @Nullable Mapping dynamicUpdate) {
+    return new ParsedDocument(source, values, hasOnlyMappedScalars, dynamicUpdate);
+  }
+
+  private void addValue(FieldMapping field, Literal literal, boolean hasPlainPath) {
+    if (values.size() == MAX_VALUE_COUNT) {
+      throw ErrorType.TOO_LARGE.createException(
+          "a document may have at most %d values, counting each sub-field and copy",
+          MAX_VALUE_COUNT);
+    }
+    String text = literal.text;
+    if (isIgnored(field, text)) {
+      hasOnlyMappedScalars = false;
+      if (field.type().isNumeric()) {
+        addNullValues(List.of(field), literal.offset);
+      }
+      return;
+    }
+    if (field.type() == FieldType.KEYWORD) {
+      checkKeywordLength(field, text);
+    }
+    try {
+      checkArgument(
+          field.options().coerces() || !literal.isQuoted,
+          "expected a number without quotes, since [coerce] is false");
+      long number = field.type().isNumeric() ? field.encodeValue(text) : 0;
+      values.add(new FieldValue(field, text, number, literal.offset, literal.length, hasPlainPath));
+    } catch (IllegalArgumentException e) {
+      if (!field.options().ignoresMalformed()) {
+        throw createValueError(field, text, String.valueOf(e.getMessage()));
+      }
+      hasOnlyMappedScalars = false;
+    }
+  }
+
+  private static boolean isIgnored(FieldMapping field, String text) {
+    return switch (field.type()) {
+      case TEXT, BOOLEAN, DATE -> false;
+      case KEYWORD -> {
+        Integer ignoreAbove = field.options().ignoreAbove();
+        yield ignoreAbove != null && text.length() > ignoreAbove;
+      }
+      default -> text.isEmpty();
+    };
+  }
+
+  private static void checkKeywordLength(FieldMapping field, String text) {
+    if (text.length() > MAX_KEYWORD_BYTES / 3 && text.getBytes(UTF_8).length > MAX_KEYWORD_BYTES) {
+      throw createValueError(field, text, "expected at most " + MAX_KEYWORD_BYTES + " bytes");
+    }
+  }
+
+  static KavraException createValueError(FieldMapping field, String text, String cause) {
+    return ErrorType.MAPPER_PARSING.createException(
+        "failed to parse field [%s] of type [%s] with value [%s]: %s",
+        field.name(), field.type(), Ascii.truncate(text, MAX_PREVIEW_CHARS, "..."), cause);
+  }
+}

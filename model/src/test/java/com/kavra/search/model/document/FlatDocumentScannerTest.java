@@ -1,0 +1,74 @@
+package com.kavra.search.model.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingParser;
+import java.io.ByteArrayOutputStream;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Whatever the scanner accepts has the outcome that the JSON parser gives it. */
+final class FlatDocumentScannerTest {
+  private static final Mapping MAPPING =
+      MappingParser.parse(
+          Json.MAPPER.readTree(
+              """
+      {"properties": {"a": {"type": "text", "fields": {"raw": {"type": "keyword", "ignore_above": 20}}},
+        "b": {"type": "double"}, "c": {"type": "integer", "coerce": false},
+        "d": {"type": "keyword", "copy_to": "a"}, "e": {"type": "long", "null_value": 3},
+        "de": {"type": "long"}, "d0": {"properties": {"e": {"type": "long"}}}, "d0e": {"type": "long"}}}"""));
+  private static final byte[] DOCUMENT =
+      """
+      {"a":"red lamp of 20 chars", "b": -10.25,"c":0,"e":"7","d0e":1}"""
+          .getBytes(UTF_8);
+  private static final byte[] REPLACEMENTS = "abcde01.-+E\"\\,:{}[] \t\n\0\177é".getBytes(UTF_8);
+
+  @Test
+  void mutatedDocumentsHaveTheOutcomeOfTheParser() {
+    SplittableRandom random = new SplittableRandom(1);
+    int acceptedCount = 0;
+    for (int round = 0; round < 30_000; round++) {
+      byte[] json = mutateDocument(random);
+      String scanned = describeOutcome(() -> FlatDocumentScanner.tryParse(MAPPING, json));
+      if (scanned != null) {
+        acceptedCount++;
+        assertThat(scanned)
+            .as(new String(json, UTF_8))
+            .isEqualTo(describeOutcome(() -> DocumentParser.parse(MAPPING, json, null)));
+      }
+    }
+    assertThat(acceptedCount).isBetween(1_000, 20_000);
+  }
+
+  private static byte[] mutateDocument(SplittableRandom random) {
+    ByteArrayOutputStream json = new ByteArrayOutputStream();
+    for (byte original : DOCUMENT) {
+      int choice = random.nextInt(2 * DOCUMENT.length);
+      if (choice < 3) {
+        json.write(REPLACEMENTS[random.nextInt(REPLACEMENTS.length)]);
+      }
+      if (choice == 0 || choice > 3) {
+        json.write(original);
+      }
+    }
+    return json.toByteArray();
+  }
+
+  private static String describeOutcome(Supplier<ParsedDocument> parser) {
+    try {
+      ParsedDocument document = parser.get();
+      return document == null
+          ? null
+          : "%s %s %s"
+              .formatted(
+                  document.values(), document.hasOnlyMappedScalars(), document.dynamicUpdate());
+    } catch (KavraException e) {
+      return e.getMessage();
+    }
+  }
+}
