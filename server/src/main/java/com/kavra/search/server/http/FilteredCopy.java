@@ -2,7 +2,10 @@ package com.kavra.search.server.http;
 
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -16,12 +19,19 @@ final class FilteredCopy {
   /** An object or array that encloses the current token, and its name if it is a property. */
   private record Container(@Nullable String name, boolean isArray) {}
 
+  private static final int MAX_TRANSITION_COUNT = 128;
+
   private final JsonParser input;
   private final JsonGenerator output;
 
   /** Outermost first. Only the first {@link #startedCount} have been written. */
   private final List<Container> containers = new ArrayList<>();
 
+  /** A response repeats few names many times, and a filter may have thousands of paths. */
+  private final IdentityHashMap<FilterPath, Map<String, FilterPath>> transitions =
+      new IdentityHashMap<>();
+
+  private int transitionCount;
   private int startedCount;
 
   private FilteredCopy(JsonParser input, JsonGenerator output) {
@@ -69,7 +79,7 @@ final class FilteredCopy {
       } else {
         String name = input.currentName();
         input.nextToken();
-        copyValue(name, filter.enterProperty(name));
+        copyValue(name, enterProperty(filter, name));
       }
     }
     containers.removeLast();
@@ -79,6 +89,18 @@ final class FilteredCopy {
     startedCount--;
     output.copyCurrentEvent(input);
     return true;
+  }
+
+  private FilterPath enterProperty(FilterPath filter, String name) {
+    FilterPath next = transitions.getOrDefault(filter, Map.of()).get(name);
+    if (next == null) {
+      next = filter.enterProperty(name);
+      if (transitionCount < MAX_TRANSITION_COUNT) {
+        transitionCount++;
+        transitions.computeIfAbsent(filter, _ -> new HashMap<>()).put(name, next);
+      }
+    }
+    return next;
   }
 
   private void startContainers() {

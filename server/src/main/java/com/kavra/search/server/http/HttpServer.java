@@ -7,7 +7,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -37,8 +38,11 @@ public final class HttpServer implements AutoCloseable {
 
   private static final int MAX_EVENT_LOOP_COUNT = 16;
 
-  /** With Netty's 16, the connections of a surge wait for seconds behind a busy event loop. */
-  private static final int MAX_ACCEPTS_PER_POLL = 512;
+  /**
+   * An event loop accepts one connection in each iteration, so a busy one would keep the
+   * connections of a surge waiting for seconds.
+   */
+  private final EventLoopGroup acceptor;
 
   private final EventLoopGroup eventLoops;
   private final LargeWriteExecutor largeWriteExecutor;
@@ -50,11 +54,16 @@ public final class HttpServer implements AutoCloseable {
       HttpServerConfig config, Router router, Scheduler scheduler, ResponseCounts responseCounts)
       throws IOException {
     int halfOfCores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+    IoHandlerFactory ioHandlerFactory =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    acceptor =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("http-accept", /* daemon= */ true), ioHandlerFactory);
     eventLoops =
         new BatchingEventLoopGroup(
             Math.min(halfOfCores, MAX_EVENT_LOOP_COUNT),
             new DefaultThreadFactory("http", /* daemon= */ true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            ioHandlerFactory,
             scheduler::estimateQueueDelayNanos);
     largeWriteExecutor = new LargeWriteExecutor(halfOfCores);
     context =
@@ -98,6 +107,7 @@ public final class HttpServer implements AutoCloseable {
   /** Closes all connections at once. */
   @Override
   public void close() {
+    acceptor.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     largeWriteExecutor.close();
   }
@@ -105,13 +115,10 @@ public final class HttpServer implements AutoCloseable {
   private Channel bind(InetSocketAddress address) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(eventLoops)
+            .group(acceptor, eventLoops)
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
