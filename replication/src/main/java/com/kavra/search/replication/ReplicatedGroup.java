@@ -24,6 +24,12 @@ public interface ReplicatedGroup<R> {
   CompletableFuture<R> append(byte[] command);
 
   /**
+   * Returns whether large appends should wait a moment, because a running voter would otherwise fall
+   * further behind. Called on the group's executor only.
+   */
+  boolean isThrottled();
+
+  /**
    * On the leader, completes when everything applied here so far is quorum-applied. A new leader
    * calls this before it acts on records that an earlier leader appended. Fails like {@link
    * #append}.

@@ -41,6 +41,11 @@ public record ReplicationSettings(
     READ_INDEX
   }
 
+  /** Returns how far a running voter may fall behind before it slows the leader. */
+  public long getMaxVoterLagBytes() {
+    return 4 * retainedLogBytes;
+  }
+
   public ReplicationSettings withReadBarrierMode(ReadBarrierMode mode) {
     return new ReplicationSettings(
         checkpointLogBytes,

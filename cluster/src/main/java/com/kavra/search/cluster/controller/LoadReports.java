@@ -25,15 +25,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
   private final Map<NodeId, Map<ShardId, ReplicaReport>> reportsByNode = new HashMap<>();
-  private final Map<NodeId, List<GroupId>> lostLogsByNode = new HashMap<>();
+  private final Map<NodeId, List<GroupId>> unusableReplicasByNode = new HashMap<>();
 
   /** The highest applied index of each shard at the last two calls of {@link #advanceLagWindow}. */
   private Map<ShardId, Long> recentAppliedIndexes = Map.of();
 
   private Map<ShardId, Long> requiredAppliedIndexes = Map.of();
 
-  void putReports(NodeId nodeId, List<ReplicaReport> reports, List<GroupId> lostLogs) {
-    lostLogsByNode.put(nodeId, lostLogs);
+  void putReports(NodeId nodeId, List<ReplicaReport> reports, List<GroupId> unusableReplicas) {
+    unusableReplicasByNode.put(nodeId, unusableReplicas);
     reportsByNode.put(
         nodeId,
         reports.stream().collect(Collectors.toMap(ReplicaReport::shardId, report -> report)));
@@ -41,7 +41,7 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
 
   void removeReports(NodeId nodeId) {
     reportsByNode.remove(nodeId);
-    lostLogsByNode.remove(nodeId);
+    unusableReplicasByNode.remove(nodeId);
   }
 
   /** From now on, a replica lags if it lacks what some replica had applied at the previous call. */
@@ -106,10 +106,10 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
         .anyMatch(report -> report != null && report.stalled());
   }
 
-  /** Returns whether the node has lost the log of a group, and has not deleted that replica yet. */
+  /** Returns whether the node holds a replica that must be deleted and copied again. */
   @Override
-  public boolean hasLostLog(NodeId nodeId, GroupId groupId) {
-    return lostLogsByNode.getOrDefault(nodeId, List.of()).contains(groupId);
+  public boolean needsReplacement(NodeId nodeId, GroupId groupId) {
+    return unusableReplicasByNode.getOrDefault(nodeId, List.of()).contains(groupId);
   }
 
   /** Returns the loads reported by the most advanced replica of {@code shard}. */

@@ -93,7 +93,7 @@ final class NodePoller {
       mapVersion = report.mapVersion();
       silence = Duration.ZERO;
       if (nodes.containsKey(id)) {
-        context.reports().putReports(id, report.replicas(), report.lostLogs());
+        context.reports().putReports(id, report.replicas(), report.unusableReplicas());
       }
       return true;
     }

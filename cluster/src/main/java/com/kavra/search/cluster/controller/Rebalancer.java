@@ -69,7 +69,7 @@ final class Rebalancer {
     trackNodeChanges(map);
     context.commitIfNeeded(
         "start voter changes",
-        current -> VoterPlanner.startVoterChanges(current, context.reports()::hasLostLog));
+        current -> VoterPlanner.startVoterChanges(current, context.reports()::needsReplacement));
     context.commitIfNeeded(
         "change search replicas",
         current -> SearchReplicaPlanner.planChanges(current, context.reports()));

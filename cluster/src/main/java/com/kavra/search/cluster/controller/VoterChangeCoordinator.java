@@ -69,7 +69,7 @@ final class VoterChangeCoordinator {
     boolean isAbandoned =
         newVoters.stream()
             .filter(voter -> !oldVoters.contains(voter))
-            .anyMatch(voter -> isGone(voter) || context.reports().hasLostLog(voter, groupId));
+            .anyMatch(voter -> isGone(voter) || context.reports().needsReplacement(voter, groupId));
     context
         .tasks()
         .startTask(

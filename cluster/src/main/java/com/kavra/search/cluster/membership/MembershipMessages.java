@@ -30,9 +30,9 @@ public final class MembershipMessages {
    * The answer to a poll.
    *
    * @param mapVersion the node's version after the poll's updates
-   * @param lostLogs the groups whose log is damaged or missing on the node
+   * @param unusableReplicas the groups whose replica must be deleted and copied again
    */
-  public record NodeReport(long mapVersion, List<ReplicaReport> replicas, List<GroupId> lostLogs) {}
+  public record NodeReport(long mapVersion, List<ReplicaReport> replicas, List<GroupId> unusableReplicas) {}
 
   /** {@code clusterId} is that of the node's stored map, or 0 if it has none. */
   public record JoinRequest(NodeInfo node, long clusterId) {}

@@ -116,7 +116,7 @@ public final class MembershipService {
     checksWithoutPoll = 0;
     localMap.applyUpdates(poll.updates());
     return new NodeReport(
-        localMap.getMap().getVersion(), getReports.get(), reconciler.getLostLogs());
+        localMap.getMap().getVersion(), getReports.get(), reconciler.getUnusableReplicas());
   }
 
   private void checkPeriodically() {

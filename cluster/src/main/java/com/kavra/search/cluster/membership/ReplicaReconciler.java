@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.membership;
 
+import com.kavra.search.replication.files.InsufficientSpaceException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -38,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * replica opens only when its group has vouched for the disk (I11).
  *
  * <p>A replica whose log is damaged or missing may have voted, so it is neither opened nor deleted.
- * The controller removes it from its group, and adds it again once it has been deleted.
+ * The controller removes it from its group, and adds it again once it has been deleted. The same
+ * frees the space of an outdated replica beside which no new checkpoint fits.
  *
  * <p>Confined to the control executor.
  */
@@ -46,7 +48,10 @@ final class ReplicaReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
-  /** How old the stored map may get through changes that do not concern this node's groups. */
+  /** How long a replica that could reopen stays closed for the controller to remove it. */
+private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(10);
+
+/** How old the stored map may get through changes that do not concern this node's groups. */
   private static final Duration MAX_STORED_MAP_AGE = Duration.ofSeconds(30);
 
   private final NodeEnvironment environment;
@@ -66,7 +71,7 @@ final class ReplicaReconciler {
   /** A replica that has a directory or should have one. */
   private static final class Replica {
     boolean open;
-    boolean hasLostLog;
+    boolean needsReplacement;
     CompletableFuture<Void> transition = completedFuture(null);
     long notBeforeNanos;
 
@@ -104,8 +109,8 @@ final class ReplicaReconciler {
     reconcileReplicas();
   }
 
-  List<GroupId> getLostLogs() {
-    return List.copyOf(Maps.filterValues(replicas, replica -> replica.hasLostLog).keySet());
+  List<GroupId> getUnusableReplicas() {
+    return List.copyOf(Maps.filterValues(replicas, replica -> replica.needsReplacement).keySet());
   }
 
   /** Closes every replica and opens no more. */
@@ -161,7 +166,6 @@ final class ReplicaReconciler {
             .handleAsync(
                 (_, failure) -> {
                   if (failure != null) {
-                    replica.notBeforeNanos = getNanos() + RETRY_DELAY.toNanos();
                     handleFailure(groupId, replica, KavraException.unwrap(failure));
                   }
                   environment.executor().execute(this::reconcileReplicas);
@@ -183,7 +187,7 @@ final class ReplicaReconciler {
             () -> {
               LOGGER.info("Opened the replica of {}", groupId);
               replica.open = true;
-              replica.hasLostLog = false;
+              replica.needsReplacement = false;
               if (createdGroups.add(groupId)) {
                 requestStore();
               }
@@ -227,10 +231,11 @@ final class ReplicaReconciler {
   }
 
   private void handleFailure(GroupId groupId, Replica replica, Throwable failure) {
-    replica.hasLostLog |=
-        Throwables.getCausalChain(failure).stream().anyMatch(CorruptLogException.class::isInstance);
-    LOGGER.error(
-        "The replica of {} failed; retrying in {} s", groupId, RETRY_DELAY.toSeconds(), failure);
+    boolean lacksSpace = failure instanceof InsufficientSpaceException;
+    replica.needsReplacement |= lacksSpace || Throwables.getCausalChain(failure).stream().anyMatch(CorruptLogException.class::isInstance);
+    Duration delay = lacksSpace ? REMOVAL_TIMEOUT : RETRY_DELAY;
+    replica.notBeforeNanos = getNanos() + delay.toNanos();
+    LOGGER.error("The replica of {} failed; retrying in {} s", groupId, delay.toSeconds(), failure);
   }
 
   private void storeMapIfNeeded() {

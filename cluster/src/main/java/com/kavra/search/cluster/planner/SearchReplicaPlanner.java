@@ -27,7 +27,7 @@ public final class SearchReplicaPlanner {
   public interface ReplicaStates {
     boolean isActive(NodeId nodeId, ShardId shardId);
 
-    boolean hasLostLog(NodeId nodeId, GroupId groupId);
+    boolean needsReplacement(NodeId nodeId, GroupId groupId);
   }
 
   private final ClusterMap map;
@@ -60,7 +60,7 @@ public final class SearchReplicaPlanner {
 
   private SearchReplicas planShard(ShardInfo shard) {
     Predicate<NodeId> isIntact =
-        host -> !states.hasLostLog(host, ShardService.toGroupId(shard.id()));
+        host -> !states.needsReplacement(host, ShardService.toGroupId(shard.id()));
     SearchReplicas retained =
         shard
             .membership()

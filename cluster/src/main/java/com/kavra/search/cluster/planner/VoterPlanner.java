@@ -31,17 +31,17 @@ public final class VoterPlanner {
   /**
    * Returns the changes that start the next voter change of each group that needs one.
    *
-   * @param hasLostLog whether a node's log of a group is unusable. The node is removed from the
+   * @param needsReplacement whether a node's replica of a group is unusable. The node is removed from the
    *     group, and added again when it has deleted the replica.
    */
   public static List<MapChange> startVoterChanges(
-      ClusterMap map, BiPredicate<NodeId, GroupId> hasLostLog) {
+      ClusterMap map, BiPredicate<NodeId, GroupId> needsReplacement) {
     List<MapChange> changes = new ArrayList<>();
     planNextVoters(
             map,
             map.getMetadataGroup(),
             planMetadataVoters(map),
-            nodeId -> hasLostLog.test(nodeId, MetadataReplica.GROUP_ID),
+            nodeId -> needsReplacement.test(nodeId, MetadataReplica.GROUP_ID),
             _ -> true)
         .ifPresent(membership -> changes.add(new MapChange.PutMetadataGroup(membership)));
     Map<NodeId, Integer> incomingCopyCounts = new HashMap<>();
@@ -51,7 +51,7 @@ public final class VoterPlanner {
               map,
               shard.membership(),
               shard.plannedVoters(),
-              nodeId -> hasLostLog.test(nodeId, ShardService.toGroupId(shard.id())),
+              nodeId -> needsReplacement.test(nodeId, ShardService.toGroupId(shard.id())),
               nodeId -> incomingCopyCounts.getOrDefault(nodeId, 0) < MAX_INCOMING_COPIES_PER_NODE)
           .ifPresent(
               membership -> {
@@ -97,11 +97,11 @@ public final class VoterPlanner {
       ClusterMap map,
       GroupMembership membership,
       List<NodeId> plannedHosts,
-      Predicate<NodeId> hasLostLog,
+      Predicate<NodeId> needsReplacement,
       Predicate<NodeId> canReceiveCopy) {
     List<NodeId> voters = membership.voters();
-    List<NodeId> plannedVoters = plannedHosts.stream().filter(hasLostLog.negate()).toList();
-    Predicate<NodeId> canVote = hasLostLog.negate().and(map::isReachable);
+    List<NodeId> plannedVoters = plannedHosts.stream().filter(needsReplacement.negate()).toList();
+    Predicate<NodeId> canVote = needsReplacement.negate().and(map::isReachable);
     if (membership.isChanging() || voters.equals(plannedVoters) || !isMajority(voters, canVote)) {
       return Optional.empty();
     }

@@ -33,6 +33,8 @@ final class WriteBatcher {
   /** Enough for sending, syncing and applying full entries to overlap in a bulk load. */
   private static final int MAX_FULL_ENTRIES_IN_FLIGHT = 6;
 
+private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
+
   private static final WriteBudget BUDGET =
       WriteBudget.createForHeap(Runtime.getRuntime().maxMemory());
 
@@ -93,7 +95,11 @@ final class WriteBatcher {
 
   private void appendEntries() {
     while (!queue.isEmpty() && entriesInFlight < getPipelineDepth()) {
-      List<QueuedBatch> members = pollEntryMembers();
+      if (group.isThrottled()) {
+pauseAppends(THROTTLE_CHECK_INTERVAL);
+return;
+}
+List<QueuedBatch> members = pollEntryMembers();
       boolean isBufferFull = isBufferFull();
       ShardEntry entry =
           new ShardEntry.Writes(
@@ -124,16 +130,21 @@ final class WriteBatcher {
   private void scheduleNextEntry(boolean doWritesOverlap) {
     long remainingNanos =
         lastEntryNanos + settings.minEntryInterval().toNanos() - writerExecutor.getMonotonicNanos();
-    if (doWritesOverlap && remainingNanos > 0 && !isPacing) {
-      isPacing = true;
-      writerExecutor.schedule(
-          Duration.ofNanos(remainingNanos),
-          () -> {
-            isPacing = false;
-            appendEntries();
-          });
+    if (doWritesOverlap && remainingNanos > 0) {
+      pauseAppends(Duration.ofNanos(remainingNanos));
     }
     writerExecutor.execute(this::appendEntries);
+  }
+
+  /** Holds back small entries for {@code delay}, and then continues. */
+  private void pauseAppends(Duration delay) {
+    if (!isPacing) {
+      isPacing = true;
+      writerExecutor.schedule(delay, () -> {
+        isPacing = false;
+        appendEntries();
+      });
+    }
   }
 
   private List<QueuedBatch> pollEntryMembers() {

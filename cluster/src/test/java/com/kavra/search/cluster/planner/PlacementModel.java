@@ -54,7 +54,7 @@ final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
   }
 
   @Override
-  public boolean hasLostLog(NodeId nodeId, GroupId groupId) {
+  public boolean needsReplacement(NodeId nodeId, GroupId groupId) {
     return false;
   }
 
@@ -166,7 +166,7 @@ final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
     apply(layout);
     List<MapChange> searchReplicaChanges = SearchReplicaPlanner.planChanges(map, this);
     apply(searchReplicaChanges);
-    apply(VoterPlanner.startVoterChanges(map, this::hasLostLog));
+    apply(VoterPlanner.startVoterChanges(map, this::needsReplacement));
     apply(planMoveStarts(new MoveScheduler.Limits(2, Integer.MAX_VALUE)));
     List<MapChange> completions = new ArrayList<>();
     completeVoterChanges(completions);

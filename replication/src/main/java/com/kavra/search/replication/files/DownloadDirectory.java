@@ -22,7 +22,10 @@ final class DownloadDirectory {
   /** Dirty data is flushed this often, so that the final fsync does not stall the logs' fsyncs. */
   private static final long SYNC_INTERVAL_BYTES = 8L * FileMessages.CHUNK_BYTES;
 
-  private final Path directory;
+  /** Leaves space for the logs, which grow during a copy. */
+private static final double REQUIRED_SPACE_FACTOR = 1.1;
+
+private final Path directory;
 
   DownloadDirectory(Path directory) {
     this.directory = directory.toAbsolutePath().normalize();
@@ -33,18 +36,25 @@ final class DownloadDirectory {
     try {
       DurableFiles.createDirectories(directory);
       Set<Path> expectedPaths = new HashSet<>();
+long missingBytes = 0;
       for (FileInfo file : files) {
         Path path = resolveFile(file.name());
         expectedPaths.add(path);
         Files.createDirectories(Objects.requireNonNull(path.getParent()));
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
           channel.truncate(file.sizeBytes());
+missingBytes += file.sizeBytes() - channel.size();
         }
       }
       for (Path path : listTree()) {
         if (!expectedPaths.contains(path) && !Files.isDirectory(path)) {
           Files.delete(path);
         }
+      }
+      long requiredBytes = (long) (missingBytes * REQUIRED_SPACE_FACTOR);
+      long freeBytes = Files.getFileStore(directory).getUsableSpace();
+      if (requiredBytes > freeBytes) {
+        throw new InsufficientSpaceException(directory, requiredBytes, freeBytes);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

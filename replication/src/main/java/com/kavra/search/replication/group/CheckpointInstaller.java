@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.replication.files.InsufficientSpaceException;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptCheckpointException;
@@ -155,7 +156,10 @@ final class CheckpointInstaller {
                 downloaded = checkpoint;
                 phase = Phase.DOWNLOADED;
                 installIfReady();
-              } else {
+              } else if (KavraException.unwrap(failure) instanceof InsufficientSpaceException cause) {
+  // The owner replaces the replica, which frees its outdated files first.
+  target.stopAfterFailure(cause);
+} else {
                 finishAttempt(KavraException.unwrap(failure));
               }
             });

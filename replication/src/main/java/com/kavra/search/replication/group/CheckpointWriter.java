@@ -38,7 +38,11 @@ final class CheckpointWriter {
   private static final int MARKS_PER_RETENTION = 8;
 
   /** {@code neededIndex} is the first log entry that the peer has not applied or copied. */
-  private record Lease(CheckpointOffer offer, long neededIndex, long expiryNanos) {}
+  private record Lease(CheckpointOffer offer, long neededIndex, long expiryNanos) {
+boolean isCopied() {
+return neededIndex > offer.index() + 1;
+}
+}
 
   private final GroupContext context;
   private final ReplicationSettings settings;
@@ -141,7 +145,7 @@ final class CheckpointWriter {
           context.groupId(), appliedIndex, minimumIndex);
     }
     Lease lease = leases.get(peer);
-    if (lease != null && lease.offer.index() >= minimumIndex) {
+    if (lease != null && !lease.isCopied() && lease.offer.index() >= minimumIndex) {
       renewLease(peer); // The peer resumes an interrupted copy.
       return CompletableFuture.completedFuture(lease.offer);
     }
@@ -179,6 +183,7 @@ final class CheckpointWriter {
     if (lease != null
         && appliedIndex >= lease.neededIndex
         && appliedIndex < durableCheckpoint.getIndex()) {
+context.fileTransfer().unshare(lease.offer.fileSetName());
       leases.put(
           peer,
           new Lease(lease.offer, appliedIndex + 1, context.getMonotonicNanos() + LEASE_NANOS));

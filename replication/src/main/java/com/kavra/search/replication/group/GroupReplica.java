@@ -46,7 +46,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private final StateMachine<R> stateMachine;
   private final AppliedLog appliedLog;
   private final AcknowledgementTracker tracker;
-  private final ReadBarrier barrier;
+  private final LagThrottle lagThrottle;
+private final ReadBarrier barrier;
   private final RecoveryCheck recoveryCheck;
   private final CheckpointWriter checkpointWriter;
   private final CheckpointInstaller checkpointInstaller;
@@ -71,6 +72,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     this.stateMachine = stateMachine;
     appliedLog = new AppliedLog(checkpoint);
     tracker = new AcknowledgementTracker(context.getLocalNode());
+lagThrottle = new LagThrottle(context.settings().getMaxVoterLagBytes());
     Supplier<PublishedState> publishedState = appliedLog::getPublishedState;
     barrier =
         switch (context.settings().readBarrierMode()) {
@@ -88,7 +90,15 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public CompletableFuture<R> append(byte[] command) {
-    return callLeader(current -> current.append(command));
+    return callLeader(current -> {
+      lagThrottle.recordAppend(command.length);
+      return current.append(command);
+    });
+  }
+
+  @Override
+  public boolean isThrottled() {
+    return leader != null && lagThrottle.isThrottled(appliedLog.getVoters().current(), context.getMonotonicNanos());
   }
 
   @Override
@@ -310,6 +320,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       }
       appliedLog.advanceTo(entry);
       checkpointWriter.recordAppliedEntry(entry);
+lagThrottle.recordAppliedEntry(entry.index(), entry.getSizeBytes());
       runBytes += entry.getSizeBytes();
     }
     if (runBytes > 0) {
@@ -374,7 +385,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   private void recordProgress(FollowerProgress progress) {
     tracker.recordProgress(progress, context.getMonotonicNanos());
-    checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
+    lagThrottle.recordProgress(progress.node(), progress.appliedIndex(), context.getMonotonicNanos());
+checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
     followerProgress = tracker.getFollowerProgress();
     if (leader != null) {
       leader.advance();

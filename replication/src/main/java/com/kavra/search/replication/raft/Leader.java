@@ -1,5 +1,6 @@
 package com.kavra.search.replication.raft;
 
+import java.util.stream.Stream;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
@@ -106,6 +107,15 @@ final class Leader implements Role {
       throw createRefusal(Reason.BUSY, "is waiting for its disk");
     }
     appendEntry(new LogEntry.Data(term, outline.getLastIndex() + 1, payload));
+  }
+
+  /** Returns the first entry that this log holds and that some follower or learner lacks. */
+  long getFirstNeededIndex() {
+    return Stream.concat(replicators.values().stream(), learners.getReplicators().stream())
+        .mapToLong(replicator -> replicator.getMatchIndex() + 1)
+        .filter(index -> index > outline.getBaseIndex())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Completes when a majority has answered a heartbeat that was sent after this call. */

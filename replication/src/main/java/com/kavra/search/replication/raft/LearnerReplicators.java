@@ -1,5 +1,6 @@
 package com.kavra.search.replication.raft;
 
+import java.util.Collection;
 import com.kavra.search.model.NodeId;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,11 @@ final class LearnerReplicators {
     }
   }
 
-  void removeLearner(NodeId node) {
+  Collection<Replicator> getReplicators() {
+return replicators.values();
+}
+
+void removeLearner(NodeId node) {
     Replicator replicator = replicators.remove(node);
     if (replicator != null) {
       replicator.stop();

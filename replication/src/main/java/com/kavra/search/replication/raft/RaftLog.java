@@ -98,7 +98,7 @@ final class RaftLog implements ReplicatedLog {
   @Override
   public void truncate(LogCheckpoint checkpoint, long firstRetainedIndex) {
     member.runIfActive(
-        () -> store.discardBefore(Math.min(firstRetainedIndex, member.getCommitIndex() + 1)));
+        () -> member.releaseEntriesBefore(firstRetainedIndex));
   }
 
   @Override

@@ -48,6 +48,7 @@ final class RaftMember implements LogStore.Listener {
   private long commitIndex;
   private @Nullable NodeId leaderNode;
   private long announcedTerm;
+private long firstUnreleasedIndex;
   private List<NodeId> learners = List.of();
   private long lastHandoverNanos;
 
@@ -182,6 +183,13 @@ final class RaftMember implements LogStore.Listener {
       commitIndex = index;
       listener.onCommit();
     }
+  }
+
+  /** Discards the entries before {@code index}, as soon as no follower needs them. */
+  void releaseEntriesBefore(long index) {
+    firstUnreleasedIndex = Math.min(index, commitIndex + 1);
+    long firstNeededIndex = role instanceof Leader leader && store.hasCatchUpSpace() ? leader.getFirstNeededIndex() : Long.MAX_VALUE;
+    store.discardBefore(Math.min(firstUnreleasedIndex, firstNeededIndex));
   }
 
   void changeRole(Role newRole, @Nullable NodeId newLeader) {
@@ -330,7 +338,8 @@ final class RaftMember implements LogStore.Listener {
 
   private void checkHealthPeriodically() {
     stallDetector.checkProgress();
-    store.checkFreeSpace();
+    releaseEntriesBefore(firstUnreleasedIndex);
+store.checkFreeSpace();
     context
         .timerExecutor()
         .schedule(

@@ -16,5 +16,5 @@ public record RaftSettings(
       new RaftSettings(
           Duration.ofMillis(200),
           Duration.ofMillis(800),
-          new StorageSettings(16 << 20, 4 << 20, 64L << 20));
+          new StorageSettings(16 << 20, 4 << 20, 64L << 20, 1L << 30));
 }

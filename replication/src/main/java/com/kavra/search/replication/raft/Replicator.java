@@ -26,7 +26,7 @@ import java.util.List;
  */
 final class Replicator {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
-  private static final long MAX_WINDOW_BYTES = 4L << 20;
+  private static final long MAX_WINDOW_BYTES = 8L << 20;
 
   private record SentRange(long lastIndex, long sizeBytes) {}
 

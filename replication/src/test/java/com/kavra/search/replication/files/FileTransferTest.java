@@ -106,6 +106,16 @@ final class FileTransferTest {
   }
 
   @Test
+  void refusesACopyThatWouldFillTheDisk() {
+    SimulatedMachine smallMachine = new SimulatedMachine(simulator, network, "small", LARGE_FILE_BYTES);
+
+    FileDownload download = target.download(SOURCE, "set", smallMachine.getDataDirectory());
+
+    assertThatThrownBy(() -> simulator.waitFor(download.getCompletion())).hasCauseInstanceOf(InsufficientSpaceException.class);
+    assertThat(download.getCopiedBytes()).isZero();
+  }
+
+  @Test
   void failsAndReleasesWhenTheSetIsNoLongerShared() {
     FileDownload download = target.download(SOURCE, "set", targetDirectory);
     simulator.runFor(Duration.ofSeconds(2));

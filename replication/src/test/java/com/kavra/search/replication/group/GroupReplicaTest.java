@@ -244,6 +244,19 @@ final class GroupReplicaTest {
   }
 
   @Test
+  void keepsTheEntriesThatAnAbsentFollowerLacksPastACheckpoint() {
+    follower.process.crash();
+    appendValues(80);
+    simulator.waitFor(leader.getGroup().writeCheckpoint());
+    simulator.runFor(Duration.ofSeconds(3));
+
+    follower.start();
+
+    simulator.waitUntil(() -> follower.stateMachine.getPublishedCount() == 80);
+    assertThat(follower.stateMachine.getInstallCount()).isZero();
+  }
+
+  @Test
   void replacesADeadVoter() {
     otherFollower.process.crash();
     simulator.waitFor(leader.getGroup().changeVoters(1, group.getIds(0, 1, 3)));

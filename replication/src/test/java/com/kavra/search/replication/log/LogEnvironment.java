@@ -1,5 +1,6 @@
 package com.kavra.search.replication.log;
 
+import com.kavra.search.replication.raft.storage.StorageSettings;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.raft.RaftLogFactory;
 import com.kavra.search.replication.raft.RaftSettings;
@@ -160,7 +161,12 @@ interface LogEnvironment extends AutoCloseable {
 
     private LogFactory createRaftLogs(Transport transport) {
       long seed = transport.getLocalNodeId().value();
-      return new RaftLogFactory(transport, timerExecutor, fileExecutor, seed, RaftSettings.DEFAULT);
+      return new RaftLogFactory(transport, timerExecutor, fileExecutor, seed, createRaftSettings());
     }
   }
+
+/** Returns the defaults, but keeps no entries for an absent follower, which then needs a checkpoint. */
+private static RaftSettings createRaftSettings() {
+RaftSettings defaults = RaftSettings.DEFAULT; StorageSettings storage = defaults.storage();
+return new RaftSettings(defaults.heartbeatInterval(), defaults.electionTimeout(), new StorageSettings(storage.segmentBytes(), storage.cacheBytes(), storage.minFreeDiskBytes(), /* maxCatchUpBytes= */ 0)); }
 }

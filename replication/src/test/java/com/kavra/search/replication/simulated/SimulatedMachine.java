@@ -20,7 +20,7 @@ public final class SimulatedMachine {
       new RaftSettings(
           RaftSettings.DEFAULT.heartbeatInterval(),
           RaftSettings.DEFAULT.electionTimeout(),
-          new StorageSettings(4096, 2048, 16 << 10));
+          new StorageSettings(4096, 2048, 16 << 10, 8192));
 
   private static final long DEFAULT_DISK_BYTES = 1L << 30;
 

@@ -150,6 +150,10 @@ final class LogFiles implements Closeable {
     return List.of();
   }
 
+  synchronized long getSizeBytes() {
+    return segments.stream().mapToLong(Segment::getLength).sum();
+  }
+
   long getFreeBytes() throws IOException {
     return fileStore.getUsableSpace();
   }

@@ -65,6 +65,7 @@ public final class LogStore {
   private long finishedBatchCount;
   private boolean isClosed;
   private boolean isDiskAlmostFull;
+private long remainingCatchUpBytes;
   private boolean isCheckingFreeSpace;
 
   private LogStore(
@@ -157,6 +158,11 @@ public final class LogStore {
     return isDiskAlmostFull;
   }
 
+  /** Returns whether the log may keep entries for a follower. */
+  public boolean hasCatchUpSpace() {
+    return remainingCatchUpBytes > 0;
+  }
+
   public void setVote(Vote newVote) {
     vote = newVote;
     enqueueOperation(() -> files.writeVote(newVote));
@@ -178,6 +184,7 @@ public final class LogStore {
       outline.addEntry(entry);
       cache.addEntry(entry);
       deferredBytes += entry.getSizeBytes();
+remainingCatchUpBytes -= entry.getSizeBytes();
     }
     if (!isClosed) {
       queuedOperations.add(() -> files.append(entries, previousTerm));
@@ -257,9 +264,11 @@ public final class LogStore {
     isCheckingFreeSpace = true;
     enqueueOperation(
         () -> {
-          boolean isAlmostFull = files.getFreeBytes() < settings.minFreeDiskBytes();
+          long freeBytes = files.getFreeBytes();
+long logBytes = files.getSizeBytes();
           synchronized (this) {
-            isDiskAlmostFull = isAlmostFull;
+            isDiskAlmostFull = freeBytes < settings.minFreeDiskBytes();
+remainingCatchUpBytes = Math.min(settings.maxCatchUpBytes(), freeBytes / 2) - logBytes;
             isCheckingFreeSpace = false;
           }
         });

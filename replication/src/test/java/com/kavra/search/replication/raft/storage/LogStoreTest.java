@@ -28,7 +28,7 @@ final class LogStoreTest implements LogStore.Listener {
   private static final List<NodeId> VOTERS = List.of(new NodeId(1));
   private static final int DISK_BYTES = 64 << 10;
   private static final int PAYLOAD_BYTES = 200;
-  private static final StorageSettings SETTINGS = new StorageSettings(1000, 0, DISK_BYTES / 4);
+  private static final StorageSettings SETTINGS = new StorageSettings(1000, 0, DISK_BYTES / 4, 0);
 
   private final Path directory =
       Jimfs.newFileSystem(
