@@ -24,8 +24,8 @@ public interface ReplicatedGroup<R> {
   CompletableFuture<R> append(byte[] command);
 
   /**
-   * Returns whether large appends should wait a moment, because a running voter would otherwise fall
-   * further behind. Called on the group's executor only.
+   * Returns whether large appends should wait a moment, because a running voter would otherwise
+   * fall further behind. Called on the group's executor only.
    */
   boolean isThrottled();
 

@@ -100,10 +100,10 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
             > shard.getVoters().size() / 2;
   }
 
-  boolean hasStalledReplica(ShardInfo shard) {
-    return shard.membership().getHosts().stream()
+  boolean hasDegradedReplica(ShardInfo shard) {
+    return shard.getServingReplicas().stream()
         .map(host -> findReport(host, shard.id()))
-        .anyMatch(report -> report != null && report.stalled());
+        .anyMatch(report -> report != null && report.degraded());
   }
 
   /** Returns whether the node holds a replica that must be deleted and copied again. */

@@ -58,7 +58,7 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
       health = holdsPartitions ? Health.RED : Health.YELLOW;
     } else {
       health =
-          activeReplicas.size() < copyCount || context.reports().hasStalledReplica(shard)
+          activeReplicas.size() < copyCount || context.reports().hasDegradedReplica(shard)
               ? Health.YELLOW
               : Health.GREEN;
     }

@@ -32,7 +32,8 @@ public final class MembershipMessages {
    * @param mapVersion the node's version after the poll's updates
    * @param unusableReplicas the groups whose replica must be deleted and copied again
    */
-  public record NodeReport(long mapVersion, List<ReplicaReport> replicas, List<GroupId> unusableReplicas) {}
+  public record NodeReport(
+      long mapVersion, List<ReplicaReport> replicas, List<GroupId> unusableReplicas) {}
 
   /** {@code clusterId} is that of the node's stored map, or 0 if it has none. */
   public record JoinRequest(NodeInfo node, long clusterId) {}

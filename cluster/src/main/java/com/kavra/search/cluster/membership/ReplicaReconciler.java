@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.membership;
 
-import com.kavra.search.replication.files.InsufficientSpaceException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -16,6 +15,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,9 +49,9 @@ final class ReplicaReconciler {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   /** How long a replica that could reopen stays closed for the controller to remove it. */
-private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(10);
 
-/** How old the stored map may get through changes that do not concern this node's groups. */
+  /** How old the stored map may get through changes that do not concern this node's groups. */
   private static final Duration MAX_STORED_MAP_AGE = Duration.ofSeconds(30);
 
   private final NodeEnvironment environment;
@@ -232,7 +232,10 @@ private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(10);
 
   private void handleFailure(GroupId groupId, Replica replica, Throwable failure) {
     boolean lacksSpace = failure instanceof InsufficientSpaceException;
-    replica.needsReplacement |= lacksSpace || Throwables.getCausalChain(failure).stream().anyMatch(CorruptLogException.class::isInstance);
+    replica.needsReplacement |=
+        lacksSpace
+            || Throwables.getCausalChain(failure).stream()
+                .anyMatch(CorruptLogException.class::isInstance);
     Duration delay = lacksSpace ? REMOVAL_TIMEOUT : RETRY_DELAY;
     replica.notBeforeNanos = getNanos() + delay.toNanos();
     LOGGER.error("The replica of {} failed; retrying in {} s", groupId, delay.toSeconds(), failure);

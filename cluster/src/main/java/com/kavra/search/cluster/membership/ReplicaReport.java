@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the leader that the replica follows, or itself once it accepts writes
  * @param serving whether the replica runs and has caught up since it was opened
- * @param stalled whether its disk or its writer thread makes no progress
+ * @param degraded whether its disk or writer thread makes no progress, or its node is warming up
  * @param documentCount as of {@code appliedIndex} or later, unlike {@code generations}, which lag
  * @param generations the sizes of its partitions, summed by generation to keep reports small
  */
@@ -20,7 +20,7 @@ public record ReplicaReport(
     long term,
     @Nullable NodeId leader,
     boolean serving,
-    boolean stalled,
+    boolean degraded,
     long appliedIndex,
     long documentCount,
     List<GenerationLoad> generations) {

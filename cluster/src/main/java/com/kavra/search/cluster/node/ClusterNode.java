@@ -58,6 +58,7 @@ public final class ClusterNode {
   private final ControllerService controllerService;
   private final WriteCoordinator writeCoordinator;
   private final SearchService searchService;
+  private final WarmUpState warmUpState;
 
   private ClusterNode(NodeResources resources, NodeSettings settings, DataDirectory directory) {
     Transport transport = resources.transport();
@@ -113,6 +114,7 @@ public final class ClusterNode {
                 resources.searcher(),
                 createRandom.get()),
             shardService::findReplica);
+    warmUpState = new WarmUpState(environment, mapSource, shardService, searchService);
     MoveService.start(
         shardService,
         shardClient,
@@ -121,7 +123,9 @@ public final class ClusterNode {
         resources.fileExecutor(),
         searchService.getReplay()::replaySearches);
 
-    replicas = new LocalReplicas(environment, resources.executors(), metadataReplica, shardService);
+    replicas =
+        new LocalReplicas(
+            environment, resources.executors(), metadataReplica, shardService, warmUpState);
     SnapshotContext snapshotContext =
         new SnapshotContext(
             environment, mapSource, new RepositoryRoots(settings.repositoryRoots()));
@@ -189,6 +193,10 @@ public final class ClusterNode {
 
   public SearchService getSearchService() {
     return searchService;
+  }
+
+  public WarmUpState getWarmUpState() {
+    return warmUpState;
   }
 
   public ShardService getShardService() {

@@ -44,17 +44,20 @@ final class LocalReplicas implements ReplicaHost {
   private final SerialExecutorFactory executors;
   private final MetadataReplica metadataReplica;
   private final ShardService shardService;
+  private final WarmUpState warmUpState;
   private final Map<ShardId, SerialExecutor> writerExecutors = new HashMap<>();
 
   LocalReplicas(
       NodeEnvironment environment,
       SerialExecutorFactory executors,
       MetadataReplica metadataReplica,
-      ShardService shardService) {
+      ShardService shardService,
+      WarmUpState warmUpState) {
     this.environment = environment;
     this.executors = executors;
     this.metadataReplica = metadataReplica;
     this.shardService = shardService;
+    this.warmUpState = warmUpState;
   }
 
   @Override
@@ -173,7 +176,7 @@ final class LocalReplicas implements ReplicaHost {
         status.term(),
         isElectedButNotReady ? null : status.leader(),
         status.isRecovered() && status.failure() == null,
-        report.isStalled(),
+        report.isStalled() || !warmUpState.isWarm(),
         report.appliedIndex(),
         report.documentCount(),
         partitionsByGeneration.values().stream()

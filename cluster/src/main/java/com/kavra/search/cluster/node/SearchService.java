@@ -80,6 +80,11 @@ public final class SearchService implements SearchCoordinator {
     return getDocuments(requests, MemoryBudget.createUnlimited().openAccount());
   }
 
+  /** See {@link ReadServer#setServingShare}. */
+  void setServingShare(double share) {
+    server.setServingShare(share);
+  }
+
   public SearchReplay getReplay() {
     return queries.getReplay();
   }

@@ -31,8 +31,8 @@ public final class VoterPlanner {
   /**
    * Returns the changes that start the next voter change of each group that needs one.
    *
-   * @param needsReplacement whether a node's replica of a group is unusable. The node is removed from the
-   *     group, and added again when it has deleted the replica.
+   * @param needsReplacement whether a node's replica of a group is unusable. The node is removed
+   *     from the group, and added again when it has deleted the replica.
    */
   public static List<MapChange> startVoterChanges(
       ClusterMap map, BiPredicate<NodeId, GroupId> needsReplacement) {

@@ -33,7 +33,7 @@ final class WriteBatcher {
   /** Enough for sending, syncing and applying full entries to overlap in a bulk load. */
   private static final int MAX_FULL_ENTRIES_IN_FLIGHT = 6;
 
-private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
+  private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
 
   private static final WriteBudget BUDGET =
       WriteBudget.createForHeap(Runtime.getRuntime().maxMemory());
@@ -96,10 +96,10 @@ private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
   private void appendEntries() {
     while (!queue.isEmpty() && entriesInFlight < getPipelineDepth()) {
       if (group.isThrottled()) {
-pauseAppends(THROTTLE_CHECK_INTERVAL);
-return;
-}
-List<QueuedBatch> members = pollEntryMembers();
+        pauseAppends(THROTTLE_CHECK_INTERVAL);
+        return;
+      }
+      List<QueuedBatch> members = pollEntryMembers();
       boolean isBufferFull = isBufferFull();
       ShardEntry entry =
           new ShardEntry.Writes(
@@ -140,10 +140,12 @@ List<QueuedBatch> members = pollEntryMembers();
   private void pauseAppends(Duration delay) {
     if (!isPacing) {
       isPacing = true;
-      writerExecutor.schedule(delay, () -> {
-        isPacing = false;
-        appendEntries();
-      });
+      writerExecutor.schedule(
+          delay,
+          () -> {
+            isPacing = false;
+            appendEntries();
+          });
     }
   }
 

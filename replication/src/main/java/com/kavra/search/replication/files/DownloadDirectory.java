@@ -23,9 +23,9 @@ final class DownloadDirectory {
   private static final long SYNC_INTERVAL_BYTES = 8L * FileMessages.CHUNK_BYTES;
 
   /** Leaves space for the logs, which grow during a copy. */
-private static final double REQUIRED_SPACE_FACTOR = 1.1;
+  private static final double REQUIRED_SPACE_FACTOR = 1.1;
 
-private final Path directory;
+  private final Path directory;
 
   DownloadDirectory(Path directory) {
     this.directory = directory.toAbsolutePath().normalize();
@@ -36,14 +36,14 @@ private final Path directory;
     try {
       DurableFiles.createDirectories(directory);
       Set<Path> expectedPaths = new HashSet<>();
-long missingBytes = 0;
+      long missingBytes = 0;
       for (FileInfo file : files) {
         Path path = resolveFile(file.name());
         expectedPaths.add(path);
         Files.createDirectories(Objects.requireNonNull(path.getParent()));
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
           channel.truncate(file.sizeBytes());
-missingBytes += file.sizeBytes() - channel.size();
+          missingBytes += file.sizeBytes() - channel.size();
         }
       }
       for (Path path : listTree()) {

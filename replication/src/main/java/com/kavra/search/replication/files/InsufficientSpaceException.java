@@ -1,13 +1,17 @@
 package com.kavra.search.replication.files;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.io.IOException;
+
 /** A copy was not started because it would fill the disk. */
 public final class InsufficientSpaceException extends UncheckedIOException {
   private static final long serialVersionUID = 1;
 
   InsufficientSpaceException(Path directory, long requiredBytes, long freeBytes) {
-    super(new IOException("the copy to %s needs %d bytes, but %d are free".formatted(directory, requiredBytes, freeBytes)));
+    super(
+        new IOException(
+            "the copy to %s needs %d bytes, but %d are free"
+                .formatted(directory, requiredBytes, freeBytes)));
   }
 }

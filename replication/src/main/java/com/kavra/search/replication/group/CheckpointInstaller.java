@@ -1,9 +1,9 @@
 package com.kavra.search.replication.group;
 
-import com.kavra.search.replication.files.InsufficientSpaceException;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptCheckpointException;
+import com.kavra.search.replication.files.InsufficientSpaceException;
 import com.kavra.search.replication.group.CheckpointDownloader.DownloadedCheckpoint;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.ReplicatedLog;
@@ -156,10 +156,11 @@ final class CheckpointInstaller {
                 downloaded = checkpoint;
                 phase = Phase.DOWNLOADED;
                 installIfReady();
-              } else if (KavraException.unwrap(failure) instanceof InsufficientSpaceException cause) {
-  // The owner replaces the replica, which frees its outdated files first.
-  target.stopAfterFailure(cause);
-} else {
+              } else if (KavraException.unwrap(failure)
+                  instanceof InsufficientSpaceException cause) {
+                // The owner replaces the replica, which frees its outdated files first.
+                target.stopAfterFailure(cause);
+              } else {
                 finishAttempt(KavraException.unwrap(failure));
               }
             });

@@ -39,10 +39,10 @@ final class CheckpointWriter {
 
   /** {@code neededIndex} is the first log entry that the peer has not applied or copied. */
   private record Lease(CheckpointOffer offer, long neededIndex, long expiryNanos) {
-boolean isCopied() {
-return neededIndex > offer.index() + 1;
-}
-}
+    boolean isCopied() {
+      return neededIndex > offer.index() + 1;
+    }
+  }
 
   private final GroupContext context;
   private final ReplicationSettings settings;
@@ -183,7 +183,7 @@ return neededIndex > offer.index() + 1;
     if (lease != null
         && appliedIndex >= lease.neededIndex
         && appliedIndex < durableCheckpoint.getIndex()) {
-context.fileTransfer().unshare(lease.offer.fileSetName());
+      context.fileTransfer().unshare(lease.offer.fileSetName());
       leases.put(
           peer,
           new Lease(lease.offer, appliedIndex + 1, context.getMonotonicNanos() + LEASE_NANOS));

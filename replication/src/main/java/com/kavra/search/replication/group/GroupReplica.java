@@ -47,7 +47,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private final AppliedLog appliedLog;
   private final AcknowledgementTracker tracker;
   private final LagThrottle lagThrottle;
-private final ReadBarrier barrier;
+  private final ReadBarrier barrier;
   private final RecoveryCheck recoveryCheck;
   private final CheckpointWriter checkpointWriter;
   private final CheckpointInstaller checkpointInstaller;
@@ -72,7 +72,7 @@ private final ReadBarrier barrier;
     this.stateMachine = stateMachine;
     appliedLog = new AppliedLog(checkpoint);
     tracker = new AcknowledgementTracker(context.getLocalNode());
-lagThrottle = new LagThrottle(context.settings().getMaxVoterLagBytes());
+    lagThrottle = new LagThrottle(context.settings().getMaxVoterLagBytes());
     Supplier<PublishedState> publishedState = appliedLog::getPublishedState;
     barrier =
         switch (context.settings().readBarrierMode()) {
@@ -90,15 +90,17 @@ lagThrottle = new LagThrottle(context.settings().getMaxVoterLagBytes());
 
   @Override
   public CompletableFuture<R> append(byte[] command) {
-    return callLeader(current -> {
-      lagThrottle.recordAppend(command.length);
-      return current.append(command);
-    });
+    return callLeader(
+        current -> {
+          lagThrottle.recordAppend(command.length);
+          return current.append(command);
+        });
   }
 
   @Override
   public boolean isThrottled() {
-    return leader != null && lagThrottle.isThrottled(appliedLog.getVoters().current(), context.getMonotonicNanos());
+    return leader != null
+        && lagThrottle.isThrottled(appliedLog.getVoters().current(), context.getMonotonicNanos());
   }
 
   @Override
@@ -320,7 +322,7 @@ lagThrottle = new LagThrottle(context.settings().getMaxVoterLagBytes());
       }
       appliedLog.advanceTo(entry);
       checkpointWriter.recordAppliedEntry(entry);
-lagThrottle.recordAppliedEntry(entry.index(), entry.getSizeBytes());
+      lagThrottle.recordAppliedEntry(entry.index(), entry.getSizeBytes());
       runBytes += entry.getSizeBytes();
     }
     if (runBytes > 0) {
@@ -385,8 +387,9 @@ lagThrottle.recordAppliedEntry(entry.index(), entry.getSizeBytes());
 
   private void recordProgress(FollowerProgress progress) {
     tracker.recordProgress(progress, context.getMonotonicNanos());
-    lagThrottle.recordProgress(progress.node(), progress.appliedIndex(), context.getMonotonicNanos());
-checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
+    lagThrottle.recordProgress(
+        progress.node(), progress.appliedIndex(), context.getMonotonicNanos());
+    checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
     followerProgress = tracker.getFollowerProgress();
     if (leader != null) {
       leader.advance();

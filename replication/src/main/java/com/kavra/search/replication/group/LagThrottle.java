@@ -1,11 +1,12 @@
 package com.kavra.search.replication.group;
 
-import java.time.Duration;
-import java.util.TreeMap;
-import java.util.List;
 import com.kavra.search.model.NodeId;
-import java.util.NavigableMap;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 /**
  * Holds a leader to the speed of a voter that is far behind, which a faster majority would
  * otherwise leave behind for good.
@@ -68,9 +69,12 @@ final class LagThrottle {
     follower.appliedIndex = appliedIndex;
     if (progressBytes > 0) {
       follower.lastProgressNanos = nowNanos;
-      follower.creditBytes = isFarBehind(follower)
-          ? Math.min(maxCreditBytes, follower.creditBytes + (long) (progressBytes * CREDIT_PER_APPLIED_BYTE))
-          : maxCreditBytes;
+      follower.creditBytes =
+          isFarBehind(follower)
+              ? Math.min(
+                  maxCreditBytes,
+                  follower.creditBytes + (long) (progressBytes * CREDIT_PER_APPLIED_BYTE))
+              : maxCreditBytes;
     }
   }
 
@@ -78,8 +82,11 @@ final class LagThrottle {
   boolean isThrottled(List<NodeId> voters, long nowNanos) {
     for (NodeId voter : voters) {
       FollowerState follower = followers.get(voter);
-      if (follower != null && follower.creditBytes <= 0 && getOffset(follower.appliedIndex) > 0
-          && nowNanos - follower.lastProgressNanos < PROGRESS_TIMEOUT_NANOS && isFarBehind(follower)) {
+      if (follower != null
+          && follower.creditBytes <= 0
+          && getOffset(follower.appliedIndex) > 0
+          && nowNanos - follower.lastProgressNanos < PROGRESS_TIMEOUT_NANOS
+          && isFarBehind(follower)) {
         return true;
       }
     }

@@ -1,7 +1,7 @@
 package com.kavra.search.replication.raft;
 
-import java.util.Collection;
 import com.kavra.search.model.NodeId;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,10 +42,10 @@ final class LearnerReplicators {
   }
 
   Collection<Replicator> getReplicators() {
-return replicators.values();
-}
+    return replicators.values();
+  }
 
-void removeLearner(NodeId node) {
+  void removeLearner(NodeId node) {
     Replicator replicator = replicators.remove(node);
     if (replicator != null) {
       replicator.stop();

@@ -97,8 +97,7 @@ final class RaftLog implements ReplicatedLog {
 
   @Override
   public void truncate(LogCheckpoint checkpoint, long firstRetainedIndex) {
-    member.runIfActive(
-        () -> member.releaseEntriesBefore(firstRetainedIndex));
+    member.runIfActive(() -> member.releaseEntriesBefore(firstRetainedIndex));
   }
 
   @Override

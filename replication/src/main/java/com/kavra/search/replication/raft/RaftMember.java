@@ -48,7 +48,7 @@ final class RaftMember implements LogStore.Listener {
   private long commitIndex;
   private @Nullable NodeId leaderNode;
   private long announcedTerm;
-private long firstUnreleasedIndex;
+  private long firstUnreleasedIndex;
   private List<NodeId> learners = List.of();
   private long lastHandoverNanos;
 
@@ -188,7 +188,10 @@ private long firstUnreleasedIndex;
   /** Discards the entries before {@code index}, as soon as no follower needs them. */
   void releaseEntriesBefore(long index) {
     firstUnreleasedIndex = Math.min(index, commitIndex + 1);
-    long firstNeededIndex = role instanceof Leader leader && store.hasCatchUpSpace() ? leader.getFirstNeededIndex() : Long.MAX_VALUE;
+    long firstNeededIndex =
+        role instanceof Leader leader && store.hasCatchUpSpace()
+            ? leader.getFirstNeededIndex()
+            : Long.MAX_VALUE;
     store.discardBefore(Math.min(firstUnreleasedIndex, firstNeededIndex));
   }
 
@@ -339,7 +342,7 @@ private long firstUnreleasedIndex;
   private void checkHealthPeriodically() {
     stallDetector.checkProgress();
     releaseEntriesBefore(firstUnreleasedIndex);
-store.checkFreeSpace();
+    store.checkFreeSpace();
     context
         .timerExecutor()
         .schedule(

@@ -107,11 +107,13 @@ final class FileTransferTest {
 
   @Test
   void refusesACopyThatWouldFillTheDisk() {
-    SimulatedMachine smallMachine = new SimulatedMachine(simulator, network, "small", LARGE_FILE_BYTES);
+    SimulatedMachine smallMachine =
+        new SimulatedMachine(simulator, network, "small", LARGE_FILE_BYTES);
 
     FileDownload download = target.download(SOURCE, "set", smallMachine.getDataDirectory());
 
-    assertThatThrownBy(() -> simulator.waitFor(download.getCompletion())).hasCauseInstanceOf(InsufficientSpaceException.class);
+    assertThatThrownBy(() -> simulator.waitFor(download.getCompletion()))
+        .hasCauseInstanceOf(InsufficientSpaceException.class);
     assertThat(download.getCopiedBytes()).isZero();
   }
 

@@ -1,10 +1,12 @@
 package com.kavra.search.replication.group;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.NodeId;
 import java.time.Duration;
 import java.util.List;
-import com.kavra.search.model.NodeId;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
+
 /** A leader that can append one entry every millisecond, and a follower that applies fewer. */
 final class LagThrottleTest {
   private static final NodeId FOLLOWER = new NodeId(1);
@@ -34,7 +36,8 @@ final class LagThrottleTest {
     runLoad(5000, /* millisPerAppliedEntry= */ 2, List.of(FOLLOWER));
 
     assertThat(runLoad(5000, Integer.MAX_VALUE, List.of(FOLLOWER))).isGreaterThanOrEqualTo(4000);
-    assertThat(runLoad(1000, /* millisPerAppliedEntry= */ 2, List.of(FOLLOWER))).isBetween(400L, 500L);
+    assertThat(runLoad(1000, /* millisPerAppliedEntry= */ 2, List.of(FOLLOWER)))
+        .isBetween(400L, 500L);
   }
 
   /** Returns how many entries the leader appended. */

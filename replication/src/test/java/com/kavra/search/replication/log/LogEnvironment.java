@@ -1,9 +1,9 @@
 package com.kavra.search.replication.log;
 
-import com.kavra.search.replication.raft.storage.StorageSettings;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.raft.RaftLogFactory;
 import com.kavra.search.replication.raft.RaftSettings;
+import com.kavra.search.replication.raft.storage.StorageSettings;
 import com.kavra.search.replication.simulated.SimulatedMachine;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
@@ -165,8 +165,20 @@ interface LogEnvironment extends AutoCloseable {
     }
   }
 
-/** Returns the defaults, but keeps no entries for an absent follower, which then needs a checkpoint. */
-private static RaftSettings createRaftSettings() {
-RaftSettings defaults = RaftSettings.DEFAULT; StorageSettings storage = defaults.storage();
-return new RaftSettings(defaults.heartbeatInterval(), defaults.electionTimeout(), new StorageSettings(storage.segmentBytes(), storage.cacheBytes(), storage.minFreeDiskBytes(), /* maxCatchUpBytes= */ 0)); }
+  /**
+   * Returns the defaults, but keeps no entries for an absent follower, which then needs a
+   * checkpoint.
+   */
+  private static RaftSettings createRaftSettings() {
+    RaftSettings defaults = RaftSettings.DEFAULT;
+    StorageSettings storage = defaults.storage();
+    return new RaftSettings(
+        defaults.heartbeatInterval(),
+        defaults.electionTimeout(),
+        new StorageSettings(
+            storage.segmentBytes(),
+            storage.cacheBytes(),
+            storage.minFreeDiskBytes(),
+            /* maxCatchUpBytes= */ 0));
+  }
 }

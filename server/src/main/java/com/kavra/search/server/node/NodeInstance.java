@@ -97,12 +97,10 @@ final class NodeInstance implements Closeable {
     clusterNode = ClusterNode.start(resources, config.settings(), directory);
     closer.register(this::stopClusterNode);
 
-    httpServer =
-        HttpServer.start(
-            httpConfig,
-            createRouter(node.name(), clusterNode, scheduler, cache),
-            scheduler,
-            new ResponseCounts());
+    Router router = createRouter(node.name(), clusterNode, scheduler, cache);
+    NodeWarmUp warmUp = closer.register(new NodeWarmUp(clusterNode, router, scheduler));
+    warmUp.awaitStartup();
+    httpServer = HttpServer.start(httpConfig, router, scheduler, new ResponseCounts());
     closer.register(httpServer::close);
     LOGGER.info(
         "Node [{}] {} serves HTTP on port {} and its transport on port {}",

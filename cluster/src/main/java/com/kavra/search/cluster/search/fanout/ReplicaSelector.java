@@ -76,7 +76,7 @@ final class ReplicaSelector {
         cost -= hasAffinity && i == 0 ? AFFINITY_BONUS_NANOS : 0;
         if (peer.isReplicaUnavailable(claim.getTarget().shardId(), nowNanos)) {
           cost += 2 * UNREADY_PENALTY_NANOS;
-        } else if (peer.shouldSpareNextRead()) {
+        } else if (!isLocal(peer) && peer.shouldSpareNextRead()) {
           cost += UNREADY_PENALTY_NANOS;
         }
         if (cost < bestCost) {

@@ -15,9 +15,16 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
 import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.transport.Lane;
+import com.kavra.search.transport.MessageType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +56,15 @@ public final class SearchReplay {
 
   private static final int MAX_FETCHED_HIT_COUNT = 4;
 
+  private static final long MAX_SAMPLE_AGE_MILLIS = 5000;
+  private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(3);
+  private static final MessageType<Integer, SearchSample> SAMPLE =
+      new MessageType<>(
+          "search.sample",
+          Lane.BULK,
+          Codec.of(BinaryWriter::writeVarInt, BinaryReader::readVarInt),
+          Codec.ofRecord(SearchSample.class));
+
   private final SearchEnvironment environment;
   private final ReadDispatcher dispatcher;
   private final AtomicReferenceArray<RecordedSearch> searches =
@@ -62,6 +78,24 @@ public final class SearchReplay {
   SearchReplay(SearchEnvironment environment, ReadDispatcher dispatcher) {
     this.environment = environment;
     this.dispatcher = dispatcher;
+    environment
+        .transport()
+        .register(SAMPLE, (_, maxCount) -> completedFuture(createSample(maxCount)));
+  }
+
+  /**
+   * Returns up to {@code maxCount} recent searches of {@code node}, or none if it does not answer.
+   */
+  public CompletableFuture<SearchSample> fetchSample(NodeId node, int maxCount) {
+    return environment
+        .transport()
+        .send(node, SAMPLE, maxCount, SAMPLE_TIMEOUT)
+        .exceptionally(_ -> SearchSample.EMPTY);
+  }
+
+  /** Returns whether this process has served enough searches to have compiled its read path. */
+  public boolean hasServedManySearches() {
+    return searches.get(CAPACITY - 1) != null;
   }
 
   /**
@@ -101,6 +135,28 @@ public final class SearchReplay {
               read.getViews().getFirst().snapshot().schema().epoch(),
               request.toLowPriorityReplay(TIME_LIMIT)));
     }
+  }
+
+  /** The times are the coordinators', so a wrong clock only changes the length of a warm-up. */
+  private SearchSample createSample(int maxCount) {
+    ClusterMap map = environment.mapSource().getMap();
+    long nowMillis = environment.executor().getEpochMillis();
+    int newestPosition = recordedCount - 1;
+    List<SearchSample.Search> sampled = new ArrayList<>();
+    long spanMillis = 1;
+    for (int i = 0; i < Math.min(maxCount, CAPACITY); i++) {
+      RecordedSearch search = searches.get(Math.floorMod(newestPosition - i, CAPACITY));
+      if (search == null || nowMillis - search.request().nowMillis() > MAX_SAMPLE_AGE_MILLIS) {
+        spanMillis = MAX_SAMPLE_AGE_MILLIS;
+        break;
+      }
+      spanMillis = Math.max(spanMillis, nowMillis - search.request().nowMillis());
+      IndexMetadata index = map.findIndex(search.indexId());
+      if (index != null) {
+        sampled.add(new SearchSample.Search(index.name(), search.request().json()));
+      }
+    }
+    return new SearchSample(sampled, 1000.0 * sampled.size() / spanMillis);
   }
 
   /** {@code ownedCount} is the number of partitions that the target serves already. */

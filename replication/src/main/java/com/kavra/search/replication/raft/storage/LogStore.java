@@ -65,7 +65,7 @@ public final class LogStore {
   private long finishedBatchCount;
   private boolean isClosed;
   private boolean isDiskAlmostFull;
-private long remainingCatchUpBytes;
+  private long remainingCatchUpBytes;
   private boolean isCheckingFreeSpace;
 
   private LogStore(
@@ -184,7 +184,7 @@ private long remainingCatchUpBytes;
       outline.addEntry(entry);
       cache.addEntry(entry);
       deferredBytes += entry.getSizeBytes();
-remainingCatchUpBytes -= entry.getSizeBytes();
+      remainingCatchUpBytes -= entry.getSizeBytes();
     }
     if (!isClosed) {
       queuedOperations.add(() -> files.append(entries, previousTerm));
@@ -265,10 +265,10 @@ remainingCatchUpBytes -= entry.getSizeBytes();
     enqueueOperation(
         () -> {
           long freeBytes = files.getFreeBytes();
-long logBytes = files.getSizeBytes();
+          long logBytes = files.getSizeBytes();
           synchronized (this) {
             isDiskAlmostFull = freeBytes < settings.minFreeDiskBytes();
-remainingCatchUpBytes = Math.min(settings.maxCatchUpBytes(), freeBytes / 2) - logBytes;
+            remainingCatchUpBytes = Math.min(settings.maxCatchUpBytes(), freeBytes / 2) - logBytes;
             isCheckingFreeSpace = false;
           }
         });

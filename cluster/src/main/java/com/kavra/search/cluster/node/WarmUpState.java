@@ -1,0 +1,112 @@
+package com.kavra.search.cluster.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.search.query.SearchSample;
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.cluster.ShardInfo;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Keeps other nodes' reads away from a node whose read path is not compiled yet, and then admits
+ * them gradually. A node is warm until {@link #beginWarmUp}. Thread-safe.
+ */
+public final class WarmUpState {
+  private static final int RAMP_STEP_COUNT = 20;
+  private static final int MAX_SAMPLED_PEERS = 2;
+
+  private final NodeEnvironment environment;
+  private final ClusterMapSource mapSource;
+  private final ShardService shardService;
+  private final SearchService searchService;
+  private volatile boolean isWarm = true;
+
+  WarmUpState(
+      NodeEnvironment environment,
+      ClusterMapSource mapSource,
+      ShardService shardService,
+      SearchService searchService) {
+    this.environment = environment;
+    this.mapSource = mapSource;
+    this.shardService = shardService;
+    this.searchService = searchService;
+  }
+
+  /** Returns false from the start of a warm-up until the node takes its full share of the reads. */
+  public boolean isWarm() {
+    return isWarm;
+  }
+
+  public void beginWarmUp() {
+    isWarm = false;
+    searchService.setServingShare(0);
+  }
+
+  /** Raises the node's share of the reads to all of it within {@code rampDuration}. */
+  public void finishWarmUp(Duration rampDuration) {
+    runRampStep(
+        rampDuration.isZero() ? RAMP_STEP_COUNT : 1, rampDuration.dividedBy(RAMP_STEP_COUNT));
+  }
+
+  /** Returns recent searches of the busiest of a few nodes that share a shard with this one. */
+  public CompletableFuture<SearchSample> fetchPeerSample(int maxCount) {
+    // On the control executor, so that the node has started and knows its peers' addresses.
+    return environment
+        .executor()
+        .submit(
+            () ->
+                streamHostedShards()
+                    .flatMap(shard -> shard.getVoters().stream())
+                    .filter(node -> !node.equals(environment.getLocalNodeId()))
+                    .distinct()
+                    .limit(MAX_SAMPLED_PEERS)
+                    .map(peer -> searchService.getReplay().fetchSample(peer, maxCount))
+                    .reduce(
+                        completedFuture(SearchSample.EMPTY),
+                        (first, second) ->
+                            first.thenCombine(
+                                second,
+                                BinaryOperator.maxBy(
+                                    Comparator.comparingDouble(SearchSample::searchesPerSecond)))));
+  }
+
+  public boolean hostsSearchReplica() {
+    return streamHostedShards()
+        .anyMatch(
+            shard ->
+                shard.membership().searchReplicas().hosts().contains(environment.getLocalNodeId()));
+  }
+
+  /** Returns whether this node would serve its own searches from each replica that it hosts. */
+  public boolean areReplicasServing() {
+    return streamHostedShards()
+        .allMatch(
+            shard -> {
+              ShardReplica replica = shardService.findReplica(shard.id());
+              return replica != null
+                  && replica.getGroup().getStatus().isRecovered()
+                  && shard.getServingReplicas().contains(environment.getLocalNodeId());
+            });
+  }
+
+  private void runRampStep(int step, Duration stepDuration) {
+    searchService.setServingShare((double) step / RAMP_STEP_COUNT);
+    if (step == RAMP_STEP_COUNT) {
+      isWarm = true;
+    } else {
+      environment.executor().schedule(stepDuration, () -> runRampStep(step + 1, stepDuration));
+    }
+  }
+
+  private Stream<ShardInfo> streamHostedShards() {
+    return mapSource.getMap().getShards().stream()
+        .filter(shard -> shard.membership().isHostedBy(environment.getLocalNodeId()));
+  }
+}

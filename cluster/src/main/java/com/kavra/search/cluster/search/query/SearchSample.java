@@ -1,0 +1,16 @@
+package com.kavra.search.cluster.search.query;
+
+import java.util.List;
+
+/**
+ * The simple searches that a node has served in the last seconds, or some of them.
+ *
+ * @param searchesPerSecond the rate at which it served them
+ */
+public record SearchSample(List<Search> searches, double searchesPerSecond) {
+  public static final SearchSample EMPTY = new SearchSample(List.of(), 0);
+
+  /** The body of one search, and the name of its index. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  public record Search(String indexName, byte[] json) {}
+}

@@ -1,0 +1,166 @@
+package com.kavra.search.server.node;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.kavra.search.cluster.node.ClusterNode;
+import com.kavra.search.cluster.node.WarmUpState;
+import com.kavra.search.cluster.search.query.SearchSample;
+import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.server.http.Router;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a new process compile its read path and fill its caches before it takes load, by running the
+ * searches that its peers are serving. It runs after a restart, or when a node that has served few
+ * searches gets a search replica. If the peers are idle, it ends at once. Thread-safe. See
+ * journal/restart-warm-up.md.
+ */
+final class NodeWarmUp implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
+  private static final Duration MAX_STARTUP_DELAY = Duration.ofSeconds(60);
+  private static final Duration REPLICA_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration REPLICA_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_SEARCH_DURATION = Duration.ofSeconds(30);
+  private static final int SAMPLE_SIZE = 512;
+  private static final int CONNECTION_COUNT = 8;
+
+  /** The warm-up runs as many searches as a peer serves in this time, within the limits below. */
+  private static final int SECONDS_OF_PEER_LOAD = 10;
+
+  private static final int MAX_SEARCH_COUNT = 40_000;
+  private static final double MIN_SEARCHES_PER_SECOND = 300;
+  private static final double MAX_SEARCHES_PER_SECOND = 2500;
+
+  private final ClusterNode node;
+  private final WarmUpState state;
+  private final Router router;
+  private final Scheduler scheduler;
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("kavra-warm-up-", 0).daemon().factory());
+  private final CountDownLatch firstCompletion = new CountDownLatch(1);
+  private final AtomicBoolean hasHostedSearchReplica;
+
+  /** Starts the warm-up that follows a restart. */
+  NodeWarmUp(ClusterNode node, Router router, Scheduler scheduler) {
+    this.node = node;
+    this.state = node.getWarmUpState();
+    this.router = router;
+    this.scheduler = scheduler;
+    hasHostedSearchReplica = new AtomicBoolean(state.hostsSearchReplica());
+    startWarmUp();
+    node.getMapSource().addListener(_ -> checkForFirstSearchReplica());
+  }
+
+  /** Blocks until the node should open its HTTP port. */
+  void awaitStartup() {
+    if (!Uninterruptibles.awaitUninterruptibly(firstCompletion, MAX_STARTUP_DELAY)) {
+      LOGGER.info("Opening HTTP after {} s; the warm-up continues", MAX_STARTUP_DELAY.toSeconds());
+    }
+  }
+
+  @Override
+  public void close() {
+    hasHostedSearchReplica.set(true);
+    executor.shutdownNow();
+  }
+
+  private void checkForFirstSearchReplica() {
+    if (!hasHostedSearchReplica.get()
+        && state.hostsSearchReplica()
+        && !hasHostedSearchReplica.getAndSet(true)
+        && state.isWarm()
+        && !node.getSearchService().getReplay().hasServedManySearches()) {
+      startWarmUp();
+    }
+  }
+
+  private void startWarmUp() {
+    state.beginWarmUp();
+    executor.execute(
+        () -> {
+          Duration searchDuration = Duration.ZERO;
+          try {
+            if (!state.fetchPeerSample(1).join().searches().isEmpty()) {
+              waitForReplicas();
+              searchDuration = runSearches();
+            }
+          } catch (IOException | ExecutionException e) {
+            LOGGER.info("The warm-up ended early: {}", e.toString());
+          } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+          } finally {
+            state.finishWarmUp(searchDuration.dividedBy(2));
+            firstCompletion.countDown();
+          }
+        });
+  }
+
+  private void waitForReplicas() throws InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (!state.areReplicasServing()
+        && !node.getIdentityLoss().isDone()
+        && stopwatch.elapsed().compareTo(REPLICA_TIMEOUT) < 0) {
+      Thread.sleep(REPLICA_POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * Returns how long the searches took. Each sample is new, so that few are answered from a cache.
+   */
+  private Duration runSearches() throws IOException, ExecutionException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    int searchCount = 0;
+    try (WarmUpClient client = new WarmUpClient(router, scheduler)) {
+      while (!node.getIdentityLoss().isDone()
+          && stopwatch.elapsed().compareTo(MAX_SEARCH_DURATION) < 0) {
+        SearchSample sample = state.fetchPeerSample(SAMPLE_SIZE).get();
+        if (searchCount
+            >= Math.min(MAX_SEARCH_COUNT, SECONDS_OF_PEER_LOAD * sample.searchesPerSecond())) {
+          break;
+        }
+        sendSample(client, sample);
+        searchCount += sample.searches().size();
+      }
+    }
+    LOGGER.info("Warmed up with {} searches in {}", searchCount, stopwatch);
+    return stopwatch.elapsed();
+  }
+
+  /** Keeps to half of a peer's rate, because a search also visits the shards of other nodes. */
+  private void sendSample(WarmUpClient client, SearchSample sample)
+      throws ExecutionException, InterruptedException {
+    RateLimiter limiter =
+        RateLimiter.create(
+            Math.clamp(
+                sample.searchesPerSecond() / 2, MIN_SEARCHES_PER_SECOND, MAX_SEARCHES_PER_SECOND));
+    Queue<SearchSample.Search> pending = new ConcurrentLinkedQueue<>(sample.searches());
+    Callable<Boolean> sender =
+        () -> {
+          for (SearchSample.Search search; (search = pending.poll()) != null; ) {
+            limiter.acquire();
+            client.sendSearch(search);
+          }
+          return true;
+        };
+    for (Future<Boolean> result :
+        executor.invokeAll(Collections.nCopies(CONNECTION_COUNT, sender))) {
+      result.get();
+    }
+  }
+}
