@@ -84,8 +84,15 @@ final class BenchmarkIndex {
             target.getSystem() == SearchSystem.KAVRA
                 ? configuration.getKavraIndexSettings()
                 : getOpenSearchSettings(freshness));
-    settings.put(
-        "index.number_of_replicas", Integer.toString(Math.min(nodeCount, MAX_COPY_COUNT) - 1));
+    // Left to its default, a small index would use added nodes for copies and move no partition.
+    boolean hasDefaultLayout =
+        target.getSystem() == SearchSystem.KAVRA
+            && configuration == Configuration.SMALL
+            && nodeCount >= MAX_COPY_COUNT;
+    if (!hasDefaultLayout) {
+      settings.put(
+          "index.number_of_replicas", Integer.toString(Math.min(nodeCount, MAX_COPY_COUNT) - 1));
+    }
     settings.putAll(options.indexSettings);
     client.fetchBody(
         "PUT",
