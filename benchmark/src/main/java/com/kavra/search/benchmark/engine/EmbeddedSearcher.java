@@ -99,8 +99,9 @@ final class EmbeddedSearcher {
         compiledNanos - startNanos,
         queriedNanos - compiledNanos,
         fetchedNanos - queriedNanos);
-    answerHash =
-        answerHash * 31 + Objects.hash(merger.getTotalHits(result), aggregations.toString());
+    // How far a count passes its limit depends on the leaves.
+    long hitCount = Math.min(result.hitCount(), countLimit + 1L);
+    answerHash = answerHash * 31 + Objects.hash(hitCount, aggregations.toString());
     for (FetchedDocument document : documents) {
       answerHash = answerHash * 31 + document.id().hashCode();
     }

@@ -45,6 +45,10 @@ public final class MutableColumn {
   /** The minimum of block b is at 2b and its maximum at 2b + 1. */
   private volatile long[] bounds = new long[0];
 
+  // The bounds of all values. A snapshot orders the changes that its readers must see.
+  private long minimum = Long.MAX_VALUE;
+  private long maximum = Long.MIN_VALUE;
+
   /** Every live document below this number has a value. */
   private volatile int densePrefixLength;
 
@@ -193,6 +197,14 @@ public final class MutableColumn {
     }
   }
 
+  long getMinimum() {
+    return minimum;
+  }
+
+  long getMaximum() {
+    return maximum;
+  }
+
   ColumnIndexSlot<ValueIndex> getValueIndex() {
     return valueIndex;
   }
@@ -278,9 +290,11 @@ public final class MutableColumn {
     }
     if (value < current[index]) {
       current[index] = value;
+      minimum = Math.min(minimum, value);
     }
     if (value > current[index + 1]) {
       current[index + 1] = value;
+      maximum = Math.max(maximum, value);
     }
   }
 

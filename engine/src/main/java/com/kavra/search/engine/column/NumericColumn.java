@@ -24,6 +24,8 @@ public final class NumericColumn {
   private final @Nullable SparseDocuments sparseDocuments;
   private final OverflowValues overflow;
   private final long[] bounds;
+  private final long minimum;
+  private final long maximum;
   private final boolean isDense;
   private int locatedDocument = -1;
   private int overflowStart;
@@ -43,6 +45,8 @@ public final class NumericColumn {
     this.sparseDocuments = sparseDocuments;
     this.overflow = overflow;
     this.bounds = bounds;
+    this.minimum = column.getMinimum();
+    this.maximum = column.getMaximum();
     this.isDense = isDense;
   }
 
@@ -126,6 +130,16 @@ public final class NumericColumn {
       values[i] = getValue(document, i);
     }
     return values;
+  }
+
+  /** Returns a lower bound of all values, or Long.MAX_VALUE if there is none. */
+  public long getMinimum() {
+    return minimum;
+  }
+
+  /** Returns an upper bound of all values, or Long.MIN_VALUE if there is none. */
+  public long getMaximum() {
+    return maximum;
   }
 
   /** Returns a lower bound of the values in {@code block}, or Long.MAX_VALUE if it has none. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ValueIndex extends ColumnIndex {
   private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int MIN_BUCKET_SIZE = 128;
-  private static final int MAX_BUCKET_COUNT = 4096;
+  private static final int MAX_BUCKET_COUNT = 16_384;
   private static final int SAMPLES_PER_BUCKET = 2;
   private static final int ABSENT_BUCKET = 0;
 

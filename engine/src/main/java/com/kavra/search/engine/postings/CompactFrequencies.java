@@ -1,5 +1,7 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.postings.file.IntSequence;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,7 @@ public final class CompactFrequencies implements TermFrequencies {
   private final DocumentSet documents;
   private final DocumentSet repeatingDocuments;
   private final IntSequence laterStarts;
+  private final int maxFrequency;
   private final FieldLengths lengths;
 
   /** Threads that race to build them store equally valid tiers. */
@@ -20,12 +23,18 @@ public final class CompactFrequencies implements TermFrequencies {
     this.documents = postings.getDocuments();
     this.repeatingDocuments = postings.getRepeatingDocuments();
     this.laterStarts = postings.getLaterStarts();
+    this.maxFrequency = postings.getMaxFrequency();
     this.lengths = lengths;
   }
 
   @Override
   public DocumentSet getDocuments() {
     return documents;
+  }
+
+  @Override
+  public int getMaxFrequency() {
+    return maxFrequency;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.postings.file.IntSequence;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class DecodedPostings implements TermPostings {
   private final DocumentSet documents;
   private final DocumentSet repeatingDocuments;
+  private final int maxFrequency;
   private final int[] firstPositions;
   private final int[] laterStarts;
   private final int[] laterPositions;
@@ -21,18 +24,15 @@ final class DecodedPostings implements TermPostings {
       PostingsBuffer buffer,
       DocumentSet documents,
       DocumentSet repeatingDocuments,
+      int maxFrequency,
       Function<Bm25, ImpactTiers> tiersFactory) {
+    this.maxFrequency = maxFrequency;
     this.documents = documents;
     this.repeatingDocuments = repeatingDocuments;
     this.firstPositions = buffer.firstPositions;
     this.laterStarts = buffer.laterStarts;
     this.laterPositions = buffer.laterPositions;
     this.tiersFactory = tiersFactory;
-  }
-
-  @Override
-  public int getDocumentCount() {
-    return documents.getSize();
   }
 
   @Override
@@ -43,6 +43,11 @@ final class DecodedPostings implements TermPostings {
   @Override
   public IntSequence getFirstPositions() {
     return IntSequence.wrap(firstPositions);
+  }
+
+  @Override
+  public int getMaxFrequency() {
+    return maxFrequency;
   }
 
   @Override

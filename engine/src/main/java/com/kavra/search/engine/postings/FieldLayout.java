@@ -1,52 +1,56 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.postings.file.PackedInts;
+import com.kavra.search.engine.postings.file.RecordReader;
+import com.kavra.search.engine.postings.file.RecordWriter;
+import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.SetLayout;
+
 /**
- * Chooses how the document sets of one field of a segment are stored, from their size alone.
+ * How the postings of one field of a segment are stored.
  *
  * <p>A <em>long</em> field, such as a description, has ten times the postings of a title and seldom
  * decides a ranking, so it trades some speed for size.
  *
- * @param maxDocument the number of documents and tombstones in the segment
  * @param averageLength the average token count of the documents that have the field
  */
-record FieldLayout(int maxDocument, boolean hasPositions, float averageLength) {
+record FieldLayout(boolean hasPositions, float averageLength, SetLayout sets) {
   private static final float MAX_SHORT_FIELD_LENGTH = 40;
 
-  /** Decoding this many members costs no more than a cache miss in a directory. */
-  private static final int MAX_GAPS_SIZE = 48;
-
-  /** Below one document in this many, a directory would outweigh the members. */
-  private static final int MIN_GAPS_INVERSE_DENSITY = 8192;
-
-  /** The ways to store a set. */
-  enum Encoding {
-    /** The packed differences of the members, which a search decodes into a {@link HeapList}. */
-    GAPS,
-    /** A {@link StoredList}. */
-    LIST,
-    /** A {@link StoredBitmap}. */
-    BITMAP
+  /** Chooses the layout in a segment of {@code maxDocument} documents and tombstones. */
+  static FieldLayout create(int maxDocument, boolean hasPositions, float averageLength) {
+    // The summaries of a set with far fewer members than blocks would outweigh its members.
+    int blockCount = BlockSet.getBlock(maxDocument);
+    SetLayout sets =
+        isLongField(averageLength)
+            ? new SetLayout(
+                maxDocument, Math.max(1024, blockCount / 2), BlockSet.BLOCK_DOCUMENTS / 16)
+            : new SetLayout(
+                maxDocument, Math.max(96, blockCount / 16), BlockSet.BLOCK_DOCUMENTS / 96);
+    return new FieldLayout(hasPositions, averageLength, sets);
   }
 
   static boolean isLongField(float averageLength) {
     return averageLength > MAX_SHORT_FIELD_LENGTH;
   }
 
-  Encoding chooseEncoding(int size) {
-    if (size <= MAX_GAPS_SIZE || (long) size * MIN_GAPS_INVERSE_DENSITY < maxDocument) {
-      return Encoding.GAPS;
-    }
-    int bitmapInverseDensity = isLongField(averageLength) ? 24 : 64;
-    return (long) size * bitmapInverseDensity >= maxDocument ? Encoding.BITMAP : Encoding.LIST;
+  static FieldLayout readFrom(RecordReader input) {
+    return new FieldLayout(
+        input.readByte() != 0,
+        Float.intBitsToFloat(input.readVarInt()),
+        new SetLayout(input.readVarInt(), input.readVarInt(), input.readVarInt()));
   }
 
-  /** Returns the resolution of the directories of lists. */
-  int getMinCellsPerMember() {
-    return isLongField(averageLength) ? 2 : 8;
+  void writeTo(RecordWriter output) {
+    output.writeByte(hasPositions ? 1 : 0);
+    output.writeVarLong(Float.floatToIntBits(averageLength));
+    output.writeVarLong(sets.maxDocument());
+    output.writeVarLong(sets.maxRecordSize());
+    output.writeVarLong(sets.minDenseBlockSize());
   }
 
   /** Returns the bits of a document number. */
   int getDocumentBits() {
-    return PackedInts.computeBitWidth(maxDocument);
+    return PackedInts.computeBitWidth(sets.maxDocument());
   }
 }

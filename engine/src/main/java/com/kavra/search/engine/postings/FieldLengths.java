@@ -1,5 +1,8 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.batch.Scratch;
+import java.util.List;
+
 /** The exact number of tokens that each document of a leaf has in one field. Thread-safe. */
 public interface FieldLengths {
   /** The length of a document that has no value in the field. An empty text has length 0. */
@@ -15,9 +18,32 @@ public interface FieldLengths {
    * Sets {@code tokenCounts[i] = get(documents[i])} for i below {@code count}. The arrays may be
    * one.
    */
-  default void gather(int[] documents, int count, int[] tokenCounts) {
+  default void gather(int[] documents, int count, int[] tokenCounts, Scratch scratch) {
     for (int i = 0; i < count; i++) {
       tokenCounts[i] = get(documents[i]);
     }
+  }
+
+  /**
+   * Like {@link #gather}, for the {@linkplain Bm25#encodeLength codes} of documents that have the
+   * field.
+   */
+  default void gatherNorms(int[] documents, int count, int[] norms, Scratch scratch) {
+    gather(documents, count, norms, scratch);
+    for (int i = 0; i < count; i++) {
+      norms[i] = Bm25.encodeLength(norms[i]);
+    }
+  }
+
+  /** Copies the token counts of {@code count} documents from {@code firstDocument} on. */
+  default void copyLengths(int firstDocument, int[] tokenCounts, int count) {
+    for (int i = 0; i < count; i++) {
+      tokenCounts[i] = get(firstDocument + i);
+    }
+  }
+
+  /** Returns a partition of the leaf's blocks, in ascending order of their shortest documents. */
+  default List<LengthStratum> getStrata() {
+    return LengthStratum.UNKNOWN_LENGTHS;
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.postings.set.GrowingBitmap;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -39,6 +40,7 @@ public final class GrowingPostings {
         buffer,
         documents.createView(maxDocument),
         repeatingDocuments.createView(maxDocument),
+        frequencyBound,
         bm25 ->
             ImpactTiers.withBoundOnly(
                 bm25.computeSaturation((float) frequencyBound, normBound),
@@ -52,9 +54,7 @@ public final class GrowingPostings {
     for (int i = oldSize; i < buffer.size; i++) {
       minLength = Math.min(minLength, lengths.get(buffer.documents[i]));
     }
-    for (int i = oldRepeatingCount; i < buffer.repeatingCount; i++) {
-      maxFrequency = Math.max(maxFrequency, buffer.getRepeatFrequency(i));
-    }
+    maxFrequency = Math.max(maxFrequency, buffer.findMaxFrequency(oldRepeatingCount));
     documents.appendMembers(buffer.documents, buffer.size, maxDocument);
     repeatingDocuments.appendMembers(buffer.repeatingDocuments, buffer.repeatingCount, maxDocument);
     decodedDocumentCount = maxDocument;

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.postings.file.IntSequence;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
@@ -10,6 +11,9 @@ public final class ImpactTiersBuilder {
 
   /** At most one document in this many is in a tier. */
   static final int INVERSE_TIERED_SHARE = 4;
+
+  /** Past this many scattered documents, scanning the blocks of the shortest ones is cheaper. */
+  private static final int MAX_TIERED_COUNT = 8192;
 
   /** A level is a saturation's exponent and 5 bits of its mantissa, from 2^-4 to 2^4. */
   private static final int LEVEL_SHIFT = 18;
@@ -36,7 +40,9 @@ public final class ImpactTiersBuilder {
       levelMaxima[level] = Math.max(levelMaxima[level], Float.floatToRawIntBits(saturations[i]));
     }
     int maxTieredCount =
-        size / (FieldLayout.isLongField(averageLength) ? 32 : INVERSE_TIERED_SHARE);
+        Math.min(
+            MAX_TIERED_COUNT,
+            size / (FieldLayout.isLongField(averageLength) ? 32 : INVERSE_TIERED_SHARE));
     IntArrayList starts = new IntArrayList();
     FloatArrayList maxima = new FloatArrayList();
     int tieredCount = 0;
@@ -63,7 +69,10 @@ public final class ImpactTiersBuilder {
       }
     }
     return new ImpactTiers(
-        IntSequence.wrap(tierDocuments), starts.toIntArray(), maxima.toFloatArray(), averageLength);
+        () -> IntSequence.wrap(tierDocuments),
+        starts.toIntArray(),
+        maxima.toFloatArray(),
+        averageLength);
   }
 
   /** Returns the highest of the first {@code size} of {@code saturations}, or 0. */

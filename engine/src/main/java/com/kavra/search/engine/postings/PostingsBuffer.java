@@ -1,5 +1,7 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.postings.file.IntSequence;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -82,6 +84,7 @@ public final class PostingsBuffer {
         this,
         DocumentSet.fromSortedArray(documents, size, maxDocument),
         DocumentSet.fromSortedArray(repeatingDocuments, repeatingCount, maxDocument),
+        findMaxFrequency(0),
         bm25 -> buildTiers(document -> Bm25.encodeLength(lengths.get(document)), bm25));
   }
 
@@ -125,9 +128,9 @@ public final class PostingsBuffer {
       }
     }
     if (hasPositions && size > oldSize) {
-      IntSequence positions = postings.getFirstPositions();
+      int[] positions = copyValues(postings.getFirstPositions(), source.getSize());
       for (int i = oldSize; i < size; i++) {
-        firstPositions[i] = positions.get(firstPositions[i]);
+        firstPositions[i] = positions[firstPositions[i]];
       }
       appendSelectedRepeats(postings, documentMap);
     }
@@ -168,8 +171,18 @@ public final class PostingsBuffer {
     repeatingCount = keptCount;
   }
 
-  /** Returns the frequency in the repeating document with {@code repeatRank}. */
-  int getRepeatFrequency(int repeatRank) {
+  /**
+   * Returns the highest frequency in the repeating documents from {@code firstRepeatRank}, or 1.
+   */
+  int findMaxFrequency(int firstRepeatRank) {
+    int maxFrequency = 1;
+    for (int rank = firstRepeatRank; rank < repeatingCount; rank++) {
+      maxFrequency = Math.max(maxFrequency, getRepeatFrequency(rank));
+    }
+    return maxFrequency;
+  }
+
+  private int getRepeatFrequency(int repeatRank) {
     return 1 + laterStarts[repeatRank + 1] - laterStarts[repeatRank];
   }
 
@@ -218,13 +231,13 @@ public final class PostingsBuffer {
     int oldCount = repeatingCount;
     reserveRepeats(count);
     source.copyMembers(0, repeatingDocuments, oldCount, count);
-    IntSequence starts = postings.getLaterStarts();
+    int[] starts = copyValues(postings.getLaterStarts(), count + 1);
     IntSequence positions = postings.getLaterPositions();
     for (int rank = 0; rank < count; rank++) {
       int document = repeatingDocuments[oldCount + rank];
       if (documentMap.contains(document)) {
-        int start = starts.get(rank);
-        int length = starts.get(rank + 1) - start;
+        int start = starts[rank];
+        int length = starts[rank + 1] - start;
         int offset = getLaterPositionCount();
         laterPositions = ArrayUtil.grow(laterPositions, offset + length);
         positions.copyTo(start, laterPositions, offset, length);
@@ -232,6 +245,12 @@ public final class PostingsBuffer {
         laterStarts[repeatingCount] = offset + length;
       }
     }
+  }
+
+  private static int[] copyValues(IntSequence source, int count) {
+    int[] values = new int[count];
+    source.copyTo(0, values, 0, count);
+    return values;
   }
 
   private void reserveRepeats(int count) {

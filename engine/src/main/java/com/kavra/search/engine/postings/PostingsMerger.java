@@ -75,9 +75,11 @@ public final class PostingsMerger {
     int[] storedLengths = new int[permutation.getDocumentCount()];
     for (FieldInput input : inputs) {
       int[] newNumbers = permutation.getNewNumbers(input.inputIndex);
+      int[] lengths = new int[newNumbers.length];
+      input.lengths.copyLengths(0, lengths, lengths.length);
       for (int document = 0; document < newNumbers.length; document++) {
         if (newNumbers[document] != DocumentPermutation.SKIPPED) {
-          storedLengths[newNumbers[document]] = input.lengths.get(document) + 1;
+          storedLengths[newNumbers[document]] = lengths[document] + 1;
         }
       }
     }

@@ -2,14 +2,16 @@ package com.kavra.search.engine.postings;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.postings.file.CheckedOutput;
+import com.kavra.search.engine.postings.file.LineInts;
+import com.kavra.search.engine.postings.file.PackedInts;
+import com.kavra.search.engine.postings.file.RecordWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -22,41 +24,43 @@ public final class PostingsWriter implements Closeable {
   /** The field between {@link #startField} and {@link #finishField}. */
   private record OpenField(
       int ordinal,
+      int documentCount,
       FieldLayout layout,
       long lengthsOffset,
       int lengthBits,
       IntUnaryOperator normByDocument,
       Bm25 bm25,
-      TermDictionaryWriter dictionary) {}
+      TermDictionaryWriter dictionary,
+      StoredPostings.Writer postings) {}
 
   private final int maxDocument;
-  private final IndexOutput termsFile;
-  private final IndexOutput postingsFile;
-  private final PostingsOutput terms;
-  private final PostingsOutput postings;
+  private final CheckedOutput terms;
+  private final CheckedOutput postings;
   private final List<StoredField.Description> descriptions = new ArrayList<>();
   private @Nullable OpenField openField;
 
-  private PostingsWriter(int maxDocument, IndexOutput termsFile, IndexOutput postingsFile) {
+  private PostingsWriter(int maxDocument, CheckedOutput terms, CheckedOutput postings) {
     this.maxDocument = maxDocument;
-    this.termsFile = termsFile;
-    this.postingsFile = postingsFile;
-    this.terms = new PostingsOutput(termsFile);
-    this.postings = new PostingsOutput(postingsFile);
+    this.terms = terms;
+    this.postings = postings;
   }
 
   /** Creates the files of a segment of {@code maxDocument} documents and tombstones. */
   public static PostingsWriter create(Directory directory, String baseName, int maxDocument)
       throws IOException {
-    IndexOutput termsFile =
-        SegmentPostings.TERMS_FORMAT.createOutput(
-            directory, baseName + "." + SegmentPostings.TERMS_EXTENSION);
+    CheckedOutput termsFile =
+        new CheckedOutput(
+            directory,
+            baseName + "." + SegmentPostings.TERMS_EXTENSION,
+            SegmentPostings.TERMS_FORMAT);
     try {
       return new PostingsWriter(
           maxDocument,
           termsFile,
-          SegmentPostings.POSTINGS_FORMAT.createOutput(
-              directory, baseName + "." + SegmentPostings.POSTINGS_EXTENSION));
+          new CheckedOutput(
+              directory,
+              baseName + "." + SegmentPostings.POSTINGS_EXTENSION,
+              SegmentPostings.POSTINGS_FORMAT));
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(termsFile);
       throw e;
@@ -66,19 +70,20 @@ public final class PostingsWriter implements Closeable {
   /** Completes the files. Without it, {@link #close} leaves them unreadable. */
   public void finish() throws IOException {
     long descriptionsOffset = terms.getOffset();
+    RecordWriter record = new RecordWriter();
     for (StoredField.Description description : descriptions) {
-      description.writeTo(terms);
+      description.writeTo(record);
+      terms.writePrefixedRecord(record);
     }
-    terms.writeLong(descriptionsOffset);
-    terms.flush();
-    postings.flush();
-    CodecUtil.writeFooter(termsFile);
-    CodecUtil.writeFooter(postingsFile);
+    record.writeLong(descriptionsOffset);
+    terms.writeRecord(record);
+    terms.finishFile();
+    postings.finishFile();
   }
 
   @Override
   public void close() throws IOException {
-    IOUtils.close(termsFile, postingsFile);
+    IOUtils.close(terms, postings);
   }
 
   /**
@@ -87,7 +92,7 @@ public final class PostingsWriter implements Closeable {
    * @param storedLengths each document's token count plus 1, or 0 if it lacks the field
    */
   void startField(int ordinal, int[] storedLengths, boolean hasPositions) throws IOException {
-    long documentCount = 0;
+    int documentCount = 0;
     long tokenCount = 0;
     byte[] norms = new byte[maxDocument];
     for (int document = 0; document < maxDocument; document++) {
@@ -97,29 +102,33 @@ public final class PostingsWriter implements Closeable {
       norms[document] = (byte) Bm25.encodeLength(length);
     }
     long lengthsOffset = postings.getOffset();
-    int lengthBits = PackedInts.computeBitWidth(storedLengths, maxDocument);
-    postings.writePacked(storedLengths, maxDocument, lengthBits);
+    int lengthBits = PackedInts.computeBitWidth(storedLengths, 0, maxDocument);
+    LineInts.writeValues(storedLengths, maxDocument, lengthBits, postings);
     Bm25 bm25 = new Bm25(documentCount, tokenCount);
+    FieldLayout layout = FieldLayout.create(maxDocument, hasPositions, bm25.getAverageLength());
     openField =
         new OpenField(
             ordinal,
-            new FieldLayout(maxDocument, hasPositions, bm25.getAverageLength()),
+            documentCount,
+            layout,
             lengthsOffset,
             lengthBits,
             document -> Byte.toUnsignedInt(norms[document]),
             bm25,
-            new TermDictionaryWriter(terms));
+            new TermDictionaryWriter(terms),
+            new StoredPostings.Writer(layout, postings));
   }
 
   /** Adds the next term in byte order. {@code buffer} has documents, in ascending order. */
   void addTerm(BytesRef term, PostingsBuffer buffer) throws IOException {
     OpenField field = requireNonNull(openField);
-    field.dictionary.addTerm(term, buffer.size, postings.getOffset());
+
     ImpactTiers tiers =
         field.layout.hasPositions()
             ? buffer.buildTiers(field.normByDocument, field.bm25)
             : ImpactTiers.UNBOUNDED;
-    StoredPostings.write(buffer, tiers, field.layout, postings);
+    field.postings.writeTerm(buffer, tiers, field.dictionary.startTerm(term));
+    field.dictionary.finishTerm();
   }
 
   void finishField() throws IOException {
@@ -128,6 +137,7 @@ public final class PostingsWriter implements Closeable {
     descriptions.add(
         new StoredField.Description(
             field.ordinal,
+            field.documentCount,
             field.layout,
             field.lengthsOffset,
             field.lengthBits,

@@ -1,32 +1,42 @@
 package com.kavra.search.engine.postings;
 
-import com.kavra.search.engine.io.Prefetch;
-import java.io.IOException;
-import java.lang.foreign.MemorySegment;
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.file.CheckedFile;
+import com.kavra.search.engine.postings.file.LineInts;
+import com.kavra.search.engine.postings.file.RecordReader;
+import com.kavra.search.engine.postings.file.RecordWriter;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The terms, postings and lengths of one field of a segment, read in place. Thread-safe. */
 public final class StoredField implements FieldTerms, FieldLengths {
-  private final MemorySegment postingsFile;
+  private final CheckedFile postingsFile;
   private final FieldLayout layout;
   private final TermDictionary dictionary;
 
   /** Each document's token count plus 1. */
-  private final PackedInts lengths;
+  private final LineInts lengths;
 
-  /** Locates a field in the two files. */
+  /** Null unless this is a text field that many documents have. */
+  private final @Nullable FieldNorms norms;
+
+  /**
+   * Locates a field in the two files.
+   *
+   * @param documentCount the documents that have the field
+   */
   record Description(
       int ordinal,
+      int documentCount,
       FieldLayout layout,
       long lengthsOffset,
       int lengthBits,
       TermDictionary.Description dictionary) {
-    void writeTo(PostingsOutput output) throws IOException {
+    void writeTo(RecordWriter output) {
       output.writeVarLong(ordinal);
-      output.writeVarLong(layout.maxDocument());
-      output.writeByte(layout.hasPositions() ? 1 : 0);
-      output.writeVarLong(Float.floatToIntBits(layout.averageLength()));
+      output.writeVarLong(documentCount);
+      layout.writeTo(output);
       output.writeVarLong(lengthsOffset);
       output.writeByte(lengthBits);
       output.writeVarLong(dictionary.recordsOffset());
@@ -35,11 +45,11 @@ public final class StoredField implements FieldTerms, FieldLengths {
       output.writeVarLong(Integer.toUnsignedLong(dictionary.hashSeed()));
     }
 
-    static Description readFrom(PostingsInput input) {
+    static Description readFrom(RecordReader input) {
       return new Description(
           input.readVarInt(),
-          new FieldLayout(
-              input.readVarInt(), input.readByte() != 0, Float.intBitsToFloat(input.readVarInt())),
+          input.readVarInt(),
+          FieldLayout.readFrom(input),
           input.readVarLong(),
           input.readByte(),
           new TermDictionary.Description(
@@ -47,11 +57,16 @@ public final class StoredField implements FieldTerms, FieldLengths {
     }
   }
 
-  StoredField(MemorySegment termsFile, MemorySegment postingsFile, Description description) {
+  StoredField(CheckedFile termsFile, CheckedFile postingsFile, Description description) {
     this.postingsFile = postingsFile;
     this.layout = description.layout;
     this.dictionary = new TermDictionary(termsFile, description.dictionary);
-    this.lengths = new PackedInts(postingsFile, description.lengthsOffset, description.lengthBits);
+    this.lengths = new LineInts(postingsFile, description.lengthsOffset, description.lengthBits);
+    int maxDocument = layout.sets().maxDocument();
+    this.norms =
+        layout.hasPositions() && description.documentCount >= maxDocument / 4
+            ? FieldNorms.load(this, maxDocument)
+            : null;
   }
 
   @Override
@@ -70,79 +85,79 @@ public final class StoredField implements FieldTerms, FieldLengths {
   }
 
   @Override
-  public void gather(int[] documents, int count, int[] tokenCounts) {
-    for (int i = 0; i < count; i++) {
-      tokenCounts[i] = get(documents[i]);
+  public void gather(int[] documents, int count, int[] tokenCounts, Scratch scratch) {
+    lengths.gather(documents, count, tokenCounts, scratch);
+    decrementAll(tokenCounts, count);
+  }
+
+  @Override
+  public void gatherNorms(int[] documents, int count, int[] target, Scratch scratch) {
+    if (norms != null) {
+      norms.gatherNorms(documents, count, target);
+    } else {
+      FieldLengths.super.gatherNorms(documents, count, target, scratch);
     }
+  }
+
+  @Override
+  public void copyLengths(int firstDocument, int[] tokenCounts, int count) {
+    lengths.copyTo(firstDocument, tokenCounts, 0, count);
+    decrementAll(tokenCounts, count);
+  }
+
+  @Override
+  public List<LengthStratum> getStrata() {
+    return norms == null ? LengthStratum.UNKNOWN_LENGTHS : norms.strata();
   }
 
   TermDictionary getDictionary() {
     return dictionary;
   }
 
-  TermPostings openPostings(long offset, int documentCount) {
-    return new StoredPostings(postingsFile, offset, documentCount, layout);
+  /** Returns the postings of the term whose record is read up to its {@code header}. */
+  StoredPostings openPostings(RecordReader header) {
+    return new StoredPostings(postingsFile, header, layout);
   }
 
-  /**
-   * Loads the start of the postings at {@code offset} into the cache. The result has no meaning.
-   */
-  long touchPostings(long offset) {
-    long secondLine = Math.min(offset + Prefetch.LINE_BYTES, postingsFile.byteSize() - 1);
-    return (long) postingsFile.get(Layouts.BYTE, offset)
-        + postingsFile.get(Layouts.BYTE, secondLine);
+  private static void decrementAll(int[] values, int count) {
+    for (int i = 0; i < count; i++) {
+      values[i]--;
+    }
   }
 
   private final class StoredTermIterator implements TermIterator {
-    /** Positioned on the record after the current one. */
-    private final PostingsInput records = dictionary.openRecords();
-
-    private final BytesRef term = new BytesRef();
-    private int documentCount;
-    private long postingsOffset;
+    private final TermDictionary.Cursor cursor = dictionary.openCursor();
+    private @Nullable TermPostings postings;
 
     @Override
     public boolean seekExact(BytesRef target) {
-      boolean isFound = dictionary.seekExact(target, dictionary.computeHash(target), records);
-      if (isFound) {
-        readRecordEnd();
-      }
-      return isFound;
+      postings = null;
+      return cursor.seekExact(target, dictionary.computeHash(target));
     }
 
     @Override
     public @Nullable BytesRef seekCeiling(BytesRef target) {
-      dictionary.seekBlock(target, records, term);
-      BytesRef candidate = nextTerm();
-      while (candidate != null && candidate.compareTo(target) < 0) {
-        candidate = nextTerm();
-      }
-      return candidate;
+      postings = null;
+      return cursor.seekCeiling(target);
     }
 
     @Override
     public @Nullable BytesRef nextTerm() {
-      if (!dictionary.hasRecordAt(records.getOffset())) {
-        return null;
-      }
-      records.readBytes(term, records.readVarInt());
-      readRecordEnd();
-      return term;
+      postings = null;
+      return cursor.nextTerm();
     }
 
     @Override
     public TermPostings openPostings() {
-      return StoredField.this.openPostings(postingsOffset, documentCount);
+      if (postings == null) {
+        postings = StoredField.this.openPostings(cursor.getRecord());
+      }
+      return postings;
     }
 
     @Override
     public void readPostings(PostingsBuffer target) {
       target.appendPostings(openPostings());
-    }
-
-    private void readRecordEnd() {
-      documentCount = records.readVarInt();
-      postingsOffset = records.readVarLong();
     }
   }
 }

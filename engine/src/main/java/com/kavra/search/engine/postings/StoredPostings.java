@@ -1,83 +1,130 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.postings.file.CheckedFile;
+import com.kavra.search.engine.postings.file.CheckedOutput;
+import com.kavra.search.engine.postings.file.IntSequence;
+import com.kavra.search.engine.postings.file.PackedInts;
+import com.kavra.search.engine.postings.file.RecordReader;
+import com.kavra.search.engine.postings.file.RecordWriter;
+import com.kavra.search.engine.postings.file.StoredInts;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The postings of one term in a mapped file. Creating one reads only the header.
+ * The postings of one term in a mapped file. Its <em>header</em> is part of the term's record in
+ * the dictionary, so its size and the bounds of its scores cost no read of this file.
  *
  * <p>A keyword term is just its set of documents. A text term is, in order:
  *
  * <ol>
- *   <li>a header: the bits of a position, the number of repeating documents, the number of later
- *       positions if there are any, the bound of all saturations, and, if the term is long enough
- *       for tiers, their number and each one's size and the bound after it
- *   <li>the documents of the tiers
  *   <li>the set of documents
  *   <li>if some documents repeat the term: their set, the later starts and the later positions
  *   <li>the first positions
+ *   <li>the documents of the tiers, if there are any
  * </ol>
  */
 final class StoredPostings implements TermPostings {
-  private final MemorySegment file;
+  private final CheckedFile file;
   private final FieldLayout layout;
   private final int size;
-  private final int positionBits;
-  private final int repeatingCount;
-  private final int laterPositionCount;
-  private final ImpactTiers tiers;
   private final long documentsOffset;
+  private final long documentsEnd;
+  private final int repeatingCount;
+  private final long repeatingEnd;
+  private final int laterPositionCount;
+  private final int maxFrequency;
+  private final int positionBits;
+  private final ImpactTiers tiers;
 
-  // Threads that race to open these store equal, immutable sets.
+  // Threads that race to open these store equal, immutable values.
   private @Nullable DocumentSet documents;
   private @Nullable DocumentSet repeatingDocuments;
+  private @Nullable IntSequence laterStarts;
 
-  StoredPostings(MemorySegment file, long offset, int size, FieldLayout layout) {
+  StoredPostings(CheckedFile file, RecordReader header, FieldLayout layout) {
     this.file = file;
     this.layout = layout;
-    this.size = size;
-    PostingsInput header = new PostingsInput(file, offset);
+    size = header.readVarInt();
+    documentsOffset = header.readVarLong();
+    documentsEnd = documentsOffset + header.readVarLong();
     positionBits = layout.hasPositions() ? header.readByte() : 0;
     repeatingCount = layout.hasPositions() ? header.readVarInt() : 0;
+    repeatingEnd = documentsEnd + (repeatingCount > 0 ? header.readVarLong() : 0);
     laterPositionCount = repeatingCount > 0 ? header.readVarInt() : 0;
+    maxFrequency = repeatingCount > 0 ? header.readVarInt() : 1;
     tiers = layout.hasPositions() ? readTiers(header) : ImpactTiers.UNBOUNDED;
-    documentsOffset =
-        header.getOffset()
-            + PackedInts.computeBytes(tiers.getDocumentCount(), layout.getDocumentBits());
   }
 
-  /**
-   * Writes the content of {@code buffer}, and may overwrite it.
-   *
-   * @param tiers ignored if the field has no positions
-   */
-  static void write(
-      PostingsBuffer buffer, ImpactTiers tiers, FieldLayout layout, PostingsOutput output)
-      throws IOException {
-    if (!layout.hasPositions()) {
-      StoredSets.write(buffer.documents, buffer.size, layout, output);
-      return;
+  /** Writes the terms of one field. Not thread-safe. */
+  static final class Writer {
+    private final FieldLayout layout;
+    private final CheckedOutput output;
+    private final RecordWriter record = new RecordWriter();
+
+    Writer(FieldLayout layout, CheckedOutput output) {
+      this.layout = layout;
+      this.output = output;
     }
-    int laterCount = buffer.getLaterPositionCount();
-    int positionBits =
-        Math.max(
-            PackedInts.computeBitWidth(buffer.firstPositions, buffer.size),
-            PackedInts.computeBitWidth(buffer.laterPositions, laterCount));
-    output.writeByte(positionBits);
-    output.writeVarLong(buffer.repeatingCount);
-    if (buffer.repeatingCount > 0) {
-      output.writeVarLong(laterCount);
+
+    /**
+     * Writes the content of {@code buffer}, which it may overwrite, and appends its {@code header}.
+     *
+     * @param tiers ignored if the field has no positions
+     */
+    void writeTerm(PostingsBuffer buffer, ImpactTiers tiers, RecordWriter header)
+        throws IOException {
+      header.writeVarLong(buffer.size);
+      header.writeVarLong(output.getOffset());
+      writeSet(buffer.documents, buffer.size, header);
+      if (!layout.hasPositions()) {
+        return;
+      }
+      int laterCount = buffer.getLaterPositionCount();
+      int firstBits = PackedInts.computeBitWidth(buffer.firstPositions, 0, buffer.size);
+      int laterBits = PackedInts.computeBitWidth(buffer.laterPositions, 0, laterCount);
+      int positionBits = Math.max(1, Math.max(firstBits, laterBits));
+      header.writeByte(positionBits);
+      header.writeVarLong(buffer.repeatingCount);
+      if (buffer.repeatingCount > 0) {
+        writeSet(buffer.repeatingDocuments, buffer.repeatingCount, header);
+        header.writeVarLong(laterCount);
+        header.writeVarLong(buffer.findMaxFrequency(0));
+        int startBits = PackedInts.computeBitWidth(laterCount);
+        StoredInts.write(buffer.laterStarts, buffer.repeatingCount + 1, startBits, record, output);
+        StoredInts.write(buffer.laterPositions, laterCount, positionBits, record, output);
+      }
+      StoredInts.write(buffer.firstPositions, buffer.size, positionBits, record, output);
+      writeTiers(tiers, buffer.size, header);
     }
-    writeTiers(tiers, buffer.size, layout, output);
-    StoredSets.write(buffer.documents, buffer.size, layout, output);
-    if (buffer.repeatingCount > 0) {
-      StoredSets.write(buffer.repeatingDocuments, buffer.repeatingCount, layout, output);
-      output.writePacked(
-          buffer.laterStarts, buffer.repeatingCount + 1, PackedInts.computeBitWidth(laterCount));
-      output.writePacked(buffer.laterPositions, laterCount, positionBits);
+
+    private void writeSet(int[] documents, int size, RecordWriter header) throws IOException {
+      long offset = output.getOffset();
+      layout.sets().writeSet(documents, size, record, output);
+      header.writeVarLong(output.getOffset() - offset);
     }
-    output.writePacked(buffer.firstPositions, buffer.size, positionBits);
+
+    private void writeTiers(ImpactTiers tiers, int size, RecordWriter header) throws IOException {
+      header.writeVarLong(encodeBound(tiers.maxSaturations()[0]));
+      if (size >= ImpactTiersBuilder.MIN_TIERED_SIZE) {
+        header.writeByte(tiers.getTierCount());
+      }
+      for (int tier = 1; tier <= tiers.getTierCount(); tier++) {
+        header.writeVarLong(tiers.tierStarts()[tier]);
+        header.writeVarLong(encodeBound(tiers.maxSaturations()[tier]));
+      }
+      if (tiers.getTierCount() > 0) {
+        int[] documents = new int[tiers.getDocumentCount()];
+        tiers.documents().get().copyTo(0, documents, 0, documents.length);
+        StoredInts.write(documents, documents.length, layout.getDocumentBits(), record, output);
+      }
+    }
+
+    /** Rounds a positive float up to its exponent and 8 bits of its mantissa. */
+    private static int encodeBound(float saturation) {
+      return (Float.floatToRawIntBits(saturation) + 0x7FFF) >>> 15;
+    }
   }
 
   @Override
@@ -86,10 +133,20 @@ final class StoredPostings implements TermPostings {
   }
 
   @Override
+  public int getRepeatingCount() {
+    return repeatingCount;
+  }
+
+  @Override
+  public int getMaxFrequency() {
+    return maxFrequency;
+  }
+
+  @Override
   public DocumentSet getDocuments() {
     DocumentSet set = documents;
     if (set == null) {
-      set = StoredSets.open(file, documentsOffset, size, layout);
+      set = layout.sets().openSet(file, documentsOffset, documentsEnd, size);
       documents = set;
     }
     return set;
@@ -97,35 +154,37 @@ final class StoredPostings implements TermPostings {
 
   @Override
   public IntSequence getFirstPositions() {
-    long offset =
-        repeatingCount == 0
-            ? computeDocumentsEnd()
-            : getLaterPositions().computeEnd(laterPositionCount);
-    return new PackedInts(file, offset, positionBits);
+    return StoredInts.open(file, computeFirstPositionsOffset(), size, positionBits);
   }
 
   @Override
   public DocumentSet getRepeatingDocuments() {
     DocumentSet set = repeatingCount == 0 ? DocumentSet.getEmptySet() : repeatingDocuments;
     if (set == null) {
-      set = StoredSets.open(file, computeDocumentsEnd(), repeatingCount, layout);
+      set = layout.sets().openSet(file, documentsEnd, repeatingEnd, repeatingCount);
       repeatingDocuments = set;
     }
     return set;
   }
 
   @Override
-  public PackedInts getLaterStarts() {
-    long offset =
-        repeatingCount == 0
-            ? documentsOffset
-            : StoredSets.computeEnd(file, computeDocumentsEnd(), repeatingCount, layout);
-    return new PackedInts(file, offset, PackedInts.computeBitWidth(laterPositionCount));
+  public IntSequence getLaterStarts() {
+    IntSequence starts = laterStarts;
+    if (starts == null) {
+      starts =
+          repeatingCount == 0
+              ? IntSequence.wrap(new int[1])
+              : StoredInts.open(file, repeatingEnd, repeatingCount + 1, getStartBits());
+      laterStarts = starts;
+    }
+    return starts;
   }
 
   @Override
-  public PackedInts getLaterPositions() {
-    return new PackedInts(file, getLaterStarts().computeEnd(repeatingCount + 1), positionBits);
+  public IntSequence getLaterPositions() {
+    return repeatingCount == 0
+        ? IntSequence.EMPTY
+        : StoredInts.open(file, computeLaterPositionsOffset(), laterPositionCount, positionBits);
   }
 
   @Override
@@ -138,28 +197,28 @@ final class StoredPostings implements TermPostings {
     return getDocuments().getMemoryBytes();
   }
 
-  private long computeDocumentsEnd() {
-    return StoredSets.computeEnd(file, documentsOffset, size, layout);
+  /** Loads the start of the documents into the cache. The result has no meaning. */
+  long touchDocuments() {
+    return file.touchByte(documentsOffset)
+        + file.touchByte(Math.min(documentsOffset + Prefetch.LINE_BYTES, documentsEnd));
   }
 
-  private static void writeTiers(
-      ImpactTiers tiers, int size, FieldLayout layout, PostingsOutput output) throws IOException {
-    output.writeChar(encodeBound(tiers.maxSaturations()[0]));
-    if (size < ImpactTiersBuilder.MIN_TIERED_SIZE) {
-      return;
-    }
-    output.writeByte(tiers.getTierCount());
-    for (int tier = 1; tier <= tiers.getTierCount(); tier++) {
-      output.writeVarLong(tiers.tierStarts()[tier]);
-      output.writeChar(encodeBound(tiers.maxSaturations()[tier]));
-    }
-    int[] tierDocuments = new int[tiers.getDocumentCount()];
-    tiers.documents().copyTo(0, tierDocuments, 0, tierDocuments.length);
-    output.writePacked(tierDocuments, tierDocuments.length, layout.getDocumentBits());
+  private int getStartBits() {
+    return PackedInts.computeBitWidth(laterPositionCount);
   }
 
-  private ImpactTiers readTiers(PostingsInput header) {
-    float maxSaturation = decodeBound(header.readChar());
+  private long computeLaterPositionsOffset() {
+    return StoredInts.computeEnd(repeatingEnd, repeatingCount + 1, getStartBits());
+  }
+
+  private long computeFirstPositionsOffset() {
+    return repeatingCount == 0
+        ? documentsEnd
+        : StoredInts.computeEnd(computeLaterPositionsOffset(), laterPositionCount, positionBits);
+  }
+
+  private ImpactTiers readTiers(RecordReader header) {
+    float maxSaturation = decodeBound(header.readVarInt());
     if (size < ImpactTiersBuilder.MIN_TIERED_SIZE) {
       return ImpactTiers.withBoundOnly(maxSaturation, layout.averageLength());
     }
@@ -168,18 +227,15 @@ final class StoredPostings implements TermPostings {
     maxSaturations[0] = maxSaturation;
     for (int tier = 1; tier < tierStarts.length; tier++) {
       tierStarts[tier] = header.readVarInt();
-      maxSaturations[tier] = decodeBound(header.readChar());
+      maxSaturations[tier] = decodeBound(header.readVarInt());
     }
     return new ImpactTiers(
-        new PackedInts(file, header.getOffset(), layout.getDocumentBits()),
-        tierStarts,
-        maxSaturations,
-        layout.averageLength());
+        this::openTierDocuments, tierStarts, maxSaturations, layout.averageLength());
   }
 
-  /** Rounds a positive float up to its exponent and 8 bits of its mantissa. */
-  private static int encodeBound(float saturation) {
-    return (Float.floatToRawIntBits(saturation) + 0x7FFF) >>> 15;
+  private IntSequence openTierDocuments() {
+    long offset = StoredInts.computeEnd(computeFirstPositionsOffset(), size, positionBits);
+    return StoredInts.open(file, offset, tiers.getDocumentCount(), layout.getDocumentBits());
   }
 
   private static float decodeBound(int code) {

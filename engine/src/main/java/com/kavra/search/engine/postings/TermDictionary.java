@@ -1,27 +1,31 @@
 package com.kavra.search.engine.postings;
 
-import java.lang.foreign.MemorySegment;
+import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.postings.file.CheckedFile;
+import com.kavra.search.engine.postings.file.LineInts;
+import com.kavra.search.engine.postings.file.PackedInts;
+import com.kavra.search.engine.postings.file.RecordReader;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The terms of one field in a mapped file. Thread-safe.
  *
- * <p>Each term has a <em>record</em>, in order: its length and bytes, its number of documents, and
- * the offset of its postings. Then follow the offset of every 16th record, for ordered seeks, and a
- * hash table with linear probing, for exact ones. A slot is 0, or a record's offset plus 1 above 8
- * bits of its term's hash.
+ * <p>Each term has a record, in order, with its bytes and the header of its postings. Then follow
+ * the offset of every 16th record, for ordered seeks, and a hash table with linear probing, for
+ * exact ones. A slot is 0, or a record's offset plus 1 above 8 bits of its term's hash.
  */
 final class TermDictionary {
-  static final int BLOCK_TERM_COUNT = 16;
-  static final int FINGERPRINT_BITS = 8;
+  static final int GROUP_TERM_COUNT = 16;
 
+  private static final int FINGERPRINT_BITS = 8;
   private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
 
-  private final MemorySegment file;
+  private final CheckedFile file;
   private final Description description;
-  private final PackedInts blockOffsets;
-  private final PackedInts slots;
+  private final LineInts groupOffsets;
+  private final LineInts slots;
   private final int slotCount;
 
   /**
@@ -31,27 +35,30 @@ final class TermDictionary {
    */
   record Description(long recordsOffset, long recordsEnd, int termCount, int hashSeed) {
     int getOffsetBits() {
-      return PackedInts.computeBitWidth(recordsEnd - recordsOffset);
+      return PackedInts.computeBitWidth(recordsEnd - recordsOffset + 1);
     }
 
-    int getBlockCount() {
-      return Math.ceilDiv(termCount, BLOCK_TERM_COUNT);
+    int getSlotBits() {
+      return getOffsetBits() + FINGERPRINT_BITS;
+    }
+
+    int getGroupCount() {
+      return Math.ceilDiv(termCount, GROUP_TERM_COUNT);
     }
 
     int getSlotCount() {
-      return termCount + termCount / 2 + 1;
+      return 2 * termCount + 1;
     }
   }
 
-  TermDictionary(MemorySegment file, Description description) {
+  TermDictionary(CheckedFile file, Description description) {
     this.file = file;
     this.description = description;
-    this.blockOffsets = new PackedInts(file, description.recordsEnd, description.getOffsetBits());
-    this.slots =
-        new PackedInts(
-            file,
-            blockOffsets.computeEnd(description.getBlockCount()),
-            description.getOffsetBits() + FINGERPRINT_BITS);
+    int offsetBits = description.getOffsetBits();
+    this.groupOffsets = new LineInts(file, description.recordsEnd, offsetBits);
+    long slotsOffset =
+        LineInts.computeEnd(description.recordsEnd, description.getGroupCount(), offsetBits);
+    this.slots = new LineInts(file, slotsOffset, description.getSlotBits());
     this.slotCount = description.getSlotCount();
   }
 
@@ -59,91 +66,126 @@ final class TermDictionary {
     return StringHelper.murmurhash3_x86_32(term, seed);
   }
 
+  int computeHash(BytesRef term) {
+    return computeHash(term, description.hashSeed);
+  }
+
   static int getFirstSlot(int hash, int slotCount) {
     return (int) (Integer.toUnsignedLong(hash) * slotCount >>> Integer.SIZE);
+  }
+
+  static int getNextSlot(int slot, int slotCount) {
+    return slot + 1 == slotCount ? 0 : slot + 1;
   }
 
   static long createSlot(long relativeOffset, int hash) {
     return (relativeOffset + 1) << FINGERPRINT_BITS | (hash & FINGERPRINT_MASK);
   }
 
-  /** Returns a reader that is positioned on the first record. */
-  PostingsInput openRecords() {
-    return new PostingsInput(file, description.recordsOffset);
-  }
-
-  boolean hasRecordAt(long offset) {
-    return offset < description.recordsEnd;
-  }
-
-  int computeHash(BytesRef term) {
-    return computeHash(term, description.hashSeed);
-  }
-
-  /** Moves {@code records} past the bytes of {@code term} in its record, if there is one. */
-  boolean seekExact(BytesRef term, int hash, PostingsInput records) {
-    for (int slot = getFirstSlot(hash, slotCount); ; slot = getNextSlot(slot)) {
-      long entry = slots.getLong(slot);
-      if (entry == 0) {
-        return false;
-      }
-      if (matchesFingerprint(entry, hash)) {
-        records.seek(getRecordOffset(entry));
-        if (records.matchBytes(term, records.readVarInt())) {
-          return true;
-        }
-      }
-    }
+  /** Returns a cursor that is positioned before the first term. */
+  Cursor openCursor() {
+    return new Cursor();
   }
 
   /** Loads the first slot of {@code hash} into the cache. The result has no meaning. */
   long touchSlot(int hash) {
-    return slots.getLong(getFirstSlot(hash, slotCount));
-  }
-
-  /** Loads the record that probably has {@code hash} into the cache. The result has no meaning. */
-  long touchRecord(int hash) {
-    int slot = getFirstSlot(hash, slotCount);
-    long entry = slots.getLong(slot);
-    while (entry != 0 && !matchesFingerprint(entry, hash)) {
-      slot = getNextSlot(slot);
-      entry = slots.getLong(slot);
-    }
-    long offset = entry == 0 ? description.recordsOffset : getRecordOffset(entry);
-    return (long) file.get(Layouts.BYTE, offset) + file.get(Layouts.BYTE, offset + 2 * Long.BYTES);
+    return slots.touchValue(getFirstSlot(hash, slotCount));
   }
 
   /**
-   * Moves {@code records} to the last block whose first term is at most {@code target}, or else to
-   * the first block.
-   *
-   * @param scratch is overwritten
+   * Loads the record in the first slot of {@code hash} into the cache. The result has no meaning.
    */
-  void seekBlock(BytesRef target, PostingsInput records, BytesRef scratch) {
-    int low = 0;
-    int high = description.getBlockCount() - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      records.seek(description.recordsOffset + blockOffsets.getLong(middle));
-      records.readBytes(scratch, records.readVarInt());
-      if (scratch.compareTo(target) <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    records.seek(description.recordsOffset + blockOffsets.getLong(low));
-  }
-
-  private int getNextSlot(int slot) {
-    return slot + 1 == slotCount ? 0 : slot + 1;
+  long touchRecord(int hash) {
+    long offset = getRecordOffset(slots.getLong(getFirstSlot(hash, slotCount)));
+    return file.touchByte(offset) + file.touchByte(offset + Prefetch.LINE_BYTES / 2);
   }
 
   private long getRecordOffset(long entry) {
     return description.recordsOffset + (entry >>> FINGERPRINT_BITS) - 1;
   }
 
-  private static boolean matchesFingerprint(long entry, int hash) {
-    return ((entry ^ hash) & FINGERPRINT_MASK) == 0;
+  /** A position in the dictionary, with the moves of {@link TermIterator}. Not thread-safe. */
+  final class Cursor {
+    private final RecordReader record = new RecordReader();
+    private final BytesRef term = new BytesRef();
+    private long nextOffset = description.recordsOffset;
+
+    /** The group that the last ordered seek found. */
+    private int lastGroup;
+
+    /** Returns the record of the current term, which is read up to the header of its postings. */
+    RecordReader getRecord() {
+      return record;
+    }
+
+    boolean seekExact(BytesRef target, int hash) {
+      for (int slot = getFirstSlot(hash, slotCount); ; slot = getNextSlot(slot, slotCount)) {
+        long entry = slots.getLong(slot);
+        if (entry == 0) {
+          return false;
+        }
+        if (((entry ^ hash) & FINGERPRINT_MASK) == 0
+            && readTerm(getRecordOffset(entry)).bytesEquals(target)) {
+          return true;
+        }
+      }
+    }
+
+    @Nullable BytesRef seekCeiling(BytesRef target) {
+      if (description.termCount == 0) {
+        return null;
+      }
+      lastGroup = findGroup(target);
+      nextOffset = getGroupOffset(lastGroup);
+      BytesRef candidate = nextTerm();
+      while (candidate != null && candidate.compareTo(target) < 0) {
+        candidate = nextTerm();
+      }
+      return candidate;
+    }
+
+    @Nullable BytesRef nextTerm() {
+      return nextOffset < description.recordsEnd ? readTerm(nextOffset) : null;
+    }
+
+    /**
+     * Returns the last group whose first term is at most {@code target}, or else the first group.
+     */
+    private int findGroup(BytesRef target) {
+      int low = 0;
+      int high = description.getGroupCount() - 1;
+      // An automaton seeks thousands of times, each a short way forward.
+      if (lastGroup > 0 && !startsAfter(lastGroup, target)) {
+        low = lastGroup;
+        int step = 1;
+        for (; low + step <= high && !startsAfter(low + step, target); step *= 2) {
+          low += step;
+        }
+        high = Math.min(high, low + step - 1);
+      }
+      while (low < high) {
+        int middle = (low + high + 1) >>> 1;
+        if (startsAfter(middle, target)) {
+          high = middle - 1;
+        } else {
+          low = middle;
+        }
+      }
+      return low;
+    }
+
+    private boolean startsAfter(int group, BytesRef target) {
+      return readTerm(getGroupOffset(group)).compareTo(target) > 0;
+    }
+
+    private long getGroupOffset(int group) {
+      return description.recordsOffset + groupOffsets.getLong(group);
+    }
+
+    private BytesRef readTerm(long offset) {
+      nextOffset = file.readPrefixedRecord(offset, record);
+      record.readBytes(term);
+      return term;
+    }
   }
 }

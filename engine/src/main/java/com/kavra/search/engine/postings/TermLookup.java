@@ -9,15 +9,11 @@ import org.jspecify.annotations.Nullable;
  * overlaps those of all the segments. See {@link Prefetch}. Immutable.
  */
 public final class TermLookup {
-  private final @Nullable StoredField[] fields;
-  private final int[] documentCounts;
-  private final long[] postingsOffsets;
+  private final @Nullable TermPostings[] postings;
 
   /** Looks {@code term} up in each of {@code fields} that is not null. */
   public TermLookup(@Nullable StoredField[] fields, BytesRef term) {
-    this.fields = fields;
-    this.documentCounts = new int[fields.length];
-    this.postingsOffsets = new long[fields.length];
+    this.postings = new TermPostings[fields.length];
     int[] hashes = new int[fields.length];
     long sum = 0;
     for (int i = 0; i < fields.length; i++) {
@@ -36,30 +32,21 @@ public final class TermLookup {
     for (int i = 0; i < fields.length; i++) {
       StoredField field = fields[i];
       if (field != null) {
-        PostingsInput record = field.getDictionary().openRecords();
-        if (field.getDictionary().seekExact(term, hashes[i], record)) {
-          documentCounts[i] = record.readVarInt();
-          postingsOffsets[i] = record.readVarLong();
-        }
+        TermDictionary.Cursor cursor = field.getDictionary().openCursor();
+        postings[i] =
+            cursor.seekExact(term, hashes[i])
+                ? field.openPostings(cursor.getRecord())
+                : TermPostings.EMPTY;
       }
     }
-    for (int i = 0; i < fields.length; i++) {
-      StoredField field = fields[i];
-      if (field != null) {
-        sum += field.touchPostings(postingsOffsets[i]);
-      }
+    for (TermPostings found : postings) {
+      sum += found instanceof StoredPostings stored ? stored.touchDocuments() : 0;
     }
     Prefetch.consume(sum);
   }
 
   /** Returns the postings in the field with {@code index}, or null if that field is null. */
-  public @Nullable TermPostings openPostings(int index) {
-    StoredField field = fields[index];
-    if (field == null) {
-      return null;
-    }
-    return documentCounts[index] == 0
-        ? TermPostings.EMPTY
-        : field.openPostings(postingsOffsets[index], documentCounts[index]);
+  public @Nullable TermPostings getPostings(int index) {
+    return postings[index];
   }
 }

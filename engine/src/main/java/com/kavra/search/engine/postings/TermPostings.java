@@ -1,5 +1,7 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.postings.file.IntSequence;
+
 /**
  * The occurrences of one term in one leaf, in documents that are live or not. Every part can be
  * read at random, in constant time. Thread-safe.
@@ -11,9 +13,6 @@ package com.kavra.search.engine.postings;
 public interface TermPostings extends TermFrequencies {
   /** The postings of a term that no document has. */
   TermPostings EMPTY = new PostingsBuffer(/* hasPositions= */ true).createView(1, _ -> 0);
-
-  /** Returns the size of {@link #getDocuments}, without opening it. */
-  int getDocumentCount();
 
   /** Returns the lowest position in each document, by its rank in {@link #getDocuments}. */
   IntSequence getFirstPositions();

@@ -6,8 +6,8 @@ import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
-import com.kavra.search.engine.search.score.Scorer;
-import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.engine.search.sort.HitCollector;
+import com.kavra.search.engine.search.sort.MaxScoreCollector;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,6 @@ final class SearchExecution implements ResumableTask<QueryResult> {
 
   private int leafIndex;
   private @Nullable LeafSearch leafSearch;
-  private float maxScore = Scorer.NO_MATCH;
 
   SearchExecution(SearchState state, SearchCache cache, EngineSnapshot snapshot) {
     this.state = state;
@@ -37,7 +36,7 @@ final class SearchExecution implements ResumableTask<QueryResult> {
         leafSearch = new LeafSearch(state, session.openLeaf(leafIndex));
       }
       if (leafSearch.advance(slice, scratch)) {
-        maxScore = Math.max(maxScore, leafSearch.getMaxScore());
+
         leafSearch = null;
         leafIndex++;
       }
@@ -50,9 +49,10 @@ final class SearchExecution implements ResumableTask<QueryResult> {
 
   @Override
   public QueryResult getResult() {
-    TopHits topHits = state.topHits();
-    List<RankedHit> hits = topHits == null ? List.of() : topHits.finish();
-    float highestScore = maxScore == Scorer.NO_MATCH ? Float.NaN : maxScore;
+    HitCollector collector = state.collector();
+    List<RankedHit> hits = collector == null ? List.of() : collector.finish();
+    float highestScore =
+        collector instanceof MaxScoreCollector tracker ? tracker.getMaxScore() : Float.NaN;
     if (!hits.isEmpty() && state.search().getSort().isLedByRelevance()) {
       highestScore = hits.getFirst().score();
     }

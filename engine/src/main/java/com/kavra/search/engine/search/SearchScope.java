@@ -1,5 +1,9 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.match.Conjunction;
+import com.kavra.search.engine.search.match.LiveMatcher;
+import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.PartitionId;
@@ -42,5 +46,13 @@ public record SearchScope(
       int hitLimit,
       @Nullable RankedHit threshold) {
     this(partitions, hitCountLimit, isOnlyResult, hitLimit, threshold, TermsSelection.ALL);
+  }
+
+  /** Returns the live documents of {@code partitions} in {@code leaf}. */
+  static Matcher matchVisibleDocuments(Leaf leaf, Predicate<PartitionId> partitions) {
+    Matcher live = LiveMatcher.matchLive(leaf);
+    return partitions == ALL_PARTITIONS
+        ? live
+        : Conjunction.intersect(live, LiveMatcher.matchPartitions(leaf, partitions));
   }
 }

@@ -2,11 +2,18 @@ package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.aggregation.AggregationSet;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.pass.HitCounter;
 import com.kavra.search.engine.search.plan.IdResolver;
-import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.plan.LeafBinder;
+import com.kavra.search.engine.search.plan.QueryParts;
 import com.kavra.search.engine.search.postings.TermResolver;
-import com.kavra.search.engine.search.rank.RankedMatches;
+import com.kavra.search.engine.search.rank.RankingQuery;
 import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.engine.search.sort.HitCollector;
+import com.kavra.search.engine.search.sort.MaxScoreCollector;
+import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.engine.search.sort.TopHits;
 import com.kavra.search.model.search.SearchRequest;
 import org.jspecify.annotations.Nullable;
@@ -14,47 +21,58 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the leaves of one search over one snapshot share. Confined to that search.
  *
- * @param topHits null if the search returns no hits
- * @param rankingKey null unless cached rankings can serve the search
+ * @param collector null if the search returns no hits
+ * @param rankingQuery null unless cached rankings can serve the search
  */
 record SearchState(
     CompiledSearch search,
     SearchScope scope,
+    QueryParts query,
     TermWeight[] weights,
     TermResolver terms,
     IdResolver ids,
-    @Nullable TopHits topHits,
-    RankedMatches.@Nullable Key rankingKey,
+    @Nullable HitCollector collector,
+    @Nullable RankingQuery rankingQuery,
     HitCounter counter,
     AggregationSet aggregations) {
 
   static SearchState create(
       CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
-    SearchRequest request = search.getRequest();
     TermWeight[] weights = search.getWeights().computeWeights(statistics);
-    int limit = Math.min(scope.hitLimit(), request.from() + request.size());
-    QueryPlan scoredQuery = search.getQuery();
-    while (scoredQuery instanceof QueryPlan.Filtered filtered) {
-      scoredQuery = filtered.query();
-    }
+    QueryParts query = QueryParts.split(search.getQuery());
+    HitCollector collector = createCollector(search, snapshot, scope);
+    boolean visitsAllMatches =
+        !search.getAggregations().isEmpty()
+            || scope.hitCountLimit() == SearchRequest.TRACK_ALL_HITS;
     return new SearchState(
         search,
         scope,
+        query,
         weights,
-        new TermResolver(snapshot),
+        new TermResolver(snapshot, /* defersPhrases= */ !visitsAllMatches),
         new IdResolver(snapshot, scope.partitions()),
-        limit == 0
-            ? null
-            : new TopHits(
-                search.getSort(),
-                limit,
-                scope.threshold(),
-                search.getIndexId(),
-                snapshot.getLeaves()),
-        limit > 0 && search.getSort().isPlainRelevance()
-            ? RankedMatches.Key.create(scoredQuery, weights)
+        collector,
+        collector != null && search.getSort().isPlainRelevance()
+            ? RankingQuery.create(query.scored(), weights)
             : null,
         new HitCounter(scope.hitCountLimit()),
         new AggregationSet(search.getAggregations(), scope.terms()));
+  }
+
+  /** Returns a binder of the leaf of {@code context}. */
+  LeafBinder createBinder(LeafContext context, Matcher visibleDocuments) {
+    return new LeafBinder(context, weights, terms, ids, visibleDocuments);
+  }
+
+  private static @Nullable HitCollector createCollector(
+      CompiledSearch search, EngineSnapshot snapshot, SearchScope scope) {
+    int limit = Math.min(scope.hitLimit(), search.getRequest().from() + search.getRequest().size());
+    if (limit == 0) {
+      return null;
+    }
+    SortPlan sort = search.getSort();
+    HitCollector topHits =
+        new TopHits(sort, limit, scope.threshold(), search.getIndexId(), snapshot.getLeaves());
+    return sort.needsAllScores() ? new MaxScoreCollector(topHits) : topHits;
   }
 }

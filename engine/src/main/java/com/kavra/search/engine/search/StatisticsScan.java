@@ -3,11 +3,12 @@ package com.kavra.search.engine.search;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.MergedTermIterator;
 import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.engine.postings.TermPostings;
+import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.SetMatcher;
@@ -29,7 +30,7 @@ final class StatisticsScan {
 
   StatisticsScan(EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
     for (Leaf leaf : snapshot.getLeaves()) {
-      Matcher visible = LeafSearch.matchVisibleDocuments(leaf, partitions);
+      Matcher visible = SearchScope.matchVisibleDocuments(leaf, partitions);
       if (visible != Matcher.NONE) {
         leaves.add(
             new VisibleLeaf(leaf, visible == Matcher.ALL ? visible : materialize(visible, leaf)));
@@ -69,14 +70,13 @@ final class StatisticsScan {
     int maxDocument = visible.leaf().getMaxDocument();
     return Conjunction.intersect(
             SetMatcher.matchSet(postings.getDocuments(), maxDocument), visible.documents())
-        .count(0, maxDocument, scratch);
+        .count(BlockSet.coverLeaf(maxDocument), scratch);
   }
 
   private Matcher materialize(Matcher matcher, Leaf leaf) {
     FixedBitSet bits = new FixedBitSet(leaf.getMaxDocument());
     matcher.scan(
-        0,
-        leaf.getMaxDocument(),
+        BlockSet.coverLeaf(leaf.getMaxDocument()),
         scratch,
         (documents, count) -> {
           for (int i = 0; i < count; i++) {

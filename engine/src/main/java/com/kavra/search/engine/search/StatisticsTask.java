@@ -6,15 +6,16 @@ import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.engine.search.match.StepCursor;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts statistics over the live documents of some partitions, one key and leaf at a time. */
 final class StatisticsTask implements ResumableTask<CountTable> {
-  private static final float STEP_NANOS = 50_000;
+  private static final float LENGTH_NANOS = 3;
   private static final long MAP_ENTRY_BYTES = 160;
 
   private final List<StatisticsKey> keys;
@@ -58,7 +59,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
 
   private int leafIndex;
   private int keyIndex;
-  private int nextDocument;
+  private @Nullable StepCursor lengthSteps;
   private @Nullable Matcher visibleDocuments;
   private @Nullable LeafContext context;
   private @Nullable TermCursor cursor;
@@ -67,7 +68,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
   private record Term(String field, BytesRef bytes) {}
 
   /** A term that is being counted, and its visible documents in the current leaf. */
-  private record TermCount(Term term, Matcher documents) {}
+  private record TermCount(Term term, Matcher documents, StepCursor steps) {}
 
   StatisticsTask(
       List<StatisticsKey> keys,
@@ -76,7 +77,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
       Predicate<PartitionId> partitions) {
     this.keys = keys;
     this.session = new CacheSession(cache, snapshot);
-    this.terms = new TermResolver(snapshot);
+    this.terms = new TermResolver(snapshot, /* defersPhrases= */ false);
     this.snapshot = snapshot;
     this.partitions = partitions;
     this.values = new long[keys.size()];
@@ -97,23 +98,20 @@ final class StatisticsTask implements ResumableTask<CountTable> {
     while (!isFinished()) {
       Leaf leaf = snapshot.getLeaves().get(leafIndex);
       if (visibleDocuments == null) {
-        visibleDocuments = LeafSearch.matchVisibleDocuments(leaf, partitions);
+        visibleDocuments = SearchScope.matchVisibleDocuments(leaf, partitions);
       }
       StatisticsKey key = keys.get(keyIndex);
       TermPattern pattern = key.fuzzyPattern();
       if (termCount != null) {
-        countDocuments(termCount, leaf, scratch);
+        countDocuments(termCount, scratch);
       } else if (visibleDocuments == Matcher.NONE || isKnownToSnapshot(key)) {
         moveToNextKey();
       } else if (pattern != null) {
         startNextExpansion(key.field(), pattern, leaf);
       } else if (key.kind() == StatisticsKey.Kind.DOCUMENT_FREQUENCY) {
         startSingleTerm(key, leaf, slice, scratch);
-      } else {
-        sumLengths(key, leaf, visibleDocuments, scratch);
-        if (nextDocument == leaf.getMaxDocument()) {
-          moveToNextKey();
-        }
+      } else if (sumLengths(key, leaf, visibleDocuments, scratch)) {
+        moveToNextKey();
       }
       if (slice.isExpired()) {
         break;
@@ -149,7 +147,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
   private void moveToNextKey() {
     context = null;
     cursor = null;
-    nextDocument = 0;
+    lengthSteps = null;
     if (++keyIndex == keys.size()) {
       keyIndex = 0;
       visibleDocuments = null;
@@ -165,11 +163,13 @@ final class StatisticsTask implements ResumableTask<CountTable> {
       return;
     }
     context = context != null ? context : session.openLeaf(leafIndex);
-    context.beginRequests(slice, scratch);
+    if (!context.resumeLoading(slice, scratch)) {
+      return;
+    }
     Postings postings =
         terms.getPostings(new PostingsKey.SingleTerm(key.field(), key.term()), context);
     if (!context.isSuspended()) {
-      startTerm(term, postings.getDocuments(), leaf);
+      startTerm(term, postings.matchDocuments(leaf.getMaxDocument()), leaf);
     }
   }
 
@@ -184,57 +184,55 @@ final class StatisticsTask implements ResumableTask<CountTable> {
       case MATCH ->
           startTerm(
               new Term(field, BytesRef.deepCopyOf(cursor.getTerm())),
-              cursor.openPostings().getDocuments(),
+              SetMatcher.matchSet(cursor.openPostings().getDocuments(), leaf.getMaxDocument()),
               leaf);
       case END -> moveToNextKey();
       case NO_MATCH_YET -> {}
     }
   }
 
-  private void startTerm(Term term, DocumentSet documents, Leaf leaf) {
+  private void startTerm(Term term, Matcher matches, Leaf leaf) {
     if (termsOfLeaf.add(term)) {
-      Matcher matches = SetMatcher.matchSet(documents, leaf.getMaxDocument());
+
       termCount =
-          new TermCount(term, Conjunction.intersect(matches, requireNonNull(visibleDocuments)));
-      nextDocument = 0;
+          new TermCount(
+              term,
+              Conjunction.intersect(matches, requireNonNull(visibleDocuments)),
+              new StepCursor(leaf.getMaxDocument()));
     }
   }
 
-  private void countDocuments(TermCount current, Leaf leaf, Scratch scratch) {
+  private void countDocuments(TermCount current, Scratch scratch) {
     Matcher documents = current.documents();
     Term term = current.term();
-    int from = nextDocument;
-    nextDocument =
-        Matcher.findRangeEnd(from, STEP_NANOS / documents.getScanNanos(), leaf.getMaxDocument());
+    BlockSet blocks = current.steps().takeStep(documents, 0);
     SortedMap<BytesRef, Long> frequencies =
         frequenciesByField.computeIfAbsent(term.field(), _ -> new TreeMap<>());
 
     if (!frequencies.containsKey(term.bytes())) {
       CurrentTask.reserveMemory(MAP_ENTRY_BYTES + term.bytes().length);
     }
-    frequencies.merge(term.bytes(), (long) documents.count(from, nextDocument, scratch), Long::sum);
-    termCount = nextDocument == leaf.getMaxDocument() ? null : current;
+    frequencies.merge(term.bytes(), (long) documents.count(blocks, scratch), Long::sum);
+    termCount = current.steps().hasMore() ? current : null;
   }
 
-  private void sumLengths(StatisticsKey key, Leaf leaf, Matcher visible, Scratch scratch) {
+  /** Does one step, and returns whether the leaf is finished. */
+  private boolean sumLengths(StatisticsKey key, Leaf leaf, Matcher visible, Scratch scratch) {
     FieldLengths lengths = leaf.getFieldLengths(key.field());
     if (lengths == null) {
-      nextDocument = leaf.getMaxDocument();
-      return;
+      return true;
     }
     int maxContribution = key.kind() == StatisticsKey.Kind.TOKEN_COUNT ? Integer.MAX_VALUE : 1;
-    int from = nextDocument;
-    nextDocument =
-        Matcher.findRangeEnd(
-            from, STEP_NANOS / (visible.getScanNanos() + 1), leaf.getMaxDocument());
+    lengthSteps = lengthSteps != null ? lengthSteps : new StepCursor(leaf.getMaxDocument());
     visible.scan(
-        from,
-        nextDocument,
+        lengthSteps.takeStep(visible, LENGTH_NANOS),
         scratch,
-        (documents, count) -> {
+        (batch, count) -> {
+          lengths.gather(batch, count, batch, scratch);
           for (int i = 0; i < count; i++) {
-            values[keyIndex] += Math.clamp(lengths.get(documents[i]), 0, maxContribution);
+            values[keyIndex] += Math.clamp(batch[i], 0, maxContribution);
           }
         });
+    return !lengthSteps.hasMore();
   }
 }

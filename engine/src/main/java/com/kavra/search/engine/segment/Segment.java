@@ -73,7 +73,11 @@ public final class Segment implements LeafContent {
     }
     fileSizes = workingDirectory.readFileSizes(files);
     diskBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
-    postings = SegmentPostings.open(workingDirectory.getDirectory(), files.baseName());
+    postings =
+        SegmentPostings.open(
+            workingDirectory.getDirectory(),
+            files.baseName(),
+            workingDirectory.getDamageRecorder());
     resources.add(postings);
   }
 

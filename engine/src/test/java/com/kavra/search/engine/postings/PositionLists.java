@@ -1,5 +1,7 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.postings.file.IntSequence;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;

@@ -2,9 +2,16 @@ package com.kavra.search.engine.postings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.batch.WordExtractor;
+import com.kavra.search.engine.io.DamageRecorder;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.postings.PostingsMerger.FieldInput;
+import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.postings.set.WindowCursor;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -96,7 +103,7 @@ class SegmentPostingsTest {
         new PostingsMerger(permutation, List.of(writer), () -> {}).mergeField(FIELD, inputs);
         writer.finish();
       }
-      segments.add(SegmentPostings.open(directory, baseName));
+      segments.add(SegmentPostings.open(directory, baseName, new DamageRecorder()));
       return segments.getLast().findField(FIELD);
     }
   }
@@ -157,7 +164,7 @@ class SegmentPostingsTest {
           assertThat(field.openIterator().seekCeiling(absent))
               .isEqualTo(model.terms.tailMap(absent).keySet().stream().findFirst().orElse(null));
           TermPostings postings =
-              new TermLookup(new StoredField[] {null, field}, term).openPostings(1);
+              new TermLookup(new StoredField[] {null, field}, term).getPostings(1);
           assertThat(PositionLists.readPositions(postings)).isEqualTo(expected);
           int[] members = PositionLists.listMembers(postings.getDocuments());
           verifySet(postings.getDocuments(), members, maxDocument, random);
@@ -186,6 +193,8 @@ class SegmentPostingsTest {
     int[] ranks = new int[probes.length];
     int memberCount =
         set.findRanks(probes, probes.length, batchIndexes, ranks, Scratch.acquireForThread());
+    int[] flags = new int[probes.length];
+    set.flagMembers(probes, probes.length, flags, Scratch.acquireForThread());
     int member = 0;
     for (int i = 0; i < probes.length; i++) {
       int index = Arrays.binarySearch(members, probes[i]);
@@ -194,13 +203,43 @@ class SegmentPostingsTest {
         assertThat(ranks[member++]).isEqualTo(index);
       }
       int rank = index >= 0 ? index : ~index;
-      assertThat(set.countBelow(probes[i])).isEqualTo(rank);
+      assertThat(flags[i]).isEqualTo(index >= 0 ? 1 : 0);
       int[] following = new int[Math.min(i % 11, members.length - rank)];
       set.copyMembers(probes[i], following, 0, following.length);
       assertThat(following).isEqualTo(Arrays.copyOfRange(members, rank, rank + following.length));
     }
     assertThat(memberCount).isEqualTo(member);
-    assertThat(set.countBelow(maxDocument)).isEqualTo(members.length);
+    verifyBlocks(set, members, maxDocument, random);
+  }
+
+  /** Reads random blocks as lists and as words. */
+  private static void verifyBlocks(
+      DocumentSet set, int[] members, int maxDocument, SplittableRandom random) {
+    long[] selected = BlockSet.createWords(maxDocument);
+    Arrays.setAll(selected, _ -> random.nextLong());
+    int[] expected =
+        Arrays.stream(members)
+            .filter(
+                member ->
+                    (selected[BlockSet.getBlock(member) >>> 6] >>> BlockSet.getBlock(member) & 1)
+                        != 0)
+            .toArray();
+    BlockSet blocks = BlockSet.coverLeaf(maxDocument).intersect(BlockSet.fromWords(selected));
+    Scratch scratch = Scratch.acquireForThread();
+    IntArrayList actual = new IntArrayList();
+    BatchConsumer consumer =
+        (documents, count) -> actual.addElements(actual.size(), documents, 0, count);
+    set.scanBlocks(blocks.intersect(set.getBlocks()), scratch, consumer);
+    assertThat(actual.toIntArray()).isEqualTo(expected);
+    actual.clear();
+    WordExtractor extractor = new WordExtractor(scratch, consumer);
+    for (WindowCursor window = new WindowCursor(blocks); window.moveToNext(); ) {
+      long[] words = new long[Scratch.BATCH_SIZE];
+      set.orWords(window.getFrom(), window.getTo(), words, scratch);
+      extractor.addWords(words, window.getWordCount(), window.getFrom());
+    }
+    extractor.finish();
+    assertThat(actual.toIntArray()).isEqualTo(expected);
   }
 
   /** Each bound must hold for all documents in no earlier tier, under another average length. */
@@ -221,7 +260,7 @@ class SegmentPostingsTest {
               tiers.maxSaturations()[tier] * bm25.getSaturationBoundFactor(tiers.averageLength()));
       int end = tiers.tierStarts()[Math.min(tier + 1, tiers.getTierCount())];
       for (int i = tiers.tierStarts()[tier]; i < end; i++) {
-        assertThat(remaining.remove(tiers.documents().get(i))).isNotNull();
+        assertThat(remaining.remove(tiers.documents().get().get(i))).isNotNull();
       }
     }
   }

@@ -10,7 +10,7 @@ import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.column.NumericColumn;
-import com.kavra.search.engine.postings.DocumentSet;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -61,7 +61,10 @@ final class CachePool {
     }
   }
 
-  /** Inserts {@code entry} unless it is a duplicate, and returns whether its scope is new. */
+  /**
+   * Inserts {@code entry} in place of any with its key and scope, and returns whether its scope is
+   * new.
+   */
   private synchronized boolean insert(CacheEntry entry) {
     int secondChanceCount = 0;
     while (usedBytes + entry.memoryBytes > capacityBytes) {
@@ -73,12 +76,12 @@ final class CachePool {
         evictionCount++;
       }
     }
-    CacheEntry[] siblings = findEntries(entry.key);
-    for (CacheEntry sibling : siblings) {
+    for (CacheEntry sibling : findEntries(entry.key)) {
       if (sibling.scope == entry.scope) {
-        return false;
+        remove(sibling);
       }
     }
+    CacheEntry[] siblings = findEntries(entry.key);
     CacheEntry[] entries = Arrays.copyOf(siblings, siblings.length + 1);
     entries[siblings.length] = entry;
     entriesByKey.put(entry.key, entries);

@@ -6,10 +6,9 @@ import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.scheduler.TimeSlice;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Loading a value may outlast a time slice. Then the context is <em>suspended</em>: it keeps the
  * unfinished loader and returns empty values. The caller discards what it built from them, and
- * repeats the same requests in the next slice.
+ * builds it again once {@link #resumeLoading} succeeds.
  */
 public final class LeafContext {
-  /** The most memory that one task may hold for one leaf (I12). */
-  private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private final CacheSession session;
   private final EngineSnapshot snapshot;
@@ -29,16 +26,16 @@ public final class LeafContext {
   private final Leaf leaf;
   private final CacheScope scope;
 
-  /** Every value that was requested, in order, so that a repetition needs no lookup. */
-  private final List<LeafValue> values = new ArrayList<>();
+  /** The values that this task has used, which the cache may not keep. */
+  private final Map<LeafKey<?>, LeafValue> loadedValues = new HashMap<>();
 
-  private int requestCount;
-  private long retainedBytes;
   private TimeSlice slice = TimeSlice.UNLIMITED;
   private @Nullable Scratch scratch;
-  private LeafKey.@Nullable Loader<? extends LeafValue> unfinishedLoader;
+  private @Nullable Load<?> unfinishedLoad;
   private boolean hasLoaded;
   private boolean isSuspended;
+
+  private record Load<V extends LeafValue>(LeafKey<V> key, LeafKey.Loader<V> loader) {}
 
   LeafContext(CacheSession session, EngineSnapshot snapshot, int leafIndex) {
     this.session = session;
@@ -46,11 +43,6 @@ public final class LeafContext {
     this.leafIndex = leafIndex;
     this.leaf = snapshot.getLeaves().get(leafIndex);
     this.scope = leaf.getCacheScope();
-  }
-
-  /** Returns a new context of the same leaf, for another sequence of requests. */
-  public LeafContext createSibling() {
-    return session.openLeaf(leafIndex);
   }
 
   /** Returns a value that searches can do without, if it is cached. */
@@ -81,16 +73,19 @@ public final class LeafContext {
     return leafIndex;
   }
 
-  /** Begins, or after a suspension begins again, the sequence of {@link #getValue} calls. */
-  public void beginRequests(TimeSlice newSlice, Scratch newScratch) {
+  /**
+   * Starts a time slice. Continues the unfinished load, if there is one, and returns whether values
+   * can be requested.
+   */
+  public boolean resumeLoading(TimeSlice newSlice, Scratch newScratch) {
     slice = newSlice;
     scratch = newScratch;
-    requestCount = 0;
     hasLoaded = false;
-    isSuspended = false;
+    isSuspended = unfinishedLoad != null && continueLoad(unfinishedLoad) == null;
+    return !isSuspended;
   }
 
-  /** Returns whether a value since {@link #beginRequests} was an empty substitute. */
+  /** Returns whether a value since {@link #resumeLoading} was an empty substitute. */
   public boolean isSuspended() {
     return isSuspended;
   }
@@ -102,41 +97,34 @@ public final class LeafContext {
   }
 
   /** Returns the value of {@code key}, or its empty value if the context is or gets suspended. */
-  @SuppressWarnings("unchecked") // A repeated sequence has the same key at each position.
   public <V extends LeafValue> V getValue(LeafKey<V> key) {
     if (isSuspended) {
       return key.getEmptyValue();
     }
-    if (requestCount == values.size()) {
-      V value = unfinishedLoader != null ? null : findCachedValue(key);
-      if (value == null) {
-        value = load(key);
-      }
-      if (value == null) {
-        isSuspended = true;
-        return key.getEmptyValue();
-      }
-      values.add(value);
+    LeafValue known = loadedValues.get(key);
+    if (known != null) {
+      return key.getValueType().cast(known);
     }
-    return (V) values.get(requestCount++);
+    V value = findCachedValue(key);
+    if (value != null) {
+      loadedValues.put(key, value);
+    } else if (!hasLoaded || !slice.isExpired()) {
+      value = continueLoad(new Load<>(key, key.createLoader(this)));
+    }
+    isSuspended = value == null;
+    return value == null ? key.getEmptyValue() : value;
   }
 
-  @SuppressWarnings("unchecked") // The unfinished loader was created by an equal key.
-  private <V extends LeafValue> @Nullable V load(LeafKey<V> key) {
-    if (hasLoaded && slice.isExpired()) {
-      return null;
-    }
+  private <V extends LeafValue> @Nullable V continueLoad(Load<V> load) {
     hasLoaded = true;
-    LeafKey.Loader<V> loader =
-        unfinishedLoader != null ? (LeafKey.Loader<V>) unfinishedLoader : key.createLoader(this);
     V value;
     do {
-      value = loader.advance(requireNonNull(scratch));
+      value = load.loader.advance(requireNonNull(scratch));
     } while (value == null && !slice.isExpired());
-    unfinishedLoader = value == null ? loader : null;
+    unfinishedLoad = value == null ? load : null;
     if (value != null) {
-      retain(value);
-      cacheValue(key, value);
+      loadedValues.put(load.key, value);
+      cacheValue(load.key, value);
     }
     return value;
   }
@@ -161,15 +149,6 @@ public final class LeafContext {
       } else {
         growing.setValue(leaf.getMaxDocument(), value);
       }
-    }
-  }
-
-  private void retain(LeafValue value) {
-    retainedBytes += value.getMemoryBytes();
-    if (retainedBytes > MAX_RETAINED_BYTES) {
-      throw ErrorType.BUSY.createException(
-          "the search needs more than %d bytes for the terms of one segment; use fewer clauses",
-          MAX_RETAINED_BYTES);
     }
   }
 }

@@ -19,6 +19,8 @@ public interface LeafKey<V extends LeafValue> extends CacheKey<V> {
     return true;
   }
 
+  Class<V> getValueType();
+
   /** Returns the value in a leaf that has no documents. */
   V getEmptyValue();
 }

@@ -1,12 +1,12 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
+import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
 
 import com.kavra.search.engine.Leaf;
-import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.RangeIndex;
+import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.model.mapping.EncodedRange;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
@@ -23,22 +23,29 @@ public final class ColumnMatcher extends Matcher {
   /** The documents that each search adds to an index that is being built: about 50 microseconds. */
   private static final int BUILD_BUDGET = 8192;
 
-  /** The cost of reading and combining the bitmaps of an index, for each document. */
-  private static final float INDEX_WORD_NANOS = 4 * WORD_OPERATION_NANOS;
+  /** The cost of reading and combining the bitmaps of an index, for one block. */
+  private static final float INDEX_WORD_NANOS = 3 * BLOCK_BITMAP_NANOS;
+
+  /** The assumed share of the documents that pass the threshold of a sort. */
+  private static final float THRESHOLD_DENSITY = 0.02f;
 
   private final NumericColumn column;
   private final long minimum;
   private final long maximum;
   private final RangeIndex.@Nullable Selection selection;
 
+  /** Whether the bounds of most words are expected to lie outside the range. */
+  private final boolean isNarrow;
+
   private ColumnMatcher(
-      NumericColumn column, long minimum, long maximum, RangeIndex.@Nullable Selection selection) {
-    super(
-        selection != null ? selection.estimateDensity() : minimum == maximum ? 0.2f : 0.6f,
-        PROBE_NANOS,
-        selection != null
-            ? INDEX_WORD_NANOS + selection.estimateUncertainShare() * PROBE_NANOS
-            : 0.8f);
+      NumericColumn column,
+      long minimum,
+      long maximum,
+      RangeIndex.@Nullable Selection selection,
+      float density,
+      float wordNanos) {
+    super(density, PROBE_NANOS, wordNanos);
+    this.isNarrow = density <= THRESHOLD_DENSITY;
     this.column = column;
     this.minimum = minimum;
     this.maximum = maximum;
@@ -57,24 +64,42 @@ public final class ColumnMatcher extends Matcher {
         : matchRange(column, minimum, maximum, findIndex(leaf, column));
   }
 
-  /**
-   * Returns the documents whose only value is from {@code minimum} to {@code maximum}, inclusive.
-   */
-  public static Matcher matchRange(
+  /** Returns the documents whose only value lies in an inclusive range at one end of a sort. */
+  public static Matcher matchExtremeRange(NumericColumn column, long minimum, long maximum) {
+    long presentMinimum = Math.max(minimum, NumericColumn.ABSENT + 1);
+    return presentMinimum > maximum
+        ? NONE
+        : new ColumnMatcher(
+            column, presentMinimum, maximum, null, THRESHOLD_DENSITY, 3 * BLOCK_BITMAP_NANOS);
+  }
+
+  private static Matcher matchRange(
       NumericColumn column, long minimum, long maximum, @Nullable RangeIndex index) {
     long presentMinimum = Math.max(minimum, NumericColumn.ABSENT + 1);
     if (presentMinimum > maximum) {
       return NONE;
     }
+    if (index == null) {
+      return new ColumnMatcher(
+          column,
+          presentMinimum,
+          maximum,
+          null,
+          minimum == maximum ? 0.2f : 0.6f,
+          0.8f * BlockSet.BLOCK_DOCUMENTS);
+    }
+    RangeIndex.Selection selection = index.selectRange(presentMinimum, maximum, column.isDense());
     return new ColumnMatcher(
         column,
         presentMinimum,
         maximum,
-        index == null ? null : index.selectRange(presentMinimum, maximum, column.isDense()));
+        selection,
+        selection.estimateDensity(),
+        2 * INDEX_WORD_NANOS);
   }
 
   /** Returns the index of a column of {@code leaf} if it has one, and helps to build it. */
-  public static @Nullable RangeIndex findIndex(Leaf leaf, NumericColumn column) {
+  private static @Nullable RangeIndex findIndex(Leaf leaf, NumericColumn column) {
     return leaf.isGrowing() || leaf.getMaxDocument() < MIN_INDEXED_DOCUMENTS
         ? null
         : column.findRangeIndex(leaf.getMaxDocument(), BUILD_BUDGET);
@@ -116,17 +141,18 @@ public final class ColumnMatcher extends Matcher {
   }
 
   @Override
-  float getAndWordNanos() {
-    return selection == null ? getWordNanos() : INDEX_WORD_NANOS;
+  public boolean isLateFilter() {
+    return true;
   }
 
   @Override
   public int retain(int[] documents, int count, Scratch scratch) {
-    int[] flags = scratch.borrowInts();
-    flagMatches(documents, count, flags, scratch);
-    int keptCount = Compaction.retainFlagged(documents, flags, count);
-    scratch.release(flags);
-    return keptCount;
+    return retainByFlags(documents, count, scratch);
+  }
+
+  @Override
+  public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
+    markByFlags(documents, count, marks, scratch);
   }
 
   @Override
@@ -134,40 +160,29 @@ public final class ColumnMatcher extends Matcher {
     if (selection == null) {
       fillWordsFromColumn(from, to, words, scratch);
     } else {
-      Arrays.fill(words, 0, countWords(to - from), -1L);
-      andWords(from, to, words, scratch);
+      fillWordsByIntersection(from, to, words, scratch);
     }
   }
 
   @Override
   void andWords(int from, int to, long[] words, Scratch scratch) {
-    if (selection == null) {
+    if (selection != null) {
+      long[] uncertain = scratch.borrowLongs();
+      selection.intersectWords(from >>> 6, countWords(to - from), words, uncertain, scratch);
+      clearMismatches(from, to, uncertain, words, scratch);
+      scratch.release(uncertain);
+    } else if (isNarrow) {
+      for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
+        words[i] = overlapsWord((from >>> 6) + i) ? words[i] : 0;
+      }
+      clearMismatches(from, to, words, words, scratch);
+    } else {
       super.andWords(from, to, words, scratch);
-      return;
     }
-    int wordCount = countWords(to - from);
-    long[] uncertain = scratch.borrowLongs();
-    selection.intersectWords(from >>> 6, wordCount, words, uncertain, scratch);
-    uncertain[wordCount - 1] &= -1L >>> -to;
-    WordExtractor extractor =
-        new WordExtractor(
-            scratch, (documents, count) -> clearMismatches(documents, count, from, words, scratch));
-    extractor.addWords(uncertain, wordCount, from);
-    extractor.finish();
-    scratch.release(uncertain);
   }
 
-  private void clearMismatches(
-      int[] documents, int count, int firstDocument, long[] words, Scratch scratch) {
-    int[] flags = scratch.borrowInts();
-    flagMatches(documents, count, flags, scratch);
-    for (int i = 0; i < count; i++) {
-      words[(documents[i] - firstDocument) >>> 6] &= ~((flags[i] ^ 1L) << documents[i]);
-    }
-    scratch.release(flags);
-  }
-
-  private void flagMatches(int[] documents, int count, int[] flags, Scratch scratch) {
+  @Override
+  void flagMatches(int[] documents, int count, int[] flags, Scratch scratch) {
     long[] values = scratch.borrowLongs();
     column.gather(documents, count, values);
     for (int i = 0; i < count; i++) {
@@ -181,7 +196,7 @@ public final class ColumnMatcher extends Matcher {
     for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
       int block = (from >>> 6) + i;
       long word = 0;
-      if (column.getBlockMinimum(block) <= maximum && column.getBlockMaximum(block) >= minimum) {
+      if (overlapsWord(block)) {
         column.readBlock(block, values);
         for (int bit = 0; bit < Long.SIZE; bit++) {
           word |= testValue(values[bit]) << bit;
@@ -190,6 +205,11 @@ public final class ColumnMatcher extends Matcher {
       words[i] = word;
     }
     scratch.release(values);
+  }
+
+  private boolean overlapsWord(int wordIndex) {
+    return column.getBlockMinimum(wordIndex) <= maximum
+        && column.getBlockMaximum(wordIndex) >= minimum;
   }
 
   /** Returns 1 if {@code value} is in the range, else 0, in operations that the JIT vectorizes. */

@@ -1,6 +1,6 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
+import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
 
 import com.kavra.search.engine.batch.Scratch;
 
@@ -12,7 +12,7 @@ public final class Complement extends Matcher {
     super(
         1 - excluded.getDensity(),
         excluded.getProbeNanos() + 1,
-        excluded.getWordNanos() + WORD_OPERATION_NANOS);
+        excluded.getWordNanos() + BLOCK_BITMAP_NANOS / 4);
     this.excluded = excluded;
   }
 

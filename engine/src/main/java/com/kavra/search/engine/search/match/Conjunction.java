@@ -1,34 +1,33 @@
 package com.kavra.search.engine.search.match;
 
+import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
+
+import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
-import java.util.ArrayList;
+import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.WindowCursor;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Comparator;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The intersection of matchers. It enumerates either one leading clause, or the intersection of the
- * words of several, and probes the other clauses with the result.
+ * The intersection of matchers. In a block where a clause is sparse, that clause <em>leads</em>: it
+ * is enumerated, and the others are probed with the result. The other blocks intersect words.
  */
 public final class Conjunction extends Matcher {
+  private static final Comparator<Matcher> SPARSEST_FIRST =
+      (left, right) ->
+          Float.compare(left.getSummary().sparseBlockSize(), right.getSummary().sparseBlockSize());
+
   /** In the order of probing: cheap and selective clauses first. */
   private final Matcher[] clauses;
 
-  private final Matcher lead;
-  private final Matcher[] probedClauses;
+  private @Nullable BlockSummary summary;
 
-  private Conjunction(
-      Matcher[] clauses, Matcher lead, Matcher[] probedClauses, float density, float scanNanos) {
-    super(
-        density,
-        scanNanos,
-        estimateProbeNanos(clauses),
-        probedClauses.length == 0
-            ? lead.getWordNanos()
-            : scanNanos + WORD_OPERATION_NANOS + density);
+  private Conjunction(Matcher[] clauses) {
+    super(estimateDensity(clauses), estimateProbeNanos(clauses), estimateWordNanos(clauses));
     this.clauses = clauses;
-    this.lead = lead;
-    this.probedClauses = probedClauses;
   }
 
   /** Returns the intersection of {@code matchers}, which is {@link #ALL} if there are none. */
@@ -60,7 +59,7 @@ public final class Conjunction extends Matcher {
         insertInProbeOrder(clauses, size++, matcher);
       }
     }
-    return plan(clauses);
+    return new Conjunction(clauses);
   }
 
   /** Returns the intersection of those clauses of {@code matcher} that {@code selector} accepts. */
@@ -81,13 +80,26 @@ public final class Conjunction extends Matcher {
   }
 
   @Override
+  BlockSummary getSummary() {
+    if (summary == null) {
+      summary = BlockSummary.intersect(clauses);
+    }
+    return summary;
+  }
+
+  @Override
   public int retain(int[] documents, int count, Scratch scratch) {
-    return retainAll(clauses, documents, count, scratch);
+    return retainOthers(ALL, documents, count, scratch);
   }
 
   @Override
   public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
-    markByIndexes(documents, count, marks, scratch);
+    int[] batchIndexes = scratch.borrowInts();
+    int matchCount = findMatches(documents, count, batchIndexes, scratch);
+    for (int i = 0; i < matchCount; i++) {
+      marks[batchIndexes[i]]++;
+    }
+    scratch.release(batchIndexes);
   }
 
   @Override
@@ -110,32 +122,51 @@ public final class Conjunction extends Matcher {
   }
 
   @Override
-  public void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
-    lead.scan(
-        from,
-        to,
-        scratch,
-        (documents, count) -> {
-          int keptCount = retainAll(probedClauses, documents, count, scratch);
-          if (keptCount > 0) {
-            consumer.accept(documents, keptCount);
-          }
-        });
+  void scanSparse(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
+    Matcher[] leads = clauses.clone();
+    Arrays.sort(leads, SPARSEST_FIRST);
+    BlockSet remaining = blocks;
+    for (Matcher lead : leads) {
+      BlockSet leadBlocks = remaining.subtract(lead.getSummary().denseBlocks());
+      if (!leadBlocks.isEmpty()) {
+        lead.scanSparse(
+            leadBlocks,
+            scratch,
+            (documents, count) ->
+                consumer.acceptIfAny(documents, retainOthers(lead, documents, count, scratch)));
+        remaining = lead.getSummary().selectDense(remaining);
+      }
+    }
   }
 
   @Override
   void fillWords(int from, int to, long[] words, Scratch scratch) {
-    if (probedClauses.length == 0) {
-      lead.fillWords(from, to, words, scratch);
-    } else {
-      fillWordsByScan(from, to, words, scratch);
+    Matcher first = findCheapestWords(clauses);
+    first.fillWords(from, to, words, scratch);
+    WindowCursor.clearExcessBits(from, to, words);
+    float blockCount = (float) (to - from) / BlockSet.BLOCK_DOCUMENTS;
+    for (Matcher clause : clauses) {
+      if (clause == first) {
+        continue;
+      }
+      int matchCount = countBits(words, countWords(to - from));
+      if (matchCount == 0) {
+        return;
+      }
+      if (estimateClearingNanos(clause, matchCount / blockCount) < clause.getWordNanos()) {
+        clause.clearMismatches(from, to, words, words, scratch);
+      } else {
+        clause.andWords(from, to, words, scratch);
+      }
     }
   }
 
-  private static int retainAll(Matcher[] clauses, int[] documents, int count, Scratch scratch) {
+  private int retainOthers(Matcher lead, int[] documents, int count, Scratch scratch) {
     int keptCount = count;
     for (int i = 0; i < clauses.length && keptCount > 0; i++) {
-      keptCount = clauses[i].retain(documents, keptCount, scratch);
+      if (clauses[i] != lead) {
+        keptCount = clauses[i].retain(documents, keptCount, scratch);
+      }
     }
     return keptCount;
   }
@@ -154,47 +185,28 @@ public final class Conjunction extends Matcher {
     return clause.getProbeNanos() / Math.max(1 - clause.getDensity(), 0.01f);
   }
 
-  private static Matcher plan(Matcher[] clauses) {
+  private static Matcher findCheapestWords(Matcher[] clauses) {
+    Matcher cheapest = clauses[0];
+    for (Matcher clause : clauses) {
+      cheapest = clause.getWordNanos() < cheapest.getWordNanos() ? clause : cheapest;
+    }
+    return cheapest;
+  }
+
+  /** Returns the cost of probing {@code clause} with {@code matchCount} set bits of a block. */
+  private static float estimateClearingNanos(Matcher clause, float matchCount) {
+    return BLOCK_BITMAP_NANOS / 2 + matchCount * (clause.getProbeNanos() + 2 * EXTRACTION_NANOS);
+  }
+
+  /** Between independence and full correlation: the words of a search tend to occur together. */
+  private static float estimateDensity(Matcher[] clauses) {
     float densityProduct = 1;
     float minDensity = 1;
-    Matcher lead = clauses[0];
     for (Matcher clause : clauses) {
       densityProduct *= clause.getDensity();
       minDensity = Math.min(minDensity, clause.getDensity());
-      lead = estimateLeadNanos(clause) < estimateLeadNanos(lead) ? clause : lead;
     }
-    // Between independence and full correlation: the words of a search tend to occur together.
-    float density = (float) Math.sqrt(densityProduct * minDensity);
-    Matcher[] probed = new Matcher[clauses.length - 1];
-    int probedCount = 0;
-    List<Matcher> wordClauses = null;
-    float leadDensity = lead.getDensity();
-    float setupNanos =
-        Math.max(0, estimateWordScanNanos(lead.getWordNanos(), 0) - lead.getScanNanos());
-    boolean isLeadSkipped = false;
-    for (Matcher clause : clauses) {
-      if (clause == lead && !isLeadSkipped) {
-        isLeadSkipped = true;
-      } else if (clause.getAndWordNanos() + setupNanos < leadDensity * clause.getProbeNanos()) {
-        wordClauses = wordClauses == null ? new ArrayList<>(List.of(lead)) : wordClauses;
-        wordClauses.add(clause);
-        leadDensity *= clause.getDensity();
-        setupNanos = 0;
-      } else {
-        probed[probedCount++] = clause;
-      }
-    }
-    if (wordClauses != null) {
-      lead = WordIntersection.create(wordClauses, leadDensity);
-
-      probed = Arrays.copyOf(probed, probedCount);
-    }
-    float scanNanos = lead.getScanNanos() + leadDensity * estimateProbeNanos(probed);
-    return new Conjunction(clauses, lead, probed, density, scanNanos);
-  }
-
-  private static float estimateLeadNanos(Matcher clause) {
-    return clause.getScanNanos() + 2 * clause.getDensity();
+    return (float) Math.sqrt(densityProduct * minDensity);
   }
 
   private static float estimateProbeNanos(Matcher[] clauses) {
@@ -207,34 +219,17 @@ public final class Conjunction extends Matcher {
     return nanos;
   }
 
-  /** An intersection that is enumerated through the words of all its clauses. */
-  private static final class WordIntersection extends Matcher {
-    private final Matcher[] clauses;
-
-    private WordIntersection(Matcher[] clauses, float density, float wordNanos) {
-      super(density, estimateProbeNanos(clauses), wordNanos);
-      this.clauses = clauses;
-    }
-
-    static Matcher create(List<Matcher> clauses, float density) {
-      float wordNanos = clauses.getFirst().getWordNanos();
-      for (int i = 1; i < clauses.size(); i++) {
-        wordNanos += clauses.get(i).getAndWordNanos();
-      }
-      return new WordIntersection(clauses.toArray(Matcher[]::new), density, wordNanos);
-    }
-
-    @Override
-    public int retain(int[] documents, int count, Scratch scratch) {
-      return retainAll(clauses, documents, count, scratch);
-    }
-
-    @Override
-    void fillWords(int from, int to, long[] words, Scratch scratch) {
-      clauses[0].fillWords(from, to, words, scratch);
-      for (int i = 1; i < clauses.length; i++) {
-        clauses[i].andWords(from, to, words, scratch);
+  private static float estimateWordNanos(Matcher[] clauses) {
+    Matcher first = findCheapestWords(clauses);
+    // A dense block of a rare term has more matches than its density says.
+    float matchCount = Math.max(first.getDensity(), 0.02f) * BlockSet.BLOCK_DOCUMENTS;
+    float nanos = first.getWordNanos();
+    for (Matcher clause : clauses) {
+      if (clause != first) {
+        nanos += Math.min(clause.getWordNanos(), estimateClearingNanos(clause, matchCount));
+        matchCount *= (float) Math.sqrt(clause.getDensity());
       }
     }
+    return nanos;
   }
 }

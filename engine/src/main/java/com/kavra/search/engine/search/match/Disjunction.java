@@ -1,13 +1,17 @@
 package com.kavra.search.engine.search.match;
 
-import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.set.BlockSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The union of matchers. It is enumerated through words, or, if that is cheaper, one clause after
- * another, without the documents of earlier clauses.
+ * The union of matchers. A sparse block is enumerated one clause after another, without the
+ * documents of earlier clauses.
  */
 public final class Disjunction extends Matcher {
   private static final Comparator<Matcher> DENSEST_FIRST =
@@ -16,39 +20,36 @@ public final class Disjunction extends Matcher {
   /** Densest first, so that the longest lists are probed against the fewest others. */
   private final Matcher[] clauses;
 
-  private final boolean isScannedByWords;
+  private @Nullable BlockSummary summary;
 
-  private Disjunction(
-      Matcher[] clauses, float density, float clauseScanNanos, float probeNanos, float wordNanos) {
-    super(
-        density,
-        Math.min(clauseScanNanos, estimateWordScanNanos(wordNanos, density)),
-        probeNanos,
-        wordNanos);
+  private Disjunction(Matcher[] clauses, float density, float probeNanos, float wordNanos) {
+    super(density, probeNanos, wordNanos);
     this.clauses = clauses;
-    this.isScannedByWords = getScanNanos() < clauseScanNanos;
   }
 
   /** Returns the union of {@code matchers}, which is {@link #NONE} if there are none. */
   public static Matcher unite(Matcher... matchers) {
-    Matcher[] clauses = listNonEmpty(matchers);
-    if (clauses.length <= 1) {
-      return clauses.length == 0 ? NONE : clauses[0];
-    }
-    float unmatchedShare = 1;
-    float scanNanos = 0;
+    Matcher[] clauses = new Matcher[matchers.length];
+    int clauseCount = 0;
+    float density = 0;
     float probeNanos = 0;
     float wordNanos = 0;
-    for (Matcher clause : clauses) {
+    for (Matcher clause : matchers) {
       if (clause == ALL) {
         return ALL;
       }
-      unmatchedShare *= 1 - clause.getDensity();
-      scanNanos += clause.getScanNanos() + clause.getDensity() * probeNanos;
-      probeNanos += clause.getProbeNanos() + 0.5f;
-      wordNanos += clause.getWordNanos();
+      if (clause != NONE) {
+        clauses[clauseCount++] = clause;
+        density += (1 - density) * clause.getDensity();
+        probeNanos += clause.getProbeNanos() + 0.5f;
+        wordNanos += clause.getWordNanos();
+      }
     }
-    return new Disjunction(clauses, 1 - unmatchedShare, scanNanos, probeNanos, wordNanos);
+    if (clauseCount <= 1) {
+      return clauseCount == 0 ? NONE : clauses[0];
+    }
+    Arrays.sort(clauses, 0, clauseCount, DENSEST_FIRST);
+    return new Disjunction(Arrays.copyOf(clauses, clauseCount), density, probeNanos, wordNanos);
   }
 
   /** Returns the documents that match at least {@code minimumCount} of {@code matchers}. */
@@ -56,20 +57,19 @@ public final class Disjunction extends Matcher {
     if (minimumCount <= 1) {
       return minimumCount == 1 ? unite(matchers) : ALL;
     }
-    Matcher[] clauses = listNonEmpty(matchers);
-    if (minimumCount >= clauses.length) {
-      return minimumCount == clauses.length ? Conjunction.intersect(clauses) : NONE;
+    List<WeightedUnion.Clause> clauses = new ArrayList<>(matchers.length);
+    for (Matcher matcher : matchers) {
+      clauses.add(new WeightedUnion.Clause(matcher, 1));
     }
-    // A match misses at most length - minimumCount clauses, so it has one of any longer list.
-    Matcher candidates = unite(Arrays.copyOfRange(clauses, minimumCount - 1, clauses.length));
-    return Conjunction.intersect(
-        candidates,
-        new ProbeMatcher(0.5f, 3f * clauses.length) {
-          @Override
-          public int retain(int[] documents, int count, Scratch scratch) {
-            return retainAtLeast(clauses, minimumCount, documents, count, scratch);
-          }
-        });
+    return WeightedUnion.create(clauses, matchers.length - minimumCount);
+  }
+
+  @Override
+  BlockSummary getSummary() {
+    if (summary == null) {
+      summary = BlockSummary.unite(clauses, clauses.length);
+    }
+    return summary;
   }
 
   @Override
@@ -79,40 +79,37 @@ public final class Disjunction extends Matcher {
 
   @Override
   public int retain(int[] documents, int count, Scratch scratch) {
-    return retainAtLeast(clauses, 1, documents, count, scratch);
+    return retainByFlags(documents, count, scratch);
   }
 
   @Override
   public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
-    int[] clauseCounts = scratch.borrowInts();
-    countMatchingClauses(clauses, documents, count, clauseCounts, scratch);
-    for (int i = 0; i < count; i++) {
-      marks[i] += Math.min(clauseCounts[i], 1);
-    }
-    scratch.release(clauseCounts);
+    markByFlags(documents, count, marks, scratch);
   }
 
   @Override
-  public void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
-    if (isScannedByWords) {
-      super.scan(from, to, scratch, consumer);
-      return;
+  void flagMatches(int[] documents, int count, int[] flags, Scratch scratch) {
+    clauses[0].flagMatches(documents, count, flags, scratch);
+    int[] clauseFlags = scratch.borrowInts();
+    for (int clause = 1; clause < clauses.length; clause++) {
+      clauses[clause].flagMatches(documents, count, clauseFlags, scratch);
+      for (int i = 0; i < count; i++) {
+        flags[i] |= clauseFlags[i];
+      }
     }
+    scratch.release(clauseFlags);
+  }
+
+  @Override
+  void scanSparse(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
     for (int i = 0; i < clauses.length; i++) {
       int earlierCount = i;
       clauses[i].scan(
-          from,
-          to,
+          blocks,
           scratch,
-          (documents, count) -> {
-            int keptCount = count;
-            for (int j = 0; j < earlierCount && keptCount > 0; j++) {
-              keptCount = clauses[j].remove(documents, keptCount, scratch);
-            }
-            if (keptCount > 0) {
-              consumer.accept(documents, keptCount);
-            }
-          });
+          (documents, count) ->
+              consumer.acceptIfAny(
+                  documents, removeMatches(clauses, earlierCount, documents, count, scratch)));
     }
   }
 
@@ -124,35 +121,15 @@ public final class Disjunction extends Matcher {
     }
   }
 
-  private static int retainAtLeast(
-      Matcher[] clauses, int minimumCount, int[] documents, int count, Scratch scratch) {
-    int[] marks = scratch.borrowInts();
-    countMatchingClauses(clauses, documents, count, marks, scratch);
-    for (int i = 0; minimumCount > 1 && i < count; i++) {
-      marks[i] = (minimumCount - 1 - marks[i]) >>> 31;
+  /**
+   * Keeps the documents that none of the first {@code matcherCount} of {@code matchers} matches.
+   */
+  static int removeMatches(
+      Matcher[] matchers, int matcherCount, int[] documents, int count, Scratch scratch) {
+    int keptCount = count;
+    for (int i = 0; i < matcherCount && keptCount > 0; i++) {
+      keptCount = matchers[i].remove(documents, keptCount, scratch);
     }
-    int keptCount = Compaction.retainFlagged(documents, marks, count);
-    scratch.release(marks);
     return keptCount;
-  }
-
-  private static void countMatchingClauses(
-      Matcher[] clauses, int[] documents, int count, int[] clauseCounts, Scratch scratch) {
-    Arrays.fill(clauseCounts, 0, count, 0);
-    for (Matcher clause : clauses) {
-      clause.mark(documents, count, clauseCounts, scratch);
-    }
-  }
-
-  private static Matcher[] listNonEmpty(Matcher[] matchers) {
-    Matcher[] clauses = new Matcher[matchers.length];
-    int size = 0;
-    for (Matcher matcher : matchers) {
-      if (matcher != NONE) {
-        clauses[size++] = matcher;
-      }
-    }
-    Arrays.sort(clauses, 0, size, DENSEST_FIRST);
-    return size == clauses.length ? clauses : Arrays.copyOf(clauses, size);
   }
 }

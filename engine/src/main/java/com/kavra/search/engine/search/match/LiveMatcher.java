@@ -1,6 +1,6 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
+import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
 
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Compaction;
@@ -14,13 +14,12 @@ import java.util.function.Predicate;
 /** The documents of a leaf that are live in its snapshot. Not thread-safe. */
 public final class LiveMatcher extends Matcher {
   private final DocumentBits liveDocuments;
+  private final int liveCount;
 
   private LiveMatcher(Leaf leaf) {
-    super(
-        (float) leaf.getLiveDocumentCount() / leaf.getMaxDocument(),
-        2f,
-        1.5f * WORD_OPERATION_NANOS);
+    super((float) leaf.getLiveDocumentCount() / leaf.getMaxDocument(), 2f, BLOCK_BITMAP_NANOS);
     this.liveDocuments = leaf.getLiveDocuments();
+    this.liveCount = leaf.getLiveDocumentCount();
   }
 
   /** Returns the live documents of {@code leaf}. */
@@ -45,6 +44,21 @@ public final class LiveMatcher extends Matcher {
         document -> ordinals.contains(leaf.getPartitionOrdinal(document)),
         (float) ordinals.size() / leafPartitions.size(),
         2 * ColumnMatcher.PROBE_NANOS);
+  }
+
+  @Override
+  public boolean isLateFilter() {
+    return true;
+  }
+
+  @Override
+  public int getMinimumCount(int maxDocument) {
+    return liveCount;
+  }
+
+  @Override
+  public boolean isMinimumCountExact() {
+    return true;
   }
 
   @Override

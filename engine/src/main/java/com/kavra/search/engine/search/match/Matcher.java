@@ -1,18 +1,22 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
+import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
 
+import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.batch.WordExtractor;
+import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.WindowCursor;
 import java.util.Arrays;
 
 /**
- * A set of one leaf's documents that can be evaluated in three ways: by enumerating it, by probing
- * it with a batch of documents, or as bitmap words. Combinations choose among these by estimated
- * cost. A matcher has no position, so ranges and batches may come in any order.
+ * A set of one leaf's documents that can be evaluated in three ways: by probing it with a batch of
+ * documents, as bitmap words, or by enumerating it. A matcher has no position, so blocks and
+ * batches may come in any order.
  *
- * <p>In every range {@code [from, to)}, {@code from} is a multiple of 64, and {@code to} is one too
- * or is the end of the leaf.
+ * <p>Density is local, since similar documents are neighbors. So each block is enumerated in its
+ * own way: a <em>dense</em> one through words, and a <em>sparse</em> one from a list.
  */
 public abstract class Matcher {
   /** Matches every document. */
@@ -21,16 +25,13 @@ public abstract class Matcher {
   /** Matches no document. */
   public static final Matcher NONE = new Constant(0L);
 
-  /** The cost of one operation on a bitmap word, for each of its documents. */
-  static final float WORD_OPERATION_NANOS = 0.4f / Long.SIZE;
+  /** The cost of reading and combining the bitmap of one block. */
+  static final float BLOCK_BITMAP_NANOS = 50;
 
   /** The cost of turning a set bit into a document number. */
   static final float EXTRACTION_NANOS = 1.5f;
 
-  private static final int WINDOW_DOCUMENTS = 512 * Long.SIZE;
-
   private final float density;
-  private final float scanNanos;
   private final float probeNanos;
   private final float wordNanos;
 
@@ -38,31 +39,20 @@ public abstract class Matcher {
    * Creates a matcher with cost estimates, which affect only speed.
    *
    * @param density the share of the leaf's documents that match
-   * @param scanNanos the cost of {@link #scan}, for each document of the range
    * @param probeNanos the cost of {@link #retain}, for each document of the batch
-   * @param wordNanos the cost of {@link #fillWords}, for each document of the range
+   * @param wordNanos the cost of {@link #fillWords}, for each block
    */
-  Matcher(float density, float scanNanos, float probeNanos, float wordNanos) {
+  Matcher(float density, float probeNanos, float wordNanos) {
     this.density = density;
-    this.scanNanos = scanNanos;
     this.probeNanos = probeNanos;
     this.wordNanos = wordNanos;
-  }
-
-  /** Creates a matcher that is enumerated through its words. */
-  Matcher(float density, float probeNanos, float wordNanos) {
-    this(density, estimateWordScanNanos(wordNanos, density), probeNanos, wordNanos);
   }
 
   public final float getDensity() {
     return density;
   }
 
-  public final float getScanNanos() {
-    return scanNanos;
-  }
-
-  public final float getProbeNanos() {
+  final float getProbeNanos() {
     return probeNanos;
   }
 
@@ -70,9 +60,14 @@ public abstract class Matcher {
     return wordNanos;
   }
 
-  /** Returns the cost of {@link #andWords} on a sparse bitmap, for each document of the range. */
-  float getAndWordNanos() {
-    return wordNanos;
+  /** Returns where the matches lie. */
+  BlockSummary getSummary() {
+    return BlockSummary.ALL_DENSE;
+  }
+
+  /** Returns whether a probe is a cache miss, which a ranking spares the documents that lose. */
+  public boolean isLateFilter() {
+    return false;
   }
 
   /** Returns a number of documents that certainly match, without enumerating any. */
@@ -80,35 +75,38 @@ public abstract class Matcher {
     return this == ALL ? maxDocument : 0;
   }
 
+  /** Returns whether no more documents match than {@link #getMinimumCount} says. */
+  public boolean isMinimumCountExact() {
+    return this == ALL;
+  }
+
   /** Moves the matching documents of a batch to its start, in order, and returns their number. */
   public abstract int retain(int[] documents, int count, Scratch scratch);
 
-  /** Passes each match in the range to {@code consumer} once. */
-  public void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
-    long[] words = scratch.borrowLongs();
-    WordExtractor extractor = new WordExtractor(scratch, consumer);
-    for (int start = from; start < to; start += WINDOW_DOCUMENTS) {
-      extractor.addWords(words, fillWindow(start, to, words, scratch), start);
+  /**
+   * Passes each match in {@code blocks} to {@code consumer} once.
+   *
+   * @param blocks derived from {@link BlockSet#coverLeaf}
+   */
+  public final void scan(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
+    BlockSet dense = getSummary().selectDense(blocks);
+    if (!dense.isEmpty()) {
+      scanDense(dense, scratch, consumer);
     }
-    extractor.finish();
-    scratch.release(words);
+    BlockSet sparse = getSummary().selectSparse(blocks);
+    if (!sparse.isEmpty()) {
+      scanSparse(sparse, scratch, consumer);
+    }
   }
 
-  /** Returns the number of matches in the range. */
-  public int count(int from, int to, Scratch scratch) {
-    if (scanNanos < wordNanos) {
-      return countByScan(from, to, scratch);
+  /** Returns the number of documents that {@link #scan} passes. */
+  public final int count(BlockSet blocks, Scratch scratch) {
+    int[] total = {countDense(getSummary().selectDense(blocks), scratch)};
+    BlockSet sparse = getSummary().selectSparse(blocks);
+    if (!sparse.isEmpty()) {
+      scanSparse(sparse, scratch, (_, count) -> total[0] += count);
     }
-    long[] words = scratch.borrowLongs();
-    int count = 0;
-    for (int start = from; start < to; start += WINDOW_DOCUMENTS) {
-      int wordCount = fillWindow(start, to, words, scratch);
-      for (int i = 0; i < wordCount; i++) {
-        count += Long.bitCount(words[i]);
-      }
-    }
-    scratch.release(words);
-    return count;
+    return total[0];
   }
 
   /** Adds 1 to {@code marks[i]} for each {@code documents[i]} that matches. */
@@ -117,7 +115,7 @@ public abstract class Matcher {
     System.arraycopy(documents, 0, matches, 0, count);
     int matchCount = retain(matches, count, scratch);
     for (int i = 0, matchIndex = 0; matchIndex < matchCount; i++) {
-      int isMatch = isZero(documents[i] ^ matches[matchIndex]);
+      int isMatch = ((documents[i] ^ matches[matchIndex]) - 1) >>> 31;
       marks[i] += isMatch;
       matchIndex += isMatch;
     }
@@ -126,41 +124,57 @@ public abstract class Matcher {
 
   /** Lists the index in {@code documents} of each match, ascending, and returns their number. */
   public int findMatches(int[] documents, int count, int[] batchIndexes, Scratch scratch) {
-    int[] marks = scratch.borrowInts();
-    Arrays.fill(marks, 0, count, 0);
-    mark(documents, count, marks, scratch);
-    int matchCount = Compaction.listFlagged(marks, count, batchIndexes);
-    scratch.release(marks);
+    int[] flags = scratch.borrowInts();
+    flagMatches(documents, count, flags, scratch);
+    int matchCount = Compaction.listFlagged(flags, count, batchIndexes);
+    scratch.release(flags);
     return matchCount;
   }
 
-  /** Implements {@link #mark} for a matcher that has its own {@link #findMatches}. */
-  final void markByIndexes(int[] documents, int count, int[] marks, Scratch scratch) {
-    int[] batchIndexes = scratch.borrowInts();
-    int matchCount = findMatches(documents, count, batchIndexes, scratch);
-    for (int i = 0; i < matchCount; i++) {
-      marks[batchIndexes[i]]++;
+  /** Sets {@code flags[i]} to 1 if {@code documents[i]} matches, else to 0. */
+  void flagMatches(int[] documents, int count, int[] flags, Scratch scratch) {
+    Arrays.fill(flags, 0, count, 0);
+    mark(documents, count, flags, scratch);
+  }
+
+  /** Implements {@link #retain} for a matcher that has its own {@link #flagMatches}. */
+  final int retainByFlags(int[] documents, int count, Scratch scratch) {
+    int[] flags = scratch.borrowInts();
+    flagMatches(documents, count, flags, scratch);
+    int keptCount = Compaction.retainFlagged(documents, flags, count);
+    scratch.release(flags);
+    return keptCount;
+  }
+
+  /** Implements {@link #mark} for a matcher that has its own {@link #flagMatches}. */
+  final void markByFlags(int[] documents, int count, int[] marks, Scratch scratch) {
+    int[] flags = scratch.borrowInts();
+    flagMatches(documents, count, flags, scratch);
+    for (int i = 0; i < count; i++) {
+      marks[i] += flags[i];
     }
-    scratch.release(batchIndexes);
+    scratch.release(flags);
   }
 
   /** The complement of {@link #retain}. */
   final int remove(int[] documents, int count, Scratch scratch) {
-    int[] marks = scratch.borrowInts();
-    Arrays.fill(marks, 0, count, 0);
-    mark(documents, count, marks, scratch);
+    int[] flags = scratch.borrowInts();
+    flagMatches(documents, count, flags, scratch);
     for (int i = 0; i < count; i++) {
-      marks[i] ^= 1;
+      flags[i] ^= 1;
     }
-    int keptCount = Compaction.retainFlagged(documents, marks, count);
-    scratch.release(marks);
+    int keptCount = Compaction.retainFlagged(documents, flags, count);
+    scratch.release(flags);
     return keptCount;
   }
 
-  /** Writes the bitmap of the range to the start of {@code words}. Bits past it are arbitrary. */
+  /**
+   * Writes the bitmap of the documents from {@code from} to {@code to - 1} to the start of {@code
+   * words}. The range is a {@linkplain WindowCursor window}, and bits past it are arbitrary.
+   */
   abstract void fillWords(int from, int to, long[] words, Scratch scratch);
 
-  /** Intersects {@code words} with the bitmap of the range. */
+  /** Intersects {@code words}, which has no bit past the range, with the bitmap of the range. */
   void andWords(int from, int to, long[] words, Scratch scratch) {
     long[] ownWords = scratch.borrowLongs();
     fillWords(from, to, ownWords, scratch);
@@ -180,62 +194,85 @@ public abstract class Matcher {
     scratch.release(ownWords);
   }
 
-  /** Implements {@link #fillWords} for a matcher that has its own {@link #scan}. */
-  final void fillWordsByScan(int from, int to, long[] words, Scratch scratch) {
-    Arrays.fill(words, 0, countWords(to - from), 0);
-    orWordsByScan(from, to, words, scratch);
+  /**
+   * Probes the documents of {@code uncertain}, and clears those that do not match in {@code words}.
+   * The arrays may be one.
+   */
+  final void clearMismatches(int from, int to, long[] uncertain, long[] words, Scratch scratch) {
+    int[] flags = scratch.borrowInts();
+    WordExtractor extractor =
+        new WordExtractor(
+            scratch,
+            (documents, count) -> {
+              flagMatches(documents, count, flags, scratch);
+              for (int i = 0; i < count; i++) {
+                words[(documents[i] - from) >>> 6] &= ~((flags[i] ^ 1L) << documents[i]);
+              }
+            });
+    extractor.addWords(uncertain, countWords(to - from), from);
+    extractor.finish();
+    scratch.release(flags);
   }
 
-  /** Implements {@link #orWords} for a matcher that has its own {@link #scan}. */
-  final void orWordsByScan(int from, int to, long[] words, Scratch scratch) {
-    scan(
-        from,
-        to,
-        scratch,
-        (documents, count) -> {
-          for (int i = 0; i < count; i++) {
-            words[(documents[i] - from) >>> 6] |= 1L << documents[i];
-          }
-        });
+  /** Implements {@link #fillWords} for a matcher that has its own {@link #andWords}. */
+  final void fillWordsByIntersection(int from, int to, long[] words, Scratch scratch) {
+    ALL.fillWords(from, to, words, scratch);
+    WindowCursor.clearExcessBits(from, to, words);
+    andWords(from, to, words, scratch);
   }
 
-  final int countByScan(int from, int to, Scratch scratch) {
-    int[] total = {0};
-    scan(from, to, scratch, (_, count) -> total[0] += count);
-    return total[0];
+  /** Like {@link #scan}, for blocks that the summary says are sparse. */
+  void scanSparse(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
+    scanDense(blocks, scratch, consumer);
   }
 
-  /** Returns the end of a range of about {@code width} documents; NaN selects all the rest. */
-  public static int findRangeEnd(int from, float width, int maxDocument) {
-    return width < maxDocument
-        ? (int) Math.min((from + (long) width | 63) + 1, maxDocument)
-        : maxDocument;
+  /** Like {@link #scan}, for blocks that the summary says are dense. */
+  void scanDense(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
+    long[] words = scratch.borrowLongs();
+    WordExtractor extractor = new WordExtractor(scratch, consumer);
+    for (WindowCursor window = new WindowCursor(blocks); window.moveToNext(); ) {
+      fillWindow(window, words, scratch);
+      extractor.addWords(words, window.getWordCount(), window.getFrom());
+    }
+    extractor.finish();
+    scratch.release(words);
   }
 
-  /** Returns 1 if the non-negative {@code value} is 0, else 0, without a branch. */
-  private static int isZero(int value) {
-    return (value - 1) >>> 31;
+  static int countBits(long[] words, int wordCount) {
+    long count = 0;
+    for (int i = 0; i < wordCount; i++) {
+      count += Long.bitCount(words[i]);
+    }
+    return (int) count;
   }
 
-  static float estimateWordScanNanos(float wordNanos, float density) {
-    return wordNanos + 2 * WORD_OPERATION_NANOS + density * EXTRACTION_NANOS;
+  private int countDense(BlockSet blocks, Scratch scratch) {
+    long[] words = scratch.borrowLongs();
+    int count = 0;
+    for (WindowCursor window = new WindowCursor(blocks); window.moveToNext(); ) {
+      fillWindow(window, words, scratch);
+      count += countBits(words, window.getWordCount());
+    }
+    scratch.release(words);
+    return count;
   }
 
-  /** Fills the window that begins at {@code start}, and returns its number of words. */
-  private int fillWindow(int start, int to, long[] words, Scratch scratch) {
-    int end = Math.min(to, start + WINDOW_DOCUMENTS);
-    fillWords(start, end, words, scratch);
-    int wordCount = countWords(end - start);
-    words[wordCount - 1] &= -1L >>> -end;
-    return wordCount;
+  private void fillWindow(WindowCursor window, long[] words, Scratch scratch) {
+    fillWords(window.getFrom(), window.getTo(), words, scratch);
+    WindowCursor.clearExcessBits(window.getFrom(), window.getTo(), words);
   }
 
   private static final class Constant extends Matcher {
     private final long word;
 
     Constant(long word) {
-      super(word == 0 ? 0 : 1, word == 0 ? 0 : 0.3f, 0, 0);
+      super(word == 0 ? 0 : 1, 0, 0);
       this.word = word;
+    }
+
+    @Override
+    BlockSummary getSummary() {
+      return word == 0 ? BlockSummary.EMPTY : BlockSummary.ALL_DENSE;
     }
 
     @Override
@@ -244,21 +281,18 @@ public abstract class Matcher {
     }
 
     @Override
-    public void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
+    void scanDense(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
       int[] documents = scratch.borrowInts();
-      for (int start = from; word != 0 && start < to; start += Scratch.BATCH_SIZE) {
-        int count = Math.min(to - start, Scratch.BATCH_SIZE);
-        for (int i = 0; i < count; i++) {
-          documents[i] = start + i;
+      for (WindowCursor window = new WindowCursor(blocks); window.moveToNext(); ) {
+        for (int start = window.getFrom(); start < window.getTo(); start += Scratch.BATCH_SIZE) {
+          int count = Math.min(window.getTo() - start, Scratch.BATCH_SIZE);
+          for (int i = 0; i < count; i++) {
+            documents[i] = start + i;
+          }
+          consumer.accept(documents, count);
         }
-        consumer.accept(documents, count);
       }
       scratch.release(documents);
-    }
-
-    @Override
-    public int count(int from, int to, Scratch scratch) {
-      return (to - from) & (int) word;
     }
 
     @Override

@@ -1,12 +1,14 @@
 package com.kavra.search.engine.search.match;
 
+import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.set.BlockSet;
 import java.util.function.IntPredicate;
 
 /** A matcher that can only test documents, and so is enumerated by testing all of them. */
 public abstract class ProbeMatcher extends Matcher {
   protected ProbeMatcher(float density, float probeNanos) {
-    super(density, probeNanos + 0.3f, probeNanos, probeNanos + 0.3f + density);
+    super(density, probeNanos, BlockSet.BLOCK_DOCUMENTS * (probeNanos + EXTRACTION_NANOS));
   }
 
   /** Returns the matcher of the documents that satisfy {@code predicate}. */
@@ -26,21 +28,25 @@ public abstract class ProbeMatcher extends Matcher {
   }
 
   @Override
-  public final void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
-    ALL.scan(
-        from,
-        to,
+  public final boolean isLateFilter() {
+    return true;
+  }
+
+  @Override
+  final void scanDense(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
+    ALL.scanDense(
+        blocks,
         scratch,
-        (documents, count) -> {
-          int keptCount = retain(documents, count, scratch);
-          if (keptCount > 0) {
-            consumer.accept(documents, keptCount);
-          }
-        });
+        (documents, count) -> consumer.acceptIfAny(documents, retain(documents, count, scratch)));
   }
 
   @Override
   final void fillWords(int from, int to, long[] words, Scratch scratch) {
-    fillWordsByScan(from, to, words, scratch);
+    fillWordsByIntersection(from, to, words, scratch);
+  }
+
+  @Override
+  final void andWords(int from, int to, long[] words, Scratch scratch) {
+    clearMismatches(from, to, words, words, scratch);
   }
 }

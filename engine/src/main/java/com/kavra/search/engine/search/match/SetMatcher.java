@@ -1,109 +1,103 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.DocumentBitmap.countWords;
+import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
 
+import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.postings.DocumentBitmap;
-import com.kavra.search.engine.postings.DocumentSet;
+import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The members of a {@link DocumentSet}. Thread-safe. */
-public abstract sealed class SetMatcher extends Matcher {
-  final DocumentSet set;
+/** The members of a {@link DocumentSet}. Not thread-safe. */
+public final class SetMatcher extends Matcher {
+  private static final float PROBE_NANOS = 4;
 
-  private SetMatcher(
-      DocumentSet set, float density, float scanNanos, float probeNanos, float wordNanos) {
-    super(density, scanNanos, probeNanos, wordNanos);
-    this.set = set;
+  /** Longer lists are cheaper to turn into words than to probe other sets with. */
+  private static final float MAX_SPARSE_BLOCK_SIZE = 40;
+
+  private final Supplier<DocumentSet> opener;
+  private final int size;
+  private @Nullable DocumentSet set;
+  private @Nullable BlockSummary summary;
+
+  private SetMatcher(Supplier<DocumentSet> opener, int size, int maxDocument) {
+    super((float) size / maxDocument, PROBE_NANOS, BLOCK_BITMAP_NANOS);
+    this.opener = opener;
+    this.size = size;
   }
 
   /** Returns the matcher of {@code set}, which is {@link #NONE} if it is empty. */
   public static Matcher matchSet(DocumentSet set, int maxDocument) {
-    if (set.getSize() == 0) {
-      return NONE;
-    }
-    float density = (float) set.getSize() / maxDocument;
-    return set instanceof DocumentBitmap bitmap
-        ? new OfBitmap(bitmap, density)
-        : new OfList(set, density);
+    return matchLazily(() -> set, set.getSize(), maxDocument);
+  }
+
+  /**
+   * Like {@link #matchSet}, for a set of {@code size} documents that is opened only if it is read.
+   */
+  public static Matcher matchLazily(Supplier<DocumentSet> opener, int size, int maxDocument) {
+    return size == 0 ? NONE : new SetMatcher(opener, size, maxDocument);
   }
 
   @Override
-  public final int getMinimumCount(int maxDocument) {
-    return set.getSize();
+  BlockSummary getSummary() {
+    if (summary == null) {
+      DocumentSet members = getSet();
+      float sparseBlockSize = members.getSparseBlockSize();
+      summary =
+          sparseBlockSize > MAX_SPARSE_BLOCK_SIZE
+              ? new BlockSummary(members.getBlocks(), members.getBlocks(), 0)
+              : new BlockSummary(members.getBlocks(), members.getDenseBlocks(), sparseBlockSize);
+    }
+    return summary;
   }
 
   @Override
-  public final int count(int from, int to, Scratch scratch) {
-    return set.countBelow(to) - set.countBelow(from);
+  public int getMinimumCount(int maxDocument) {
+    return size;
   }
 
   @Override
-  public final int retain(int[] documents, int count, Scratch scratch) {
-    return set.retainMembers(documents, count, scratch);
+  public boolean isMinimumCountExact() {
+    return true;
   }
 
   @Override
-  public final int findMatches(int[] documents, int count, int[] batchIndexes, Scratch scratch) {
-    return set.findMembers(documents, count, batchIndexes, scratch);
+  public int retain(int[] documents, int count, Scratch scratch) {
+    return retainByFlags(documents, count, scratch);
   }
 
-  private static final class OfBitmap extends SetMatcher {
-    private final DocumentBitmap bitmap;
-
-    OfBitmap(DocumentBitmap bitmap, float density) {
-      super(
-          bitmap,
-          density,
-          estimateWordScanNanos(WORD_OPERATION_NANOS, density),
-          1.2f,
-          WORD_OPERATION_NANOS);
-      this.bitmap = bitmap;
-    }
-
-    @Override
-    public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
-      bitmap.markMembers(documents, count, marks);
-    }
-
-    @Override
-    void fillWords(int from, int to, long[] words, Scratch scratch) {
-      bitmap.copyWords(from >>> 6, words, countWords(to - from));
-    }
+  @Override
+  public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
+    markByFlags(documents, count, marks, scratch);
   }
 
-  private static final class OfList extends SetMatcher {
-    OfList(DocumentSet list, float density) {
-      super(list, density, 0.3f * density, 2f, WORD_OPERATION_NANOS + density);
-    }
+  @Override
+  void flagMatches(int[] documents, int count, int[] flags, Scratch scratch) {
+    getSet().flagMembers(documents, count, flags, scratch);
+  }
 
-    @Override
-    public void mark(int[] documents, int count, int[] marks, Scratch scratch) {
-      markByIndexes(documents, count, marks, scratch);
-    }
+  @Override
+  void scanSparse(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
+    getSet().scanBlocks(blocks, scratch, consumer);
+  }
 
-    @Override
-    public void scan(int from, int to, Scratch scratch, BatchConsumer consumer) {
-      int[] documents = scratch.borrowInts();
-      int nextDocument = from;
-      for (int remaining = count(from, to, scratch);
-          remaining > 0;
-          remaining -= Scratch.BATCH_SIZE) {
-        int count = Math.min(remaining, Scratch.BATCH_SIZE);
-        set.copyMembers(nextDocument, documents, 0, count);
-        nextDocument = documents[count - 1] + 1;
-        consumer.accept(documents, count);
-      }
-      scratch.release(documents);
-    }
+  @Override
+  void fillWords(int from, int to, long[] words, Scratch scratch) {
+    Arrays.fill(words, 0, countWords(to - from), 0);
+    orWords(from, to, words, scratch);
+  }
 
-    @Override
-    void fillWords(int from, int to, long[] words, Scratch scratch) {
-      fillWordsByScan(from, to, words, scratch);
-    }
+  @Override
+  void orWords(int from, int to, long[] words, Scratch scratch) {
+    getSet().orWords(from, to, words, scratch);
+  }
 
-    @Override
-    void orWords(int from, int to, long[] words, Scratch scratch) {
-      orWordsByScan(from, to, words, scratch);
+  private DocumentSet getSet() {
+    if (set == null) {
+      set = opener.get();
     }
+    return set;
   }
 }

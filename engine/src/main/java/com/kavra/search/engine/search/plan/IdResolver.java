@@ -2,7 +2,7 @@ package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
-import com.kavra.search.engine.postings.DocumentSet;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.SetMatcher;

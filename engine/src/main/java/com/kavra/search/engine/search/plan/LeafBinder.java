@@ -1,8 +1,7 @@
 package com.kavra.search.engine.search.plan;
 
-import static java.util.Objects.requireNonNull;
-
-import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.search.cache.LeafContext;
@@ -12,13 +11,14 @@ import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
-import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermResolver;
 import com.kavra.search.engine.search.score.ConstantScorer;
 import com.kavra.search.engine.search.score.FilteredScorer;
 import com.kavra.search.engine.search.score.FunctionScorer;
+import com.kavra.search.engine.search.score.FunctionSet;
+import com.kavra.search.engine.search.score.LeafFunction;
 import com.kavra.search.engine.search.score.MaxScorer;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.score.SumScorer;
@@ -98,10 +98,7 @@ public final class LeafBinder {
       }
       case QueryPlan.HasTerms(String field) -> {
         FieldLengths lengths = context.getLeaf().getFieldLengths(field);
-        yield lengths == null
-            ? Matcher.NONE
-            : ProbeMatcher.fromPredicate(
-                document -> lengths.get(document) != FieldLengths.MISSING, 0.9f, 3);
+        yield lengths == null ? Matcher.NONE : matchPresent(lengths);
       }
       case QueryPlan.InIds inIds -> ids.matchIds(inIds, context);
       case QueryPlan.Rescored _ -> bindScorer(plan, Matcher.ALL).getMatcher();
@@ -126,14 +123,11 @@ public final class LeafBinder {
     return switch (plan) {
       case QueryPlan.Weighted(PostingsKey key, int weightIndex) -> {
         Postings postings = terms.getPostings(key, context);
-        Leaf leaf = context.getLeaf();
-        yield postings.getDocuments().getSize() == 0
+        FieldLengths lengths = context.getLeaf().getFieldLengths(key.field());
+        yield lengths == null
             ? ConstantScorer.EMPTY
             : new TermScorer(
-                postings,
-                requireNonNull(leaf.getFieldLengths(key.field())),
-                leaf.getMaxDocument(),
-                weights[weightIndex]);
+                postings, lengths, context.getLeaf().getMaxDocument(), weights[weightIndex]);
       }
       case QueryPlan.Sum sum -> bindSum(sum, outerFilter);
       case QueryPlan.Max max ->
@@ -152,9 +146,24 @@ public final class LeafBinder {
     };
   }
 
+  private static Matcher matchPresent(FieldLengths lengths) {
+    return new ProbeMatcher(0.9f, 3) {
+      @Override
+      public int retain(int[] documents, int count, Scratch scratch) {
+        int[] flags = scratch.borrowInts();
+        lengths.gather(documents, count, flags, scratch);
+        for (int i = 0; i < count; i++) {
+          flags[i] -= FieldLengths.MISSING;
+        }
+        int keptCount = Compaction.retainFlagged(documents, flags, count);
+        scratch.release(flags);
+        return keptCount;
+      }
+    };
+  }
+
   private Matcher bindPostings(PostingsKey key) {
-    return SetMatcher.matchSet(
-        terms.getPostings(key, context).getDocuments(), context.getLeaf().getMaxDocument());
+    return terms.getPostings(key, context).matchDocuments(context.getLeaf().getMaxDocument());
   }
 
   private Scorer bindSum(QueryPlan.Sum sum, Matcher outerFilter) {
@@ -170,11 +179,11 @@ public final class LeafBinder {
   }
 
   private Scorer bindFunctions(QueryPlan.Rescored plan, Matcher outerFilter) {
-    List<FunctionScorer.LeafFunction> functions = new ArrayList<>();
+    List<LeafFunction> functions = new ArrayList<>();
     for (QueryPlan.FunctionPlan function : plan.functions()) {
       FieldMapping field = function.field();
       functions.add(
-          new FunctionScorer.LeafFunction(
+          new LeafFunction(
               function.definition(),
               bindMatcher(function.filter()),
               field,
@@ -182,8 +191,7 @@ public final class LeafBinder {
     }
     return FunctionScorer.create(
         bindScorer(plan.query(), outerFilter),
-        functions,
-        plan.definition(),
+        new FunctionSet(functions, plan.definition()),
         Conjunction.intersect(visibleDocuments, outerFilter));
   }
 

@@ -2,23 +2,36 @@ package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.Bm25;
-import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.ImpactTiers;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.SetMatcher;
 
 /**
  * The postings of a phrase or a pattern, which a search computed from those of its terms.
  *
  * @param frequencies by rank; empty for a set without scores
  */
-record ComputedPostings(DocumentSet documents, float[] frequencies, ImpactTiers tiers)
+record ComputedPostings(
+    DocumentSet documents, float[] frequencies, float maxFrequency, ImpactTiers tiers)
     implements Postings {
   static Postings withoutScores(DocumentSet documents) {
-    return new ComputedPostings(documents, new float[0], ImpactTiers.UNBOUNDED);
+    return new ComputedPostings(documents, new float[0], 1, ImpactTiers.UNBOUNDED);
   }
 
   @Override
-  public DocumentSet getDocuments() {
-    return documents;
+  public Matcher matchDocuments(int maxDocument) {
+    return SetMatcher.matchSet(documents, maxDocument);
+  }
+
+  @Override
+  public Matcher matchRepeating(int maxDocument) {
+    return matchDocuments(maxDocument);
+  }
+
+  @Override
+  public float getMaxFrequency() {
+    return maxFrequency;
   }
 
   @Override

@@ -1,7 +1,7 @@
 package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.postings.DocumentSetReader;
+import com.kavra.search.engine.postings.set.DocumentSetReader;
 
 /** Reads documents in ascending order, each with a frequency. Not thread-safe. */
 @FunctionalInterface
@@ -21,8 +21,8 @@ interface FrequencyReader {
   boolean readSome(Consumer consumer, Scratch scratch);
 
   /** Returns a reader of {@code postings}. */
-  static FrequencyReader forPostings(Postings postings) {
-    DocumentSetReader members = new DocumentSetReader(postings.getDocuments());
+  static FrequencyReader forPostings(IndexedPostings postings) {
+    DocumentSetReader members = new DocumentSetReader(postings.term().getDocuments());
     return (consumer, scratch) -> {
       int[] documents = scratch.borrowInts();
       float[] frequencies = scratch.borrowFloats();

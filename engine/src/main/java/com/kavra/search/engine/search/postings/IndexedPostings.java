@@ -2,17 +2,29 @@ package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.Bm25;
-import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.ImpactTiers;
-import com.kavra.search.engine.postings.IntSequence;
 import com.kavra.search.engine.postings.TermFrequencies;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.SetMatcher;
 import java.util.Arrays;
 
 /** The postings of one term, as its leaf has them. */
 record IndexedPostings(TermFrequencies term) implements Postings {
   @Override
-  public DocumentSet getDocuments() {
-    return term.getDocuments();
+  public Matcher matchDocuments(int maxDocument) {
+    return SetMatcher.matchLazily(term::getDocuments, term.getDocumentCount(), maxDocument);
+  }
+
+  @Override
+  public Matcher matchRepeating(int maxDocument) {
+    return SetMatcher.matchLazily(
+        term::getRepeatingDocuments, term.getRepeatingCount(), maxDocument);
+  }
+
+  @Override
+  public float getMaxFrequency() {
+    return (float) term.getMaxFrequency();
   }
 
   @Override
@@ -26,11 +38,16 @@ record IndexedPostings(TermFrequencies term) implements Postings {
     int[] ranks = scratch.borrowInts();
     int repeatingCount = repeating.findRanks(members, count, batchIndexes, ranks, scratch);
     if (repeatingCount > 0) {
-      IntSequence starts = term.getLaterStarts();
+      int[] ends = scratch.borrowInts();
       for (int i = 0; i < repeatingCount; i++) {
-        frequencies[batchIndexes[i]] =
-            (float) (1 + starts.get(ranks[i] + 1) - starts.get(ranks[i]));
+        ends[i] = ranks[i] + 1;
       }
+      term.getLaterStarts().gather(ends, repeatingCount, ends, scratch);
+      term.getLaterStarts().gather(ranks, repeatingCount, ranks, scratch);
+      for (int i = 0; i < repeatingCount; i++) {
+        frequencies[batchIndexes[i]] = (float) (1 + ends[i] - ranks[i]);
+      }
+      scratch.release(ends);
     }
     scratch.release(ranks);
     scratch.release(batchIndexes);

@@ -3,13 +3,14 @@ package com.kavra.search.engine.search.postings;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.postings.DocumentSet;
-import com.kavra.search.engine.postings.DocumentSetReader;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.TermIterator;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.postings.set.DocumentSetReader;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.cache.LeafValue;
+import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntConsumer;
 import org.apache.lucene.util.BytesRef;
@@ -47,6 +48,11 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
       Leaf leaf = context.getLeaf();
       FieldTerms terms = leaf.getTerms(field);
       return terms == null ? _ -> EMPTY : new Inverter(terms.openIterator(), leaf.getMaxDocument());
+    }
+
+    @Override
+    public Class<KeywordOrdinals> getValueType() {
+      return KeywordOrdinals.class;
     }
 
     @Override
@@ -166,6 +172,8 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
 
     Inverter(TermIterator terms, int maxDocument) {
       this.terms = terms;
+      // The entries, and at most as much again for their packed copy.
+      CurrentTask.reserveMemory(2L * maxDocument * Integer.BYTES);
       this.entries = new int[maxDocument];
     }
 
@@ -195,15 +203,18 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
           if (term == null) {
             return true;
           }
+          CurrentTask.reserveMemory(term.length + 2L * Integer.BYTES);
           termBytes.append(term);
           termStarts.add(termBytes.length());
           postings = new DocumentSetReader(terms.openPostings().getDocuments());
           budget -= POSTINGS_PER_TERM;
         }
         int count = postings.readBatch(documents);
+        int oldNodeCount = listNodes.size();
         for (int i = 0; i < count; i++) {
           addOrdinal(documents[i], termStarts.size() - 2);
         }
+        CurrentTask.reserveMemory((long) (listNodes.size() - oldNodeCount) * 2 * Integer.BYTES);
         budget -= count;
       }
       return false;

@@ -14,6 +14,11 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   String field();
 
   @Override
+  default Class<Postings> getValueType() {
+    return Postings.class;
+  }
+
+  @Override
   default Postings getEmptyValue() {
     return Postings.EMPTY;
   }
@@ -85,6 +90,11 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
    */
   record Phrase(String field, List<PhraseSlot> slots, int slop, boolean isPrefix)
       implements PostingsKey {
+    /** Returns whether the phrase has no slop, no prefix, and one term in each slot. */
+    boolean isExact() {
+      return slop == 0 && !isPrefix && slots.stream().allMatch(slot -> slot.terms().size() == 1);
+    }
+
     /** Returns this phrase with {@code term} in place of the prefix. */
     public Phrase expandPrefix(String term) {
       List<PhraseSlot> expanded = new ArrayList<>(slots);

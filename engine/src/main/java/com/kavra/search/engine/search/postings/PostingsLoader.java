@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.Bm25;
-import com.kavra.search.engine.postings.DocumentSet;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.postings.ImpactTiersBuilder;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
+import com.kavra.search.scheduler.CurrentTask;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class PostingsLoader implements LeafKey.Loader<Postings> {
   /** Longer postings get no tiers, which are built in one step. */
   private static final int MAX_TIERED_SIZE = 1 << 17;
+
+  /** Three arrays with their spare room, and the set. */
+  private static final int POSTING_BYTES = 20;
 
   private final FrequencyReader reader;
   private final int maxDocument;
@@ -54,22 +58,26 @@ final class PostingsLoader implements LeafKey.Loader<Postings> {
             : ImpactTiers.withBoundOnly(
                 ImpactTiersBuilder.findMaximum(saturations, size), averageLength);
     return new ComputedPostings(
-        DocumentSet.fromSortedArray(documents, size, maxDocument), frequencies, tiers);
+        DocumentSet.fromSortedArray(documents, size, maxDocument),
+        frequencies,
+        ImpactTiersBuilder.findMaximum(frequencies, size),
+        tiers);
   }
 
   private void appendBatch(int[] batch, float[] batchFrequencies, int count, Scratch scratch) {
+    CurrentTask.reserveMemory((long) count * POSTING_BYTES);
     documents = ArrayUtil.grow(documents, size + count);
     frequencies = ArrayUtil.grow(frequencies, size + count);
     saturations = ArrayUtil.grow(saturations, size + count);
     System.arraycopy(batch, 0, documents, size, count);
     System.arraycopy(batchFrequencies, 0, frequencies, size, count);
-    int[] tokenCounts = scratch.borrowInts();
-    lengths.gather(batch, count, tokenCounts);
+    int[] norms = scratch.borrowInts();
+    lengths.gatherNorms(batch, count, norms, scratch);
     for (int i = 0; i < count; i++) {
-      int norm = Bm25.encodeLength(tokenCounts[i]);
-      saturations[size + i] = batchFrequencies[i] * Bm25.computeInverseNorm(norm, averageLength);
+      saturations[size + i] =
+          batchFrequencies[i] * Bm25.computeInverseNorm(norms[i], averageLength);
     }
-    scratch.release(tokenCounts);
+    scratch.release(norms);
     size += count;
   }
 }

@@ -2,6 +2,8 @@ package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.TermPostings;
+import com.kavra.search.scheduler.CurrentTask;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class SummingReader implements FrequencyReader {
       TermCursor cursor, Function<TermPostings, FrequencyReader> readerFactory, int maxDocument) {
     this.cursor = cursor;
     this.readerFactory = readerFactory;
+    CurrentTask.reserveMemory((long) (maxDocument >>> PAGE_SHIFT) * Integer.BYTES);
     this.pages = new float[(maxDocument >>> PAGE_SHIFT) + 1][];
   }
 
@@ -46,6 +49,7 @@ final class SummingReader implements FrequencyReader {
     for (int i = 0; i < count; i++) {
       int pageIndex = documents[i] >>> PAGE_SHIFT;
       if (pages[pageIndex] == null) {
+        CurrentTask.reserveMemory(PAGE_SIZE * Float.BYTES);
         pages[pageIndex] = new float[PAGE_SIZE];
       }
       pages[pageIndex][documents[i] & (PAGE_SIZE - 1)] += frequencies[i];

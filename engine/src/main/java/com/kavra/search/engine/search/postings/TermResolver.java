@@ -1,11 +1,14 @@
 package com.kavra.search.engine.search.postings;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.postings.TermLookup;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.cache.LeafContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,17 +25,38 @@ public final class TermResolver {
   private final Map<String, @Nullable StoredField[]> fieldsByName = new HashMap<>(4);
   private final Map<PostingsKey.SingleTerm, TermLookup> lookups = new HashMap<>();
 
-  public TermResolver(EngineSnapshot snapshot) {
+  private final boolean defersPhrases;
+
+  /**
+   * Creates a resolver.
+   *
+   * @param defersPhrases whether the task needs only some matches of a phrase, which then is not
+   *     worth computing and caching whole
+   */
+  public TermResolver(EngineSnapshot snapshot, boolean defersPhrases) {
+    this.defersPhrases = defersPhrases;
     this.leaves = snapshot.getLeaves();
   }
 
   /** Returns the postings of {@code key}, or empty ones if {@code context} gets suspended. */
   public Postings getPostings(PostingsKey key, LeafContext context) {
     if (key instanceof PostingsKey.SingleTerm term) {
-      TermPostings stored = findLookup(term).openPostings(context.getLeafIndex());
+      TermPostings stored = findLookup(term).getPostings(context.getLeafIndex());
       if (stored != null) {
         return new IndexedPostings(stored);
       }
+    }
+    if (key instanceof PostingsKey.Phrase phrase
+        && defersPhrases
+        && phrase.isExact()
+        && findStoredFields(phrase.field())[context.getLeafIndex()] != null) {
+      List<List<TermPostings>> slots = new ArrayList<>();
+      for (PhraseSlot slot : phrase.slots()) {
+        TermLookup lookup =
+            findLookup(new PostingsKey.SingleTerm(phrase.field(), slot.terms().getFirst()));
+        slots.add(List.of(requireNonNull(lookup.getPostings(context.getLeafIndex()))));
+      }
+      return new LazyPhrasePostings(phrase, slots);
     }
     return context.getValue(key);
   }
@@ -40,13 +64,14 @@ public final class TermResolver {
   private TermLookup findLookup(PostingsKey.SingleTerm key) {
     TermLookup lookup = lookups.get(key);
     if (lookup == null) {
-      lookup =
-          new TermLookup(
-              fieldsByName.computeIfAbsent(key.field(), this::listStoredFields),
-              new BytesRef(key.term()));
+      lookup = new TermLookup(findStoredFields(key.field()), new BytesRef(key.term()));
       lookups.put(key, lookup);
     }
     return lookup;
+  }
+
+  private @Nullable StoredField[] findStoredFields(String name) {
+    return fieldsByName.computeIfAbsent(name, this::listStoredFields);
   }
 
   private @Nullable StoredField[] listStoredFields(String name) {

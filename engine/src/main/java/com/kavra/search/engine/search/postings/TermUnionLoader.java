@@ -1,9 +1,10 @@
 package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.postings.DocumentBitmap;
-import com.kavra.search.engine.postings.DocumentSet;
-import com.kavra.search.engine.postings.DocumentSetReader;
+import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.postings.set.DocumentSetReader;
+import com.kavra.search.engine.postings.set.WindowCursor;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.scheduler.CurrentTask;
 import org.apache.lucene.util.FixedBitSet;
@@ -21,10 +22,10 @@ final class TermUnionLoader implements LeafKey.Loader<Postings> {
   private final FixedBitSet union;
   private boolean hasTerm;
 
-  // What remains of the current term: a list, or the words of a bitmap from an index on.
-  private DocumentSetReader list = new DocumentSetReader(DocumentSet.getEmptySet());
-  private @Nullable DocumentBitmap bitmap;
-  private int nextWord;
+  // What remains of the current term: the members of a small set, or the windows of a large one.
+  private DocumentSet documents = DocumentSet.getEmptySet();
+  private DocumentSetReader members = new DocumentSetReader(documents);
+  private WindowCursor windows = new WindowCursor(BlockSet.EMPTY);
 
   TermUnionLoader(TermCursor cursor, int maxDocument) {
     this.cursor = cursor;
@@ -36,10 +37,10 @@ final class TermUnionLoader implements LeafKey.Loader<Postings> {
   public @Nullable Postings advance(Scratch scratch) {
     int budget = STEP_BUDGET;
     while (budget > 0) {
-      if (list.hasMore()) {
-        budget -= addListBatch(scratch);
-      } else if (bitmap != null) {
-        budget -= addBitmapBatch(bitmap, scratch);
+      if (members.hasMore()) {
+        budget -= addMembers(scratch);
+      } else if (windows.moveToNext()) {
+        budget -= addWindow(scratch);
       } else {
         budget -= CURSOR_STEP_COST;
         TermCursor.Step step = cursor.advance();
@@ -49,44 +50,39 @@ final class TermUnionLoader implements LeafKey.Loader<Postings> {
               : Postings.EMPTY;
         }
         if (step == TermCursor.Step.MATCH) {
-          startTerm(cursor.openPostings().getDocuments());
+          startTerm();
         }
       }
     }
     return null;
   }
 
-  private void startTerm(DocumentSet documents) {
+  private void startTerm() {
     hasTerm = true;
-    if (documents instanceof DocumentBitmap termBitmap) {
-      bitmap = termBitmap;
-      nextWord = 0;
+    documents = cursor.openPostings().getDocuments();
+    if (documents.getSize() > union.getBits().length / 2) {
+      windows =
+          new WindowCursor(BlockSet.coverLeaf(union.length()).intersect(documents.getBlocks()));
     } else {
-      list = new DocumentSetReader(documents);
+      members = new DocumentSetReader(documents);
     }
   }
 
-  private int addListBatch(Scratch scratch) {
-    int[] documents = scratch.borrowInts();
-    int count = list.readBatch(documents);
-    for (int i = 0; i < count; i++) {
-      union.set(documents[i]);
-    }
-    scratch.release(documents);
+  private int addMembers(Scratch scratch) {
+    int[] batch = scratch.borrowInts();
+    int count = members.readBatch(batch);
+    DocumentSet.setBits(batch, 0, count, 0, union.getBits());
+    scratch.release(batch);
     return count;
   }
 
-  private int addBitmapBatch(DocumentBitmap termBitmap, Scratch scratch) {
-    long[] unionWords = union.getBits();
+  private int addWindow(Scratch scratch) {
     long[] words = scratch.borrowLongs();
-    int count = Math.min(unionWords.length - nextWord, words.length);
-    termBitmap.copyWords(nextWord, words, count);
-    for (int i = 0; i < count; i++) {
-      unionWords[nextWord + i] |= words[i];
-    }
+    int firstWord = windows.getFrom() >>> 6;
+    System.arraycopy(union.getBits(), firstWord, words, 0, windows.getWordCount());
+    documents.orWords(windows.getFrom(), windows.getTo(), words, scratch);
+    System.arraycopy(words, 0, union.getBits(), firstWord, windows.getWordCount());
     scratch.release(words);
-    nextWord += count;
-    bitmap = nextWord < unionWords.length ? termBitmap : null;
-    return count;
+    return windows.getWordCount();
   }
 }

@@ -2,39 +2,40 @@ package com.kavra.search.engine.search.rank;
 
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.score.TermScorer;
-import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.engine.search.sort.HitCollector;
 import java.nio.IntBuffer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the best documents of single terms, each of which lowers the bound of all others. */
 final class ImpactTierSource implements TierSource {
   /** Tiers may cost this share of the scan that they could save. */
-  private static final float MAX_COST_SHARE = 0.2f;
+  private static final float MAX_COST_SHARE = 0.1f;
 
   /** The cost of a tier however small it is: a few rounds of dependent cache misses. */
   private static final float TIER_NANOS = 1_500;
 
   private final Scorer scorer;
-  private final TopHits topHits;
+  private final HitCollector collector;
   private float spentNanos;
 
-  ImpactTierSource(Scorer scorer, TopHits topHits) {
+  ImpactTierSource(Scorer scorer, HitCollector collector) {
     this.scorer = scorer;
-    this.topHits = topHits;
+    this.collector = collector;
   }
 
   @Override
-  public @Nullable IntBuffer takeTier(float scanNanos) {
+  public @Nullable IntBuffer takeTier(DoubleSupplier scanCost) {
     TermScorer term = scorer.selectTerm();
     if (term == null || isRankingComplete()) {
       return null;
     }
     spentNanos += TIER_NANOS + term.getNextTierSize() * DOCUMENT_NANOS;
-    return spentNanos > MAX_COST_SHARE * scanNanos ? null : term.takeTier();
+    return spentNanos > MAX_COST_SHARE * scanCost.getAsDouble() ? null : term.takeTier();
   }
 
   @Override
   public boolean isRankingComplete() {
-    return scorer.getUpperBound() < topHits.getMinCompetitiveScore();
+    return scorer.getUpperBound() < collector.getMinCompetitiveScore();
   }
 }

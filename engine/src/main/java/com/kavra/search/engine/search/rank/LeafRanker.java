@@ -1,25 +1,19 @@
 package com.kavra.search.engine.search.rank;
 
-import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.column.NumericColumn;
-import com.kavra.search.engine.search.match.ColumnMatcher;
+import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.search.match.Conjunction;
-import com.kavra.search.engine.search.match.LiveMatcher;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.ProbeMatcher;
-import com.kavra.search.engine.search.score.ConstantScorer;
+import com.kavra.search.engine.search.match.StepCursor;
 import com.kavra.search.engine.search.score.Scorer;
-import com.kavra.search.engine.search.sort.NumericSortColumn;
-import com.kavra.search.engine.search.sort.SortPlan;
-import com.kavra.search.engine.search.sort.TopHits;
-import com.kavra.search.model.mapping.EncodedRange;
+import com.kavra.search.engine.search.sort.HitCollector;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.nio.IntBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Offers the competitive matches of one leaf to a search's {@link TopHits}. Not thread-safe.
+ * Passes the competitive hits of one leaf to a search's {@link HitCollector}. Not thread-safe.
  *
  * <p>A batch is cut at the threshold before its <em>late</em> filters are applied. Those are the
  * ones that cost a cache miss a document, such as columns; few documents are left by then.
@@ -31,105 +25,95 @@ public final class LeafRanker {
   private static final int FIRST_PART_SIZE = 64;
   private static final IntBuffer NO_TIER = IntBuffer.allocate(0);
 
-  private final TopHits topHits;
+  private final HitCollector collector;
   private final @Nullable Scorer scorer;
-  private final boolean prunesByScore;
-  private final boolean tracksMaxScore;
+  private final Pruning pruning;
   private final int maxDocument;
   private final Matcher earlyFilter;
   private final Matcher lateFilter;
-
-  private @Nullable ValueThreshold valueThreshold;
-  private @Nullable TierSource tiers;
+  private final List<TierSource> tierSources;
+  private final StepCursor wholeLeaf;
+  private int tierSourceIndex;
   private IntBuffer currentTier = NO_TIER;
   private boolean isComplete;
+  private int firstUnrankedBlock;
+  private int nextBlocksIndex;
 
-  /** The documents that tiers have offered, which a later tier or the scan may meet again. */
-  private @Nullable IntOpenHashSet offeredDocuments;
+  /** The documents that tiers have collected, which a later tier or a scan may meet again. */
+  private @Nullable IntOpenHashSet collectedDocuments;
 
-  /** The last result of {@link #matchCandidates}, while the bounds and the threshold stay. */
-  private @Nullable Matcher candidates;
+  /** The last result of {@link #getCandidates}, while the bounds and the threshold stay. */
+  private @Nullable Candidates candidates;
 
   private long candidatesThreshold;
-
   private int partSize = FIRST_PART_SIZE;
-  private float maxScore = Scorer.NO_MATCH;
 
   /**
    * Creates a ranker.
    *
    * @param scorer null if the order needs no scores
    * @param filter what a hit must match besides the scorer
-   * @param sortedRange the range to which {@code filter} restricts the first sort key, if known
    */
   public LeafRanker(
-      TopHits topHits,
-      Leaf leaf,
+      HitCollector collector,
       @Nullable Scorer scorer,
       Matcher filter,
-      @Nullable EncodedRange sortedRange) {
-    SortPlan sort = topHits.getPlan();
-    this.topHits = topHits;
+      Pruning pruning,
+      int maxDocument) {
+    this.collector = collector;
     this.scorer = scorer;
-    this.maxDocument = leaf.getMaxDocument();
-    this.prunesByScore = scorer != null && sort.isLedByRelevance();
-    this.tracksMaxScore = !prunesByScore && sort.tracksScores();
-    // Equal scores all pass the threshold, so postponing a filter would save nothing.
-    boolean isCutEffective =
-        !tracksMaxScore && !(prunesByScore && scorer instanceof ConstantScorer);
+    this.pruning = pruning;
+    this.maxDocument = maxDocument;
+    boolean defersFilters = pruning.defersFilters();
     this.lateFilter =
-        isCutEffective ? Conjunction.selectClauses(filter, LeafRanker::isLate) : Matcher.ALL;
+        defersFilters ? Conjunction.selectClauses(filter, Matcher::isLateFilter) : Matcher.ALL;
     this.earlyFilter =
-        isCutEffective ? Conjunction.selectClauses(filter, clause -> !isLate(clause)) : filter;
-    if (scorer != null && prunesByScore) {
-      tiers = new ImpactTierSource(scorer, topHits);
-    } else if (!tracksMaxScore
-        && !leaf.isGrowing()
-        && sort.columns().getFirst() instanceof NumericSortColumn order) {
-      NumericColumn column = leaf.getColumn(order.getFieldName());
-      float hitDensity = createCandidates().getDensity() * lateFilter.getDensity();
-      if (column != null) {
-        tiers = new ValueTierSource(column, order, topHits, maxDocument, hitDensity, sortedRange);
-        valueThreshold = new ValueThreshold(leaf, column, order);
-      }
-    }
+        defersFilters
+            ? Conjunction.selectClauses(filter, clause -> !clause.isLateFilter())
+            : filter;
+    this.tierSources = pruning.createTierSources();
+    this.wholeLeaf = new StepCursor(maxDocument);
   }
 
-  /** Returns the highest score of a hit, if the order is not by relevance but tracks scores. */
-  public float getMaxScore() {
-    return maxScore;
-  }
-
-  /** Returns a matcher of at least the documents that could still be offered with success. */
-  public Matcher matchCandidates() {
+  /** Returns at least the remaining documents that could still be collected. */
+  public Candidates getCandidates() {
     if (isComplete) {
-      return Matcher.NONE;
+      return Candidates.NONE;
     }
-    if (candidates == null || candidatesThreshold != topHits.getThreshold()) {
-      candidatesThreshold = topHits.getThreshold();
-      candidates = createCandidates();
+    if (candidates == null || candidatesThreshold != collector.getThreshold()) {
+      candidatesThreshold = collector.getThreshold();
+      Candidates selected = pruning.selectCandidates();
+      candidates =
+          new Candidates(Conjunction.intersect(selected.matcher(), earlyFilter), selected.scorer());
     }
     return candidates;
   }
 
-  /** Returns the cost of scanning and ranking {@code candidates}, for each document of the leaf. */
-  public static float estimateRankingNanos(Matcher candidates) {
-    return candidates.getScanNanos() + candidates.getDensity() * KEY_NANOS;
-  }
-
   /** Returns whether ranking hits that are enumerated anyway is cheaper than a pass of its own. */
   public boolean prefersEnumeratedHits(Matcher hits) {
-    return hits.getDensity() * KEY_NANOS < estimateRankingNanos(matchCandidates());
+    return hits.getDensity() * maxDocument * KEY_NANOS < estimateRankingNanos();
   }
 
-  /**
-   * Ranks one batch of a tier.
-   *
-   * @return false, having done nothing, once there are no more tiers
-   */
+  /** Records that every hit in the blocks below {@code block} was passed to {@link #rankHits}. */
+  public void markRankedBelow(int block) {
+    firstUnrankedBlock = block;
+    isComplete |= block == BlockSet.END;
+  }
+
+  /** Returns the most promising blocks that remain, or null if there are none. */
+  public @Nullable StepCursor takeBlocks() {
+    BlockSet blocks = isComplete ? null : pruning.startBlocks(nextBlocksIndex);
+    candidates = nextBlocksIndex++ == 0 ? candidates : null;
+    if (blocks == BlockSet.ALL && firstUnrankedBlock == 0) {
+      return wholeLeaf;
+    }
+    return blocks == null ? null : new StepCursor(maxDocument, blocks, firstUnrankedBlock);
+  }
+
+  /** Ranks one batch of a tier. Returns true, having done nothing, once there are no more tiers. */
   public boolean rankTierBatch(Scratch scratch) {
     if (!currentTier.hasRemaining() && !takeTier()) {
-      return false;
+      return true;
     }
     int[] documents = scratch.borrowInts();
     int count = Math.min(currentTier.remaining(), Scratch.BATCH_SIZE);
@@ -139,125 +123,98 @@ public final class LeafRanker {
     if (scorer != null) {
       scorer.score(documents, count, scores, scratch);
     }
-    offerScored(documents, count, scores, lateFilter, scratch);
+    collectScored(documents, count, scores, lateFilter, scratch);
     scratch.release(scores);
     scratch.release(documents);
-    return true;
+    return false;
   }
 
-  /** Ranks a batch from {@link #matchCandidates}. */
-  public void rankCandidates(int[] documents, int count, Scratch scratch) {
-    rank(documents, count, lateFilter, scratch);
+  /** Ranks a batch from the matcher of {@code source}. */
+  public void rankCandidates(Candidates source, int[] documents, int count, Scratch scratch) {
+    rankBatch(source.scorer(), documents, count, lateFilter, scratch);
   }
 
   /** Ranks a batch of documents that are known to be hits. */
   public void rankHits(int[] documents, int count, Scratch scratch) {
-    rank(documents, count, Matcher.ALL, scratch);
+    rankBatch(scorer, documents, count, Matcher.ALL, scratch);
   }
 
-  private Matcher createCandidates() {
-    Matcher matches = earlyFilter;
-    if (scorer != null) {
-      matches =
-          Conjunction.intersect(
-              prunesByScore
-                  ? scorer.matchCompetitive(topHits.getMinCompetitiveScore())
-                  : scorer.getMatcher(),
-              earlyFilter);
-    }
-    return valueThreshold == null
-        ? matches
-        : valueThreshold.restrictCandidates(matches, topHits.getThreshold());
+  private float estimateRankingNanos() {
+    return wholeLeaf.estimateNanos(getCandidates().matcher(), KEY_NANOS);
   }
 
   private boolean takeTier() {
-    if (tiers == null) {
-      return false;
+    for (; tierSourceIndex < tierSources.size() && !isComplete; tierSourceIndex++) {
+      TierSource source = tierSources.get(tierSourceIndex);
+      IntBuffer tier = source.takeTier(this::estimateRankingNanos);
+      if (tier != null) {
+        if (collectedDocuments == null) {
+          collectedDocuments =
+              new IntOpenHashSet(4 * Math.min(collector.getLimit(), FIRST_PART_SIZE));
+        }
+        currentTier = tier;
+        candidates = null;
+        return true;
+      }
+      isComplete = source.isRankingComplete();
     }
-    IntBuffer tier = tiers.takeTier(maxDocument * estimateRankingNanos(matchCandidates()));
-    if (tier == null) {
-      isComplete = tiers.isRankingComplete();
-      tiers = null;
-      return false;
-    }
-    if (offeredDocuments == null) {
-      offeredDocuments = new IntOpenHashSet(4 * Math.min(topHits.getLimit(), FIRST_PART_SIZE));
-    }
-    currentTier = tier;
-    candidates = prunesByScore ? null : candidates;
-    return true;
+    return false;
   }
 
-  private void rank(int[] documents, int count, Matcher filter, Scratch scratch) {
+  private void rankBatch(
+      @Nullable Scorer batchScorer, int[] documents, int count, Matcher filter, Scratch scratch) {
     float[] scores = scratch.borrowFloats();
-    if (scorer != null) {
-      scorer.scoreCandidates(documents, count, scores, scratch);
+    if (batchScorer != null) {
+      batchScorer.scoreCandidates(documents, count, scores, scratch);
     }
-    offerScored(documents, count, scores, filter, scratch);
+    collectScored(documents, count, scores, filter, scratch);
     scratch.release(scores);
   }
 
-  private void offerScored(
+  private void collectScored(
       int[] documents, int count, float[] scores, Matcher filter, Scratch scratch) {
     long[] keys = scratch.borrowLongs();
-    for (int i = 0; tracksMaxScore && i < count; i++) {
-      maxScore = Math.max(maxScore, scores[i]);
-    }
-    topHits.computeKeys(documents, count, scores, keys);
+    collector.computeKeys(documents, count, scores, keys);
     // In small parts, so that the threshold is tight before most documents are filtered.
-    int start = 0;
-    while (start < count) {
-      start = offerPart(documents, start, count, scores, keys, filter, scratch);
+    for (int next = 0; next < count; ) {
+      long threshold = collector.getThreshold();
+      int partCount = 0;
+      for (; next < count && partCount < partSize; next++) {
+        if (keys[next] <= threshold && (scorer == null || scores[next] != Scorer.NO_MATCH)) {
+          documents[partCount] = documents[next];
+          keys[partCount] = keys[next];
+          scores[partCount++] = scores[next];
+        }
+      }
+      if (partCount > 0) {
+        collectPart(documents, keys, scores, partCount, filter, scratch);
+      }
     }
     scratch.release(keys);
   }
 
-  /**
-   * Offers the next few documents from {@code start} that pass the threshold; returns their end.
-   */
-  private int offerPart(
-      int[] documents,
-      int start,
-      int end,
-      float[] scores,
-      long[] keys,
-      Matcher filter,
-      Scratch scratch) {
-    int[] indexes = scratch.borrowInts();
+  private void collectPart(
+      int[] documents, long[] keys, float[] scores, int count, Matcher filter, Scratch scratch) {
     int[] matches = scratch.borrowInts();
-    long threshold = topHits.getThreshold();
-    int count = 0;
-    int next = start;
-    for (; next < end && count < partSize; next++) {
-      if (keys[next] <= threshold && (scorer == null || scores[next] != Scorer.NO_MATCH)) {
-        matches[count] = documents[next];
-        indexes[count++] = next;
-      }
-    }
-    int matchCount = count == 0 ? 0 : filter.retain(matches, count, scratch);
+    System.arraycopy(documents, 0, matches, 0, count);
+    int matchCount = filter.retain(matches, count, scratch);
     partSize = Math.min(Scratch.BATCH_SIZE, matchCount * 2 < count ? partSize * 2 : partSize);
+    int hitCount = 0;
     for (int i = 0, matchIndex = 0; matchIndex < matchCount; i++) {
-      int index = indexes[i];
-      if (documents[index] == matches[matchIndex]) {
-        matchIndex++;
-        if (keys[index] <= topHits.getThreshold() && isFirstOffer(documents[index])) {
-          topHits.offer(documents[index], keys[index], scores[index]);
-        }
+      if (documents[i] == matches[matchIndex] && isFirstVisit(matches[matchIndex++])) {
+        documents[hitCount] = documents[i];
+        keys[hitCount] = keys[i];
+        scores[hitCount++] = scores[i];
       }
     }
     scratch.release(matches);
-    scratch.release(indexes);
-    return next;
+    collector.collectHits(documents, keys, scores, hitCount);
   }
 
-  private boolean isFirstOffer(int document) {
-    return offeredDocuments == null
-        || (tiers != null ? offeredDocuments.add(document) : !offeredDocuments.contains(document));
-  }
-
-  private static boolean isLate(Matcher clause) {
-    return clause instanceof LiveMatcher
-        || clause instanceof ColumnMatcher
-        || clause instanceof ProbeMatcher;
+  private boolean isFirstVisit(int document) {
+    return collectedDocuments == null
+        || (tierSourceIndex < tierSources.size()
+            ? collectedDocuments.add(document)
+            : !collectedDocuments.contains(document));
   }
 }

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.rank;
 
 import java.nio.IntBuffer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +15,10 @@ public interface TierSource {
   /**
    * Returns the next tier, all of which the caller must evaluate before it calls again.
    *
-   * @param scanNanos the cost of ranking the remaining candidates without tiers
+   * @param scanCost estimates the nanoseconds of ranking the remaining candidates without tiers
    * @return null if the ranking is complete, or more tiers are not worth their cost
    */
-  @Nullable IntBuffer takeTier(float scanNanos);
+  @Nullable IntBuffer takeTier(DoubleSupplier scanCost);
 
   /** Returns whether no document outside the tiers taken can be among the first hits. */
   boolean isRankingComplete();

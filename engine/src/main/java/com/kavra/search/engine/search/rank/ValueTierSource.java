@@ -4,14 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.ValueIndex;
+import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
-import com.kavra.search.engine.search.sort.TopHits;
 import com.kavra.search.model.mapping.EncodedRange;
 import java.nio.IntBuffer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the buckets of a column's {@link ValueIndex} in the order of the sort. */
-final class ValueTierSource implements TierSource {
+public final class ValueTierSource implements TierSource {
   /** Below this cost, a scan is not worth avoiding. */
   private static final float MIN_SCAN_NANOS = 4_000;
 
@@ -23,7 +24,7 @@ final class ValueTierSource implements TierSource {
 
   private final NumericColumn column;
   private final NumericSortColumn order;
-  private final TopHits topHits;
+  private final HitCollector collector;
   private final int maxDocument;
   private final float hitDensity;
 
@@ -35,24 +36,24 @@ final class ValueTierSource implements TierSource {
   private boolean hasTakenInitialDocuments;
   private float spentNanos;
 
-  ValueTierSource(
+  public ValueTierSource(
       NumericColumn column,
       NumericSortColumn order,
-      TopHits topHits,
+      HitCollector collector,
       int maxDocument,
       float hitDensity,
       @Nullable EncodedRange requiredRange) {
     this.column = column;
     this.order = order;
-    this.topHits = topHits;
+    this.collector = collector;
     this.maxDocument = maxDocument;
     this.hitDensity = hitDensity;
     this.requiredRange = requiredRange;
   }
 
   @Override
-  public @Nullable IntBuffer takeTier(float scanNanos) {
-    if (index == null && !openIndex(scanNanos)) {
+  public @Nullable IntBuffer takeTier(DoubleSupplier scanCost) {
+    if (index == null && !openIndex((float) scanCost.getAsDouble())) {
       return null;
     }
     ValueIndex buckets = requireNonNull(index);
@@ -70,7 +71,7 @@ final class ValueTierSource implements TierSource {
     // Once as much was spent as the scan costs, go on only if the end is known to be nearer.
     IntBuffer initial = buckets.getInitialDocuments(nextBucket);
     spentNanos += initial.remaining() * DOCUMENT_NANOS;
-    if (spentNanos > scanNanos && competitiveCount * DOCUMENT_NANOS > scanNanos) {
+    if (Math.min(spentNanos, competitiveCount * DOCUMENT_NANOS) > scanCost.getAsDouble()) {
       return null;
     }
     hasTakenInitialDocuments = true;
@@ -83,12 +84,12 @@ final class ValueTierSource implements TierSource {
         && countCompetitiveDocuments(index) < 0
         && (column.isDense()
             || requiredRange != null
-            || order.getMissingKey() > topHits.getThreshold());
+            || order.getMissingKey() > collector.getThreshold());
   }
 
   private boolean openIndex(float scanNanos) {
-    float expectedCount = Math.min(maxDocument, topHits.getLimit() / hitDensity);
-    boolean hasThreshold = topHits.getThreshold() != Long.MAX_VALUE;
+    float expectedCount = Math.min(maxDocument, collector.getLimit() / hitDensity);
+    boolean hasThreshold = collector.getThreshold() != Long.MAX_VALUE;
     if (scanNanos < MIN_SCAN_NANOS
         || (!hasThreshold && expectedCount * DOCUMENT_NANOS > scanNanos)) {
       return false;
@@ -100,7 +101,7 @@ final class ValueTierSource implements TierSource {
     if (buckets == null) {
       return false;
     }
-    long firstKey = topHits.getLowestKey();
+    long firstKey = collector.getLowestKey();
     if (requiredRange != null) {
       firstKey =
           Math.max(
@@ -115,7 +116,7 @@ final class ValueTierSource implements TierSource {
 
   /** Returns the size of the remaining buckets up to the threshold, or -1 if there is none. */
   private int countCompetitiveDocuments(ValueIndex buckets) {
-    long lastKey = topHits.getThreshold();
+    long lastKey = collector.getThreshold();
     if (requiredRange != null) {
       lastKey =
           Math.min(

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.score;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Matcher;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Gives every match the same score. */
 public final class ConstantScorer extends Scorer {
@@ -27,5 +28,13 @@ public final class ConstantScorer extends Scorer {
   @Override
   public float getUpperBound() {
     return score;
+  }
+
+  @Override
+  public void visitTerms(Consumer<TermScorer> visitor) {}
+
+  @Override
+  public boolean isConstant() {
+    return true;
   }
 }

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.score;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Restricts a scorer to the documents of a filter. */
@@ -35,5 +36,10 @@ public final class FilteredScorer extends Scorer {
   @Override
   public @Nullable TermScorer selectTerm() {
     return scorer.selectTerm();
+  }
+
+  @Override
+  public void visitTerms(Consumer<TermScorer> visitor) {
+    scorer.visitTerms(visitor);
   }
 }

@@ -2,71 +2,37 @@ package com.kavra.search.engine.search.score;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.search.match.ColumnMatcher;
+import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
-import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.query.ScoreFunction;
-import com.kavra.search.model.query.SearchQuery;
-import java.util.Arrays;
-import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Changes the scores of another scorer as a {@code function_score} query says. */
+/**
+ * Changes the scores of another scorer as a {@code function_score} query says.
+ *
+ * <p>The bounds of the columns, which updates only widen, bound the functions. So a threshold gives
+ * a least score of the query, and the bound of the query a least value in a column. A leaf in which
+ * a document may fail the search is not pruned, so that the failure does not depend on the
+ * placement.
+ */
 public final class FunctionScorer extends Scorer {
   private final Scorer scorer;
-  private final List<LeafFunction> functions;
-  private final SearchQuery.FunctionScore definition;
-
+  private final FunctionSet functions;
   private final Matcher hitFilter;
 
-  /**
-   * One function in this leaf.
-   *
-   * @param field null if the function has no field value factor, or its field is not mapped
-   * @param column null if no document of the leaf has the field
-   */
-  public record LeafFunction(
-      ScoreFunction definition,
-      Matcher filter,
-      @Nullable FieldMapping field,
-      @Nullable NumericColumn column) {
-    double computeValue(int document) {
-      ScoreFunction.FieldValueFactor factor = definition.fieldValueFactor();
-      if (factor == null) {
-        return definition.weight();
-      }
-      Double input = factor.missing();
-      if (field != null && column != null && column.hasValue(document)) {
-        input = field.decodeValue(column.getValue(document, 0));
-      }
-      if (input == null) {
-        throw ErrorType.ILLEGAL_ARGUMENT.createException(
-            "a matching document has no value for field [%s]; set [missing] in field_value_factor",
-            factor.field());
-      }
-      double value = factor.modifier().apply(input * factor.factor());
-      if (!(value >= 0)) {
-        throw ErrorType.ILLEGAL_ARGUMENT.createException(
-            "field_value_factor must not produce a negative score, got [%s] for value [%s] of"
-                + " field [%s]",
-            value, input, factor.field());
-      }
-      return value * definition.weight();
-    }
-  }
+  /** The bound of the functions' result, which is infinite if nothing may be pruned. */
+  private final double maxResult;
 
   private FunctionScorer(
-      Scorer scorer,
-      List<LeafFunction> functions,
-      SearchQuery.FunctionScore definition,
-      Matcher hitFilter) {
+      Scorer scorer, FunctionSet functions, Matcher hitFilter, double maxResult) {
     super(scorer.getMatcher());
     this.scorer = scorer;
     this.functions = functions;
-    this.definition = definition;
-
     this.hitFilter = hitFilter;
+    this.maxResult = maxResult;
   }
 
   /**
@@ -75,91 +41,115 @@ public final class FunctionScorer extends Scorer {
    * @param hitFilter a superset of the search's hits. Other documents, deleted ones for example,
    *     are not evaluated, so that their values cannot fail the search.
    */
-  public static Scorer create(
-      Scorer scorer,
-      List<LeafFunction> functions,
-      SearchQuery.FunctionScore definition,
-      Matcher hitFilter) {
-    Scorer result = new FunctionScorer(scorer, functions, definition, hitFilter);
-    Float minScore = definition.minScore();
+  public static Scorer create(Scorer scorer, FunctionSet functions, Matcher hitFilter) {
+    if (scorer.getMatcher() == Matcher.NONE) {
+      return ConstantScorer.EMPTY;
+    }
+    boolean isBounded =
+        Float.isFinite(scorer.getUpperBound()) && functions.definition().maxBoost() >= 0;
+    double maxResult =
+        isBounded ? functions.computeMaxResult(null, Long.MAX_VALUE) : Double.POSITIVE_INFINITY;
+    Scorer result = new FunctionScorer(scorer, functions, hitFilter, maxResult);
+    Float minScore = functions.definition().minScore();
     return minScore == null ? result : new FilteredScorer(result, matchAtLeast(result, minScore));
   }
 
   @Override
   public void score(int[] documents, int count, float[] scores, Scratch scratch) {
     scorer.score(documents, count, scores, scratch);
-    applyFilter(hitFilter, documents, count, scores, scratch);
-    double[] results = new double[count];
-    double[] weightSums = new double[count];
-    int[] marks = scratch.borrowInts();
-    int[] appliedCounts = scratch.borrowInts();
-    Arrays.fill(appliedCounts, 0, count, 0);
-    for (LeafFunction function : functions) {
-      Arrays.fill(marks, 0, count, 0);
-      function.filter().mark(documents, count, marks, scratch);
-      for (int i = 0; i < count; i++) {
-        boolean isFirst = appliedCounts[i] == 0;
-        if (marks[i] != 0
-            && scores[i] != NO_MATCH
-            && (isFirst || definition.scoreMode() != ScoreFunction.ScoreMode.FIRST)) {
-          double value = function.computeValue(documents[i]);
-          results[i] = isFirst ? value : combineFunctions(results[i], value);
-          weightSums[i] += function.definition().weight();
-          appliedCounts[i]++;
-        }
-      }
-    }
-    for (int i = 0; i < count; i++) {
-      if (scores[i] != NO_MATCH) {
-        scores[i] =
-            combineWithQuery(
-                scores[i], finishFunctions(results[i], weightSums[i], appliedCounts[i]));
-      }
-    }
-    scratch.release(appliedCounts);
-    scratch.release(marks);
+    applyFunctions(documents, count, scores, scratch);
+  }
+
+  @Override
+  public void scoreCandidates(int[] documents, int count, float[] scores, Scratch scratch) {
+    scorer.scoreCandidates(documents, count, scores, scratch);
+    applyFunctions(documents, count, scores, scratch);
   }
 
   @Override
   public float getUpperBound() {
-    return Float.POSITIVE_INFINITY;
+    return Double.isFinite(maxResult) ? computeBound(maxResult) : Float.POSITIVE_INFINITY;
   }
 
-  private double combineFunctions(double result, double value) {
-    return switch (definition.scoreMode()) {
-      case MULTIPLY -> result * value;
-      case SUM, AVG -> result + value;
-      case FIRST -> result;
-      case MAX -> Math.max(result, value);
-      case MIN -> Math.min(result, value);
-    };
+  @Override
+  public Scorer removeUncompetitive(float minScore) {
+    Scorer reduced = scorer.removeUncompetitive(findMinQueryScore(minScore));
+    return reduced == scorer ? this : new FunctionScorer(reduced, functions, hitFilter, maxResult);
   }
 
-  private double finishFunctions(double result, double weightSum, int appliedCount) {
-    return switch (definition.scoreMode()) {
-      case SUM -> weightSum == 0 ? 1 : result;
-      case AVG -> weightSum == 0 ? 1 : result / weightSum;
-      case MULTIPLY, FIRST, MAX, MIN -> appliedCount == 0 ? 1 : result;
-    };
-  }
-
-  private float combineWithQuery(float queryScore, double functionResult) {
-    double capped = Math.min(functionResult, definition.maxBoost());
-    double combined =
-        switch (definition.boostMode()) {
-          case MULTIPLY -> queryScore * capped;
-          case REPLACE -> capped;
-          case SUM -> queryScore + capped;
-          case AVG -> (queryScore + capped) / 2;
-          case MAX -> Math.max(queryScore, capped);
-          case MIN -> Math.min(queryScore, capped);
-        };
-    if (!(combined >= 0)) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "function_score must not produce a negative score, got [%s]", combined);
+  @Override
+  public Matcher matchCompetitive(float minScore) {
+    if (!Double.isFinite(maxResult) || minScore <= 0 || getUpperBound() < minScore) {
+      return super.matchCompetitive(minScore);
     }
-    // The absolute value turns -0 into 0.
-    return (float) Math.min(Math.abs(combined), Float.MAX_VALUE);
+    Matcher competitive = scorer.matchCompetitive(findMinQueryScore(minScore));
+    for (LeafFunction function : functions.functions()) {
+      NumericColumn column = function.column();
+      if (column != null && !column.isMultiValued()) {
+        return Conjunction.intersect(
+            competitive, matchCompetitiveInputs(function, column, minScore));
+      }
+    }
+    return competitive;
+  }
+
+  @Override
+  public @Nullable TermScorer selectTerm() {
+    return Double.isFinite(maxResult) ? scorer.selectTerm() : null;
+  }
+
+  @Override
+  public void visitTerms(Consumer<TermScorer> visitor) {
+    scorer.visitTerms(visitor);
+  }
+
+  private void applyFunctions(int[] documents, int count, float[] scores, Scratch scratch) {
+    applyFilter(hitFilter, documents, count, scores, scratch);
+    functions.applyFunctions(documents, count, scores, scratch);
+  }
+
+  private float computeBound(double functionResult) {
+    return functions.combineWithQuery(Math.max(0, scorer.getUpperBound()), functionResult);
+  }
+
+  private float findMinQueryScore(float minScore) {
+    if (!Double.isFinite(maxResult)) {
+      return 0;
+    }
+    // Floats that are not negative are ordered as their bits are.
+    LongPredicate isCompetitive =
+        bits -> functions.combineWithQuery(Float.intBitsToFloat((int) bits), maxResult) >= minScore;
+    return Float.intBitsToFloat(
+        (int) findFirst(0, Float.floatToIntBits(Float.MAX_VALUE), isCompetitive));
+  }
+
+  private Matcher matchCompetitiveInputs(
+      LeafFunction function, NumericColumn column, float minScore) {
+    long minimum = column.getMinimum();
+    long minInput =
+        findFirst(
+            minimum,
+            column.getMaximum(),
+            input -> computeBound(functions.computeMaxResult(function, input)) >= minScore);
+    return minInput == minimum
+        ? Matcher.ALL
+        : ColumnMatcher.matchExtremeRange(column, minInput, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the first value from {@code low} that satisfies a monotonic test, or else {@code high}.
+   */
+  private static long findFirst(long low, long high, LongPredicate test) {
+    long first = low;
+    for (long last = high; first < last; ) {
+      long middle = first + ((last - first) >>> 1);
+      if (test.test(middle)) {
+        last = middle;
+      } else {
+        first = middle + 1;
+      }
+    }
+    return first;
   }
 
   private static Matcher matchAtLeast(Scorer scorer, float minScore) {

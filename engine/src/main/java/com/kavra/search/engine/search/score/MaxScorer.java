@@ -4,6 +4,7 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Scores by the best clause, plus {@code tieBreaker} times the other clauses. */
@@ -119,5 +120,25 @@ public final class MaxScorer extends Scorer {
       best = clause.getUpperBound() > best.getUpperBound() ? clause : best;
     }
     return best.selectTerm();
+  }
+
+  @Override
+  public Scorer removeUncompetitive(float minScore) {
+    Scorer competitive = ConstantScorer.EMPTY;
+    int competitiveCount = 0;
+    for (Scorer clause : clauses) {
+      if (clause.getUpperBound() >= minScore) {
+        competitive = clause;
+        competitiveCount++;
+      }
+    }
+    return tieBreaker != 0 || competitiveCount > 1 ? this : competitive;
+  }
+
+  @Override
+  public void visitTerms(Consumer<TermScorer> visitor) {
+    for (Scorer clause : clauses) {
+      clause.visitTerms(visitor);
+    }
   }
 }

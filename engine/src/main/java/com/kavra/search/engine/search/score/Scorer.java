@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.score;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Matcher;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The caller may take {@linkplain TermScorer#takeTier tiers} of the best documents of single
  * terms, and evaluate them completely. Bounds then hold for the <em>remaining</em> documents, those
- * in no tier that was taken.
+ * in no tier that was taken. It may also {@linkplain TermScorer#raiseMinNorm restrict} them to
+ * those of some least length.
  */
 public abstract class Scorer {
   /** The score of a document that does not match. Every other score is finite and not negative. */
@@ -48,6 +50,22 @@ public abstract class Scorer {
   public Matcher matchCompetitive(float minScore) {
     return getUpperBound() < minScore ? Matcher.NONE : matcher;
   }
+
+  /**
+   * Returns a scorer that may be cheaper. It gives the same score to each remaining document that
+   * scores {@code minScore} or more, and no higher one to any other.
+   */
+  public Scorer removeUncompetitive(float minScore) {
+    return this;
+  }
+
+  /** Returns whether every match has the same score. */
+  public boolean isConstant() {
+    return false;
+  }
+
+  /** Passes the scorer of each term to {@code visitor}. */
+  public abstract void visitTerms(Consumer<TermScorer> visitor);
 
   /** Returns the term whose next tier lowers the bound most for its size, if any has a tier. */
   public @Nullable TermScorer selectTerm() {

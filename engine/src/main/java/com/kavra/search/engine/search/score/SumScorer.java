@@ -4,13 +4,17 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.WeightedUnion;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the scores of required clauses and of the optional clauses that match. */
 public final class SumScorer extends Scorer {
-  /** Up to this many optional clauses, every competitive combination of them is enumerated. */
-  private static final int MAX_COMBINED_CLAUSES = 5;
+  /** The slack in the units to which losses are rounded down. */
+  private static final int SLACK_UNITS = 31;
 
   /** Exceeds the relative rounding error of a float sum of the most clauses that a query has. */
   private static final double ROUNDING_MARGIN = 1e-4;
@@ -114,21 +118,33 @@ public final class SumScorer extends Scorer {
     }
     // The score that a competitive document can lose against the bound.
     double slack = bound - minScore + bound * ROUNDING_MARGIN;
-    Matcher[] conditions = new Matcher[required.length + 1];
-    boolean isUnchanged = true;
-    for (int i = 0; i < required.length; i++) {
-      conditions[i] = restrictClause(required[i], slack);
-      isUnchanged &= conditions[i] == required[i].getMatcher();
+    List<WeightedUnion.Clause> conditions = new ArrayList<>();
+    for (Scorer clause : required) {
+      addConditions(clause, /* isRequired= */ true, slack, conditions);
     }
-    Matcher optionalCondition = matchOptionalCombinations(slack);
-    if (optionalCondition == Matcher.ALL) {
-      if (isUnchanged) {
-        return getMatcher();
-      }
-      optionalCondition = Disjunction.requireAtLeast(minimumOptionalCount, listMatchers(optional));
+    for (Scorer clause : optional) {
+      addConditions(clause, clause.getUpperBound() > slack, slack, conditions);
     }
-    conditions[required.length] = optionalCondition;
-    return Conjunction.intersect(conditions);
+    Matcher competitive = WeightedUnion.create(conditions, SLACK_UNITS);
+    if (competitive == Matcher.ALL) {
+      return getMatcher();
+    }
+    // A document that satisfies any condition on optional clauses has one of them.
+    boolean isMinimumImplied = minimumOptionalCount <= (required.length == 0 ? 1 : 0);
+    return isMinimumImplied
+        ? competitive
+        : Conjunction.intersect(
+            competitive, Disjunction.requireAtLeast(minimumOptionalCount, listMatchers(optional)));
+  }
+
+  @Override
+  public void visitTerms(Consumer<TermScorer> visitor) {
+    for (Scorer clause : required) {
+      clause.visitTerms(visitor);
+    }
+    for (Scorer clause : optional) {
+      clause.visitTerms(visitor);
+    }
   }
 
   @Override
@@ -148,45 +164,28 @@ public final class SumScorer extends Scorer {
     return best;
   }
 
-  /** Matches the documents whose missing optional clauses have bounds that sum to at most slack. */
-  private Matcher matchOptionalCombinations(double slack) {
-    if (optional.length == 0) {
-      return Matcher.ALL;
-    }
-    Scorer[] highestFirst = optional.clone();
-    Arrays.sort(
-        highestFirst, (left, right) -> Float.compare(right.getUpperBound(), left.getUpperBound()));
-    if (highestFirst.length <= MAX_COMBINED_CLAUSES) {
-      return matchCombinations(highestFirst, 0, slack);
-    }
-    // A competitive document has one of the first clauses whose bounds exceed the slack together.
-    double boundSum = 0;
-    for (int i = 0; i < highestFirst.length; i++) {
-      boundSum += highestFirst[i].getUpperBound();
-      if (boundSum > slack) {
-        return Disjunction.unite(listMatchers(Arrays.copyOf(highestFirst, i + 1)));
+  /**
+   * Adds what a document loses against the bound by lacking a clause, or by having a term only
+   * once.
+   */
+  private static void addConditions(
+      Scorer clause, boolean isRequired, double slack, List<WeightedUnion.Clause> conditions) {
+    double bound = clause.getUpperBound();
+    Matcher matches =
+        isRequired ? clause.matchCompetitive((float) (bound - slack)) : clause.getMatcher();
+    int repeatLoss = 0;
+    if (clause instanceof TermScorer term && matches == term.getMatcher()) {
+      repeatLoss = roundLoss(bound - term.getSingleBound(), slack);
+      if (repeatLoss > 0) {
+        conditions.add(new WeightedUnion.Clause(term.getRepeatingMatcher(), repeatLoss));
       }
     }
-    return Matcher.ALL;
+    conditions.add(
+        new WeightedUnion.Clause(
+            matches, isRequired ? SLACK_UNITS + 1 : roundLoss(bound, slack) - repeatLoss));
   }
 
-  private static Matcher matchCombinations(Scorer[] clauses, int index, double slack) {
-    if (index == clauses.length) {
-      return Matcher.ALL;
-    }
-    double slackIfMissing = slack - clauses[index].getUpperBound();
-    Matcher ifMissing =
-        slackIfMissing < 0 ? Matcher.NONE : matchCombinations(clauses, index + 1, slackIfMissing);
-    if (ifMissing == Matcher.ALL) {
-      return ifMissing;
-    }
-    Matcher ifPresent =
-        Conjunction.intersect(
-            clauses[index].getMatcher(), matchCombinations(clauses, index + 1, slack));
-    return Disjunction.unite(ifPresent, ifMissing);
-  }
-
-  private static Matcher restrictClause(Scorer clause, double slack) {
-    return clause.matchCompetitive((float) (clause.getUpperBound() - slack));
+  private static int roundLoss(double loss, double slack) {
+    return (int) Math.min(loss / slack * (SLACK_UNITS + 0.99), SLACK_UNITS + 1);
   }
 }

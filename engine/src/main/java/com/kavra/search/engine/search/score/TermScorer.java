@@ -4,32 +4,38 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.ImpactTiers;
-import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.postings.Postings;
 import java.nio.IntBuffer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Scores one term or phrase with BM25. */
 public final class TermScorer extends Scorer {
   private final Postings postings;
   private final FieldLengths lengths;
+  private final int maxDocument;
   private final ImpactTiers tiers;
   private final float weight;
   private final Bm25 bm25;
   private final float saturationFactor;
+  private @Nullable Matcher repeatingMatcher;
   private int nextTier;
+  private int minNorm;
   private float upperBound;
+  private float singleBound;
 
   public TermScorer(
       Postings postings, FieldLengths lengths, int maxDocument, TermWeight termWeight) {
-    super(SetMatcher.matchSet(postings.getDocuments(), maxDocument));
+    super(postings.matchDocuments(maxDocument));
     this.postings = postings;
     this.lengths = lengths;
+    this.maxDocument = maxDocument;
     this.tiers = postings.getTiers(termWeight.bm25());
     this.weight = termWeight.weight();
     this.bm25 = termWeight.bm25();
     this.saturationFactor = bm25.getSaturationBoundFactor(tiers.averageLength());
-    this.upperBound = computeBound(0);
+    raiseMinNorm(lengths.getStrata().getFirst().minNorm());
   }
 
   @Override
@@ -39,19 +45,19 @@ public final class TermScorer extends Scorer {
 
   @Override
   public void scoreCandidates(int[] documents, int count, float[] scores, Scratch scratch) {
-    int[] tokenCounts = scratch.borrowInts();
+    int[] norms = scratch.borrowInts();
     float[] frequencies = scratch.borrowFloats();
-    lengths.gather(documents, count, tokenCounts);
+    lengths.gatherNorms(documents, count, norms, scratch);
     postings.gatherFrequencies(documents, count, frequencies, scratch);
     for (int i = 0; i < count; i++) {
-      scores[i] = bm25.computeSaturation(1, Bm25.encodeLength(tokenCounts[i]));
+      scores[i] = bm25.computeSaturation(1, norms[i]);
     }
     // A loop of its own, which the JIT vectorizes.
     for (int i = 0; i < count; i++) {
       scores[i] = Bm25.computeScore(weight, frequencies[i] * scores[i]);
     }
     scratch.release(frequencies);
-    scratch.release(tokenCounts);
+    scratch.release(norms);
   }
 
   @Override
@@ -60,8 +66,32 @@ public final class TermScorer extends Scorer {
   }
 
   @Override
+  public Matcher matchCompetitive(float minScore) {
+    return singleBound >= minScore
+        ? getMatcher()
+        : upperBound >= minScore ? getRepeatingMatcher() : Matcher.NONE;
+  }
+
+  @Override
   public @Nullable TermScorer selectTerm() {
     return nextTier < tiers.getTierCount() ? this : null;
+  }
+
+  @Override
+  public void visitTerms(Consumer<TermScorer> visitor) {
+    visitor.accept(this);
+  }
+
+  public FieldLengths getLengths() {
+    return lengths;
+  }
+
+  /**
+   * Leaves only the documents whose length code is at least {@code norm} among the remaining ones.
+   */
+  public void raiseMinNorm(int norm) {
+    minNorm = norm;
+    updateBounds();
   }
 
   /** Returns the number of documents in the next tier. */
@@ -72,17 +102,39 @@ public final class TermScorer extends Scorer {
   /** Returns the documents of the next tier, which the caller must evaluate. */
   public IntBuffer takeTier() {
     int[] tier = new int[getNextTierSize()];
-    tiers.documents().copyTo(tiers.tierStarts()[nextTier], tier, 0, tier.length);
-    upperBound = computeBound(++nextTier);
+    tiers.documents().get().copyTo(tiers.tierStarts()[nextTier++], tier, 0, tier.length);
+    updateBounds();
     return IntBuffer.wrap(tier);
   }
 
   /** Returns by how much the next tier lowers the bound, for each of its documents. */
   float getNextTierYield() {
-    return (upperBound - computeBound(nextTier + 1)) / getNextTierSize();
+    return (upperBound - computeBound(nextTier + 1, postings.getMaxFrequency()))
+        / getNextTierSize();
   }
 
-  private float computeBound(int tier) {
-    return Bm25.computeScore(weight, tiers.maxSaturations()[tier] * saturationFactor);
+  /**
+   * Returns the bound of the remaining documents that {@link #getRepeatingMatcher} does not match.
+   */
+  float getSingleBound() {
+    return singleBound;
+  }
+
+  Matcher getRepeatingMatcher() {
+    if (repeatingMatcher == null) {
+      repeatingMatcher = postings.matchRepeating(maxDocument);
+    }
+    return repeatingMatcher;
+  }
+
+  private void updateBounds() {
+    upperBound = computeBound(nextTier, postings.getMaxFrequency());
+    singleBound = Math.min(upperBound, computeBound(nextTier, 1));
+  }
+
+  private float computeBound(int tier, float frequency) {
+    float tierSaturation = tiers.maxSaturations()[tier] * saturationFactor;
+    return Bm25.computeScore(
+        weight, Math.min(tierSaturation, bm25.computeSaturation(frequency, minNorm)));
   }
 }

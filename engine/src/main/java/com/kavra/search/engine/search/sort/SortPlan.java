@@ -67,6 +67,11 @@ public record SortPlan(
     return keys.getFirst() instanceof SortKey.Score(boolean descending) && descending;
   }
 
+  /** Returns whether the highest score is reported, and need not be that of the first hit. */
+  public boolean needsAllScores() {
+    return tracksScores && !isLedByRelevance();
+  }
+
   private static SortColumn createColumn(SortKey key, Mapping mapping) {
     return switch (key) {
       case SortKey.Score score -> new ScoreColumn(score.descending());

@@ -7,6 +7,7 @@ import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.search.SortKey;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * keys and sort values, each a cache miss, are read only when candidates are <em>resolved</em> into
  * hits: at the end, or when ties fill the arrays.
  */
-public final class TopHits {
+public final class TopHits implements HitCollector {
+  /** Two candidates, an element of the heap, and a resolved hit. */
+  private static final int HIT_BYTES = 144;
+
   private final SortPlan plan;
   private final IndexId indexId;
   private final List<Leaf> leaves;
@@ -69,6 +73,7 @@ public final class TopHits {
     this.limit = limit;
     this.firstColumn = plan.columns().getFirst();
     this.valuesByLeaf = new SortColumn.Values[leaves.size()][];
+    CurrentTask.reserveMemory((long) limit * HIT_BYTES);
     this.heap = new KeyHeap(limit);
     this.hasOneKey = plan.columns().size() == 1 && firstColumn.hasExactKeys();
     int capacity = 2 * limit + 64;
@@ -81,11 +86,6 @@ public final class TopHits {
     }
   }
 
-  /** Returns an empty selection of {@code otherLimit} hits in the same order. */
-  public TopHits createSibling(int otherLimit) {
-    return new TopHits(plan, otherLimit, null, indexId, leaves);
-  }
-
   /** Returns the leaf index in the address of a hit. */
   public static int getLeafIndex(long address) {
     return (int) (address >>> Integer.SIZE);
@@ -96,7 +96,7 @@ public final class TopHits {
     return (int) address;
   }
 
-  /** Directs later calls to a leaf. It may be repeated after {@code context} was suspended. */
+  @Override
   public void startLeaf(LeafContext context) {
     if (!firstColumn.hasGlobalKeys()) {
       resolveCandidates();
@@ -116,37 +116,34 @@ public final class TopHits {
     updateLastHitKey();
   }
 
-  public SortPlan getPlan() {
-    return plan;
-  }
-
-  /** Returns the lowest key that {@code search_after} admits. */
+  @Override
   public long getLowestKey() {
     return afterKey;
   }
 
-  /** Returns the number of hits that are selected. */
+  @Override
   public int getLimit() {
     return limit;
   }
 
-  /** Returns the highest key that can be among the first hits. */
+  @Override
   public long getThreshold() {
     return threshold;
   }
 
-  /** Returns the lowest score that can be among the first hits, for an order led by relevance. */
-  public float getMinCompetitiveScore() {
-    return ScoreColumn.decodeMinScore(threshold);
-  }
-
-  /** Sets {@code keys[i]} to the key of {@code documents[i]} in the first column. */
+  @Override
   public void computeKeys(int[] documents, int count, float[] scores, long[] keys) {
     getKeyReader().computeKeys(documents, count, scores, keys);
   }
 
-  /** Offers a hit of the current leaf that was not offered before. */
-  public void offer(int document, long key, float score) {
+  @Override
+  public void collectHits(int[] documents, long[] keys, float[] scores, int count) {
+    for (int i = 0; i < count; i++) {
+      collectHit(documents[i], keys[i], scores[i]);
+    }
+  }
+
+  private void collectHit(int document, long key, float score) {
     if (key > threshold || key < afterKey) {
       return;
     }
@@ -183,12 +180,7 @@ public final class TopHits {
     }
   }
 
-  /** Like {@link #offer}, for an order led by relevance. */
-  public void offerByRelevance(int document, float score) {
-    offer(document, ((ScoreColumn) firstColumn).encodeScore(score), score);
-  }
-
-  /** Returns the first hits, in order. */
+  @Override
   public List<RankedHit> finish() {
     resolveCandidates();
     return hits;
@@ -237,12 +229,15 @@ public final class TopHits {
     breakTies();
     for (int i = 0; i < candidateCount; i++) {
       hits.add(createHit(candidateAddresses[i], candidateScores[i], candidateTieKeys[i]));
+      CurrentTask.reserveMemory(estimateValueBytes(hits.getLast()));
     }
     candidateCount = 0;
     tieKeyCount = 0;
     List<SortKey> keys = plan.showsValues() ? plan.keys() : List.of();
     hits.sort((left, right) -> ResultMerger.compareHits(keys, left, right));
-    hits.subList(Math.min(limit, hits.size()), hits.size()).clear();
+    while (hits.size() > limit) {
+      CurrentTask.releaseMemory(estimateValueBytes(hits.removeLast()));
+    }
     updateLastHitKey();
   }
 
@@ -271,6 +266,14 @@ public final class TopHits {
     }
     return new RankedHit(
         0, address, plan.needsScores() ? score : Float.NaN, tieKey, indexId, values);
+  }
+
+  private static long estimateValueBytes(RankedHit hit) {
+    long byteCount = 0;
+    for (SortValue value : hit.sortValues()) {
+      byteCount += value.estimateMemoryBytes();
+    }
+    return byteCount;
   }
 
   private SortColumn.Reader getKeyReader() {

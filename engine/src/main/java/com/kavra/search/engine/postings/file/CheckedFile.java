@@ -1,0 +1,178 @@
+package com.kavra.search.engine.postings.file;
+
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.io.DamageRecorder;
+import com.kavra.search.engine.io.DamagedFileException;
+import com.kavra.search.engine.io.FileFormat;
+import com.kavra.search.engine.io.Prefetch;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.BitUtil;
+
+/**
+ * A mapped file that {@link CheckedOutput} wrote. A read copies a unit to the heap and verifies the
+ * copy, so no caller sees damaged bytes, whenever the damage happened. Thread-safe.
+ *
+ * <p>There are two units. A <em>record</em> has any length, and its checksum follows it. A
+ * <em>line</em> is an aligned cache line of eight little-endian words, whose last 32 bits are its
+ * checksum, so verifying it costs no further cache miss.
+ */
+public record CheckedFile(
+    MemorySegment bytes, long seed, String name, DamageRecorder damageRecorder) {
+  public static final int LINE_WORDS = 8;
+  public static final int LINE_BYTES = LINE_WORDS * Long.BYTES;
+  public static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  /** The first byte of a length prefix that an int follows. */
+  static final int LONG_LENGTH_MARKER = 255;
+
+  private static final int MAX_PREFIXED_RECORD_BYTES = 1 << 20;
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  /** Maps a file until {@code arena} is closed. */
+  public static CheckedFile open(
+      FSDirectory directory,
+      String name,
+      FileFormat format,
+      Arena arena,
+      DamageRecorder damageRecorder)
+      throws IOException {
+    try (IndexInput header = directory.openInput(name, IOContext.READONCE);
+        FileChannel channel = FileChannel.open(directory.getDirectory().resolve(name))) {
+      format.checkHeader(header);
+      MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      return new CheckedFile(bytes, header.readLong(), name, damageRecorder);
+    }
+  }
+
+  /** Returns the first offset from {@code offset} on at which a line can start. */
+  public static long alignToLine(long offset) {
+    return (offset + LINE_BYTES - 1) & -LINE_BYTES;
+  }
+
+  /** Returns the 64 bits from {@code bitOffset} of the line at {@code words[start]}. */
+  public static long extractBits(long[] words, int start, int bitOffset) {
+    int index = start + (bitOffset >>> 6);
+    return words[index] >>> bitOffset | words[index + 1] << 1 << ~bitOffset;
+  }
+
+  /** Returns an array for one line, with the further word that {@link #extractBits} reads. */
+  public static long[] createLineBuffer() {
+    return new long[LINE_WORDS + 1];
+  }
+
+  /** Returns the record of {@code length} bytes at {@code offset}. */
+  public RecordReader readRecord(long offset, int length) {
+    RecordReader record = new RecordReader();
+    copyRecord(offset, length, record);
+    return record;
+  }
+
+  /** Reads a record that starts with its length, and returns the offset that follows it. */
+  public long readPrefixedRecord(long offset, RecordReader target) {
+    int length = Byte.toUnsignedInt(bytes.get(ValueLayout.JAVA_BYTE, offset));
+    long start = offset + 1;
+    if (length == LONG_LENGTH_MARKER) {
+      length = Math.clamp(bytes.get(INT, start), 0, MAX_PREFIXED_RECORD_BYTES);
+      start += Integer.BYTES;
+    }
+    copyRecord(start, length, target);
+    return start + length + CHECKSUM_BYTES;
+  }
+
+  /** Copies the line at {@code offset} to {@code target}, from index {@code start} on. */
+  public void readLine(long offset, long[] target, int start) {
+    long state = Checksums.createState(seed, offset);
+    // The JIT does not unroll a loop of segment reads, and then spends more on it than in it.
+    state = copyWord(offset, 0, target, start, state);
+    state = copyWord(offset, 1, target, start, state);
+    state = copyWord(offset, 2, target, start, state);
+    state = copyWord(offset, 3, target, start, state);
+    state = copyWord(offset, 4, target, start, state);
+    state = copyWord(offset, 5, target, start, state);
+    state = copyWord(offset, 6, target, start, state);
+    long lastWord = bytes.get(LONG, offset + LINE_BYTES - Long.BYTES);
+    target[start + LINE_WORDS - 1] = lastWord;
+    if (Checksums.finishChecksum(state, (int) lastWord) != (int) (lastWord >>> Integer.SIZE)) {
+      throw recordDamage(offset);
+    }
+  }
+
+  /**
+   * Reads a batch of lines with their cache misses overlapped, and a run of equal ones once.
+   *
+   * @param lines indexes of lines from {@code firstOffset}; each is replaced by the index at which
+   *     that line starts in the result
+   * @return the line buffer of {@code scratch}
+   */
+  public long[] gatherLines(long firstOffset, int[] lines, int count, Scratch scratch) {
+    int[] distinctLines = scratch.borrowInts();
+    int lastIndex = -1;
+    int previousLine = -1;
+    for (int i = 0; i < count; i++) {
+      int difference = lines[i] ^ previousLine;
+      previousLine = lines[i];
+      lastIndex += (difference | -difference) >>> 31;
+      distinctLines[lastIndex] = previousLine;
+      lines[i] = lastIndex * LINE_WORDS;
+    }
+    long sum = 0;
+    for (int i = 0; i <= lastIndex; i++) {
+      sum += touchByte(firstOffset + (long) distinctLines[i] * LINE_BYTES);
+    }
+    Prefetch.consume(sum);
+    long[] words = scratch.getLineBuffer();
+    for (int i = 0; i <= lastIndex; i++) {
+      readLine(firstOffset + (long) distinctLines[i] * LINE_BYTES, words, i * LINE_WORDS);
+    }
+    scratch.release(distinctLines);
+    return words;
+  }
+
+  /** Returns an int that has no checksum. The caller must validate it against verified data. */
+  public int readUncheckedInt(long offset) {
+    return bytes.get(INT, offset);
+  }
+
+  /** Loads a cache line. The result has no meaning; see {@link Prefetch}. */
+  public long touchByte(long offset) {
+    return bytes.get(ValueLayout.JAVA_BYTE, offset);
+  }
+
+  /** Stops the replica, and returns the exception for the caller to throw. */
+  public DamagedFileException recordDamage(long offset) {
+    return damageRecorder.recordDamage(name, "the data at offset " + offset + " fails its check");
+  }
+
+  private void copyRecord(long offset, int length, RecordReader target) {
+    if (offset + length + Long.BYTES > bytes.byteSize()) {
+      throw recordDamage(offset);
+    }
+    byte[] copy = target.resetBuffer(length);
+    long state = Checksums.createState(seed, offset);
+    for (int i = 0; i < length; i += Long.BYTES) {
+      long word = Checksums.truncateWord(bytes.get(LONG, offset + i), length - i);
+      BitUtil.VH_LE_LONG.set(copy, i, word);
+      state = Checksums.addWord(state, word);
+    }
+    if (Checksums.finishChecksum(state, length) != bytes.get(INT, offset + length)) {
+      throw recordDamage(offset);
+    }
+  }
+
+  private long copyWord(long lineOffset, int index, long[] target, int start, long state) {
+    long word = bytes.get(LONG, lineOffset + (long) index * Long.BYTES);
+    target[start + index] = word;
+    return Checksums.addWord(state, word);
+  }
+}

@@ -1,0 +1,28 @@
+package com.kavra.search.engine.postings.set;
+
+/** Reads the members of a set in order, a batch at a time. Not thread-safe. */
+public final class DocumentSetReader {
+  private final DocumentSet set;
+  private int remainingCount;
+  private int nextDocument;
+
+  public DocumentSetReader(DocumentSet set) {
+    this.set = set;
+    this.remainingCount = set.getSize();
+  }
+
+  public boolean hasMore() {
+    return remainingCount > 0;
+  }
+
+  /** Fills {@code documents} with the next members, and returns their number, or 0 at the end. */
+  public int readBatch(int[] documents) {
+    int count = Math.min(remainingCount, documents.length);
+    if (count > 0) {
+      set.copyMembers(nextDocument, documents, 0, count);
+      nextDocument = documents[count - 1] + 1;
+      remainingCount -= count;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,153 @@
+package com.kavra.search.engine.postings.set;
+
+import com.kavra.search.engine.batch.BatchConsumer;
+import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.Scratch;
+import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sorted array of documents. A probe first tests one bit of a hash filter, which rejects most
+ * other documents however the members are clustered, and only then searches the array.
+ */
+final class HeapList extends DocumentSet {
+  private static final int MIN_FILTER_BITS_PER_MEMBER = 32;
+  private static final int MAX_FILTER_BITS = 1 << 24;
+
+  static final HeapList EMPTY = new HeapList(new int[0], 0, 0);
+
+  private final int[] members;
+  private final int maxDocument;
+
+  // Built when first needed, since many lists are only copied. Racing threads store equal values.
+  private volatile long @Nullable [] filter;
+  private @Nullable BlockSet blocks;
+
+  HeapList(int[] members, int size, int maxDocument) {
+    super(size);
+    this.members = members;
+    this.maxDocument = maxDocument;
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return (long) members.length * Integer.BYTES
+        + (countFilterBits() + BlockSet.getBlock(maxDocument)) / Byte.SIZE;
+  }
+
+  @Override
+  public BlockSet getBlocks() {
+    BlockSet result = blocks;
+    if (result == null) {
+      long[] words = BlockSet.createWords(maxDocument);
+      for (int i = 0; i < getSize(); i++) {
+        int block = BlockSet.getBlock(members[i]);
+        words[block >>> 6] |= 1L << block;
+      }
+      result = BlockSet.fromWords(words);
+      blocks = result;
+    }
+    return result;
+  }
+
+  @Override
+  public BlockSet getDenseBlocks() {
+    return BlockSet.EMPTY;
+  }
+
+  @Override
+  public float getSparseBlockSize() {
+    return (float) getSize() / Math.max(1, getBlocks().countBlocks());
+  }
+
+  @Override
+  public void flagMembers(int[] documents, int count, int[] flags, Scratch scratch) {
+    int[] batchIndexes = scratch.borrowInts();
+    flagIndexes(
+        batchIndexes, findRanks(documents, count, batchIndexes, flags, scratch), flags, count);
+    scratch.release(batchIndexes);
+  }
+
+  @Override
+  public int findRanks(
+      int[] documents, int count, int[] batchIndexes, int[] ranks, Scratch scratch) {
+    long[] words = getFilter();
+    int wordMask = words.length - 1;
+    for (int i = 0; i < count; i++) {
+      ranks[i] = (int) (words[documents[i] >>> 6 & wordMask] >>> documents[i]) & 1;
+    }
+    int candidateCount = Compaction.listFlagged(ranks, count, batchIndexes);
+    int memberCount = 0;
+    for (int i = 0; i < candidateCount; i++) {
+      int document = documents[batchIndexes[i]];
+      int rank = findFloorRank(document);
+      batchIndexes[memberCount] = batchIndexes[i];
+      ranks[memberCount] = rank;
+      memberCount += ((members[rank] ^ document) - 1) >>> 31;
+    }
+    return memberCount;
+  }
+
+  @Override
+  public void scanBlocks(BlockSet selected, Scratch scratch, BatchConsumer consumer) {
+    int[] documents = scratch.borrowInts();
+    int[] flags = scratch.borrowInts();
+    for (int rank = 0; rank < getSize(); ) {
+      int block = selected.findNext(BlockSet.getBlock(members[rank]));
+      rank = Math.max(rank, countBelow(selected.getFirstDocument(block)));
+      int count = Math.min(getSize() - rank, Scratch.BATCH_SIZE);
+      System.arraycopy(members, rank, documents, 0, count);
+      rank += count;
+      selected.flagDocuments(documents, count, flags);
+      consumer.acceptIfAny(documents, Compaction.retainFlagged(documents, flags, count));
+    }
+    scratch.release(flags);
+    scratch.release(documents);
+  }
+
+  @Override
+  public void orWords(int from, int to, long[] words, Scratch scratch) {
+    setBits(members, countBelow(from), countBelow(to), from, words);
+  }
+
+  @Override
+  public void copyMembers(int fromDocument, int[] target, int offset, int count) {
+    System.arraycopy(members, countBelow(fromDocument), target, offset, count);
+  }
+
+  private int countFilterBits() {
+    long bitCount = Math.min(maxDocument, (long) getSize() * MIN_FILTER_BITS_PER_MEMBER);
+    return BitUtil.nextHighestPowerOfTwo(Math.clamp(bitCount, Long.SIZE, MAX_FILTER_BITS));
+  }
+
+  /** Returns a bitmap of the members modulo its length. */
+  private long[] getFilter() {
+    long[] words = filter;
+    if (words == null) {
+      words = new long[countFilterBits() / Long.SIZE];
+      for (int i = 0; i < getSize(); i++) {
+        words[members[i] >>> 6 & (words.length - 1)] |= 1L << members[i];
+      }
+      filter = words;
+    }
+    return words;
+  }
+
+  private int countBelow(int document) {
+    if (document == 0 || document >= maxDocument) {
+      return document == 0 ? 0 : getSize();
+    }
+    int rank = findFloorRank(document);
+    return members[rank] < document ? rank + 1 : rank;
+  }
+
+  /** Returns the rank of the last member up to {@code document}, or 0, without a branch on data. */
+  private int findFloorRank(int document) {
+    int rank = 0;
+    for (int length = getSize(); length > 1; length -= length >>> 1) {
+      int half = length >>> 1;
+      rank += half & ~((document - members[rank + half]) >> 31);
+    }
+    return rank;
+  }
+}

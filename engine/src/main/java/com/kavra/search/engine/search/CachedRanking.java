@@ -1,0 +1,98 @@
+package com.kavra.search.engine.search;
+
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.rank.RankedMatches;
+import com.kavra.search.engine.search.rank.RankingQuery;
+import com.kavra.search.engine.search.rank.TierSource;
+import com.kavra.search.engine.search.sort.HitCollector;
+import com.kavra.search.engine.search.sort.TopHits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search's use of the cached {@link RankedMatches} of its text in one leaf. Not thread-safe.
+ */
+final class CachedRanking {
+  /** Ranking a smaller leaf costs little more than reading a cached ranking. */
+  private static final int MIN_DOCUMENT_COUNT = 2048;
+
+  private final SearchState state;
+  private final LeafContext context;
+  private final RankingQuery query;
+  private final HitCollector collector;
+  private final @Nullable RankedMatches matches;
+  private final boolean hasCurrentScores;
+  private @Nullable TierSource tiers;
+
+  private CachedRanking(
+      SearchState state, LeafContext context, RankingQuery query, HitCollector collector) {
+    this.state = state;
+    this.context = context;
+    this.query = query;
+    this.collector = collector;
+    this.matches = context.findOptionalValue(query.key());
+    this.hasCurrentScores = matches != null && matches.hasScoresOf(query);
+  }
+
+  /** Looks the ranking up. Returns null if this search or leaf never has one. */
+  static @Nullable CachedRanking lookUp(SearchState state, LeafContext context) {
+    RankingQuery query = state.rankingQuery();
+    HitCollector collector = state.collector();
+    Leaf leaf = context.getLeaf();
+    return query == null
+            || collector == null
+            || leaf.isGrowing()
+            || leaf.getMaxDocument() < MIN_DOCUMENT_COUNT
+        ? null
+        : new CachedRanking(state, context, query, collector);
+  }
+
+  /** Collects the leaf's hits if the ranking has them all, and returns whether it did. */
+  boolean collectHits(Matcher hitFilter, Scratch scratch) {
+    if (matches == null || !hasCurrentScores) {
+      return false;
+    }
+    collector.startLeaf(context);
+    return matches.collectHits(hitFilter, collector, scratch);
+  }
+
+  /** Counts the leaf's hits if the ranking has every match, and returns whether it did. */
+  boolean countHits(Matcher hitFilter, Scratch scratch) {
+    if (matches == null || !matches.isComplete()) {
+      return false;
+    }
+    state.counter().addHits(matches.countHits(hitFilter, scratch));
+    return true;
+  }
+
+  /** Returns the ranking as the first documents to evaluate, or null if none is cached. */
+  @Nullable TierSource openTiers() {
+    tiers = matches == null ? null : matches.openTiers(query, collector);
+    return tiers;
+  }
+
+  /**
+   * Returns, after the search, whether to compute a ranking: the text recurs, and it has none, or
+   * one whose statistics are so old that it no longer decides the hits.
+   */
+  boolean isWorthComputing() {
+    return !hasCurrentScores
+        && (tiers == null || !tiers.isRankingComplete())
+        && context.isRecurring(query.key());
+  }
+
+  /** Returns a collector of the matches for a new ranking. */
+  HitCollector createCollector() {
+    CompiledSearch search = state.search();
+    int size = RankedMatches.chooseSize(context.getLeaf(), collector.getLimit());
+    return new TopHits(
+        search.getSort(), size, null, search.getIndexId(), context.getSnapshot().getLeaves());
+  }
+
+  /** Caches the result of a collector from {@link #createCollector}. */
+  void storeMatches(HitCollector finished) {
+    context.putOptionalValue(query.key(), RankedMatches.fromCollector(finished, query));
+  }
+}

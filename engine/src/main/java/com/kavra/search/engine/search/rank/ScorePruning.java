@@ -1,0 +1,78 @@
+package com.kavra.search.engine.search.rank;
+
+import com.kavra.search.engine.postings.FieldLengths;
+import com.kavra.search.engine.postings.LengthStratum;
+import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.search.score.Scorer;
+import com.kavra.search.engine.search.score.TermScorer;
+import com.kavra.search.engine.search.sort.HitCollector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prunes an order that is led by descending score. It takes a cached ranking and the best documents
+ * of single terms, and then the blocks of the weightiest field's shortest documents.
+ */
+public final class ScorePruning implements Pruning {
+  private final Scorer scorer;
+  private final HitCollector collector;
+  private final @Nullable TierSource cachedRanking;
+
+  /** The terms of the field whose lengths order the blocks. */
+  private final List<TermScorer> leadingTerms = new ArrayList<>();
+
+  private List<LengthStratum> strata = LengthStratum.UNKNOWN_LENGTHS;
+
+  public ScorePruning(Scorer scorer, HitCollector collector, @Nullable TierSource cachedRanking) {
+    this.scorer = scorer;
+    this.collector = collector;
+    this.cachedRanking = cachedRanking;
+  }
+
+  @Override
+  public Candidates selectCandidates() {
+    float minScore = collector.getMinCompetitiveScore();
+    Scorer reduced = scorer.removeUncompetitive(minScore);
+    return new Candidates(reduced.matchCompetitive(minScore), reduced);
+  }
+
+  @Override
+  public List<TierSource> createTierSources() {
+    TierSource impacts = new ImpactTierSource(scorer, collector);
+    return cachedRanking == null ? List.of(impacts) : List.of(cachedRanking, impacts);
+  }
+
+  @Override
+  public @Nullable BlockSet startBlocks(int index) {
+    if (index == 0) {
+      chooseLeadingField();
+    }
+    if (index == strata.size()) {
+      return null;
+    }
+    for (TermScorer term : leadingTerms) {
+      term.raiseMinNorm(strata.get(index).minNorm());
+    }
+    return strata.get(index).blocks();
+  }
+
+  /** Equal scores all pass the threshold. */
+  @Override
+  public boolean defersFilters() {
+    return !scorer.isConstant();
+  }
+
+  private void chooseLeadingField() {
+    scorer.visitTerms(leadingTerms::add);
+    TermScorer best = null;
+    for (TermScorer term : leadingTerms) {
+      best = best == null || term.getUpperBound() > best.getUpperBound() ? term : best;
+    }
+    if (best != null) {
+      FieldLengths lengths = best.getLengths();
+      leadingTerms.removeIf(term -> !term.getLengths().equals(lengths));
+      strata = lengths.getStrata();
+    }
+  }
+}
