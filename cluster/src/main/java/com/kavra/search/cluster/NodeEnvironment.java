@@ -1,8 +1,15 @@
 package com.kavra.search.cluster;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -18,5 +25,23 @@ public record NodeEnvironment(
     Transport transport, SerialExecutor executor, Executor fileExecutor, RandomGenerator random) {
   public NodeId getLocalNodeId() {
     return transport.getLocalNodeId();
+  }
+
+  /**
+   * Sends {@code request} to each of {@code nodes}, and completes on the control executor with the
+   * answers that came.
+   */
+  public <Q, R> CompletableFuture<Map<NodeId, R>> askNodes(
+      Collection<NodeInfo> nodes, MessageType<Q, R> type, Q request, Duration timeout) {
+    Map<NodeId, R> answers = new TreeMap<>();
+    return CompletableFuture.allOf(
+            nodes.stream()
+                .map(
+                    node ->
+                        transport
+                            .send(node.id(), type, request, timeout)
+                            .thenAcceptAsync(answer -> answers.put(node.id(), answer), executor))
+                .toArray(CompletableFuture[]::new))
+        .handleAsync((_, _) -> answers, executor);
   }
 }

@@ -54,7 +54,8 @@ final class SimulationTest {
   }
 
   static LongStream getOperationSeeds() {
-    return LongStream.range(0, Long.getLong("kavra.operation.seed.count", 6));
+    long firstSeed = Long.getLong("kavra.first.seed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seed.count", 6));
   }
 
   private static void runSeeds(long firstSeed, long seedCount) {

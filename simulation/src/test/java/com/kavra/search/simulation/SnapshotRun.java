@@ -14,6 +14,7 @@ import com.kavra.search.cluster.snapshot.SnapshotInfo;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
@@ -159,7 +160,7 @@ final class SnapshotRun {
             _ -> snapshot.summary().name(),
             true,
             UnaryOperator.identity(),
-            IndexSettings.DEFAULTS);
+            IndexSettings.parse(Json.MAPPER.readTree("{\"number_of_replicas\": 2}")));
     SnapshotJob job =
         simulator.waitFor(selectNode(cluster).getSnapshotAdmin().startRestore(snapshot, options));
     simulator.runFor(Duration.ofMillis(random.nextInt(300)));

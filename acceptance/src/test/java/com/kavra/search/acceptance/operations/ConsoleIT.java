@@ -41,7 +41,8 @@ final class ConsoleIT {
         browser.get(cluster.getNode(1).getUrl() + "/_kavra/console");
         waitForText(browser, "nodes", "node-0", "node-1", "node-2");
         waitForText(browser, "indices", "listings", "Generation 0", "Generation 1");
-        waitForText(browser, "load", "simple p99", "expensive rejected", "indexing lag");
+        waitForText(browser, "load", "simple p99", "429/s", "5xx/s", "writes/s", "indexing lag");
+        waitForText(browser, "node-load", "node-0", "node-1", "node-2");
         assertThat(browser.findElements(By.className("slot"))).hasSize(2 * 256);
 
         browser.findElement(By.id("search-text")).sendKeys("lamp", Keys.ENTER);
@@ -49,6 +50,9 @@ final class ConsoleIT {
         assertThat(browser.findElement(By.id("hits")).getText()).doesNotContain("desk");
         assertThat(browser.findElements(By.tagName("img"))).isEmpty();
         assertThat(browser.getTitle()).isEqualTo("Kavra Search");
+
+        cluster.getNode(0).kill();
+        waitForText(browser, "problems", "Node [node-0] is unreachable");
 
         cluster.getNode(1).kill();
         waitForText(browser, "error", "Not up to date");

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.ClusterStatus;
+import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One term of leadership of the metadata group.
@@ -50,6 +52,7 @@ final class Controller {
   private final CoalescedOperation<Void> reconciliation;
   private final CoalescedOperation<Void> planning;
   private final CoalescedOperation<ClusterStatus> statusCollection;
+  private @Nullable HealthSummary healthSummary;
   private int pendingRequestCount;
   private long pollCount;
   private boolean stopped;
@@ -92,6 +95,11 @@ final class Controller {
   void stop() {
     stopped = true;
     poller.stop();
+  }
+
+  /** Returns null until the first poll has ended. */
+  @Nullable HealthSummary findHealthSummary() {
+    return healthSummary;
   }
 
   void handleMapChange() {
@@ -205,7 +213,14 @@ final class Controller {
       context.reports().advanceLagWindow();
     }
     poller.startInterval(interval);
-    poller.awaitRound().thenRun(reconciliation::requestRun);
+    poller
+        .awaitRound()
+        .thenRun(reconciliation::requestRun)
+        .thenRun(
+            () ->
+                healthSummary =
+                    new StatusBuilder(context, moves, rebalancer)
+                        .buildHealthSummary(context.getMap()));
     planning.requestRun();
   }
 

@@ -2,11 +2,13 @@ package com.kavra.search.cluster.controller;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.snapshot.JobRunner;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupStatus;
@@ -69,6 +71,20 @@ public final class ControllerService {
         .transport()
         .register(
             REQUEST, (_, request) -> environment.executor().submit(() -> handleRequest(request)));
+    environment
+        .transport()
+        .register(
+            HealthSummary.REQUEST,
+            (_, _) ->
+                CompletableFuture.supplyAsync(this::getHealthSummary, environment.executor()));
+  }
+
+  private HealthSummary getHealthSummary() {
+    HealthSummary summary = controller == null ? null : controller.findHealthSummary();
+    if (summary == null) {
+      throw ErrorType.UNAVAILABLE.createException("that node is not the controller yet");
+    }
+    return summary;
   }
 
   private CompletableFuture<ControllerReply> handleRequest(ControllerRequest request) {

@@ -5,8 +5,10 @@ import com.kavra.search.cluster.ClusterStatus.GenerationStatus;
 import com.kavra.search.cluster.ClusterStatus.MoveProgress;
 import com.kavra.search.cluster.ClusterStatus.ShardStatus;
 import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.ShardInfo;
@@ -42,6 +44,21 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
         map.getMoves().stream()
             .map(move -> new MoveProgress(move.id(), moves.getStatus(move)))
             .toList());
+  }
+
+  HealthSummary buildHealthSummary(ClusterMap map) {
+    Health health = Health.GREEN;
+    List<ShardId> unavailableShards = new ArrayList<>();
+    for (ShardInfo shard : map.getShards()) {
+      ShardStatus status = describeShard(map, shard);
+      health = health.getWorse(status.health());
+      if (status.health() == Health.RED
+          && shard.getVoters().stream().filter(status.activeReplicas()::contains).count()
+              <= shard.getVoters().size() / 2) {
+        unavailableShards.add(shard.id());
+      }
+    }
+    return new HealthSummary(health, unavailableShards);
   }
 
   private ShardStatus describeShard(ClusterMap map, ShardInfo shard) {

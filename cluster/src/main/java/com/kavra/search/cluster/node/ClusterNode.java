@@ -171,6 +171,16 @@ public final class ClusterNode {
     return node;
   }
 
+  public NodeEnvironment getEnvironment() {
+    return environment;
+  }
+
+  /** Returns whether this node belongs to the cluster of its seeds. */
+  public boolean hasJoined() {
+    return seedCheck.isPassed()
+        && mapSource.getMap().findNode(environment.getLocalNodeId()) != null;
+  }
+
   public ClusterMapSource getMapSource() {
     return mapSource;
   }

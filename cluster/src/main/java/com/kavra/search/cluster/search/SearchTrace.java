@@ -5,7 +5,6 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where the coordinator of one search spent its time.
@@ -13,14 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param phaseNanos the duration of each phase that the search entered
  * @param subRequestCount all messages to replicas, including hedges and follow-ups
  * @param repeatedRequestCount the times that a node's shards were searched again
- * @param slowestQuery null if no query sub-request was answered
+ * @param queries the answered query sub-requests, slowest first; only that one without {@code
+ *     profile}
  */
 public record SearchTrace(
     Map<Phase, Long> phaseNanos,
     int subRequestCount,
     int repeatedRequestCount,
-    @Nullable NodeQuery slowestQuery) {
-  public static final SearchTrace EMPTY = new SearchTrace(Map.of(), 0, 0, null);
+    List<NodeQuery> queries) {
+  public static final SearchTrace EMPTY = new SearchTrace(Map.of(), 0, 0, List.of());
 
   /** The phases of a search, in order. */
   public enum Phase {

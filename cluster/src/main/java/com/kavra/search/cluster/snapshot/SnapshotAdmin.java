@@ -4,15 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
-import com.kavra.search.cluster.search.serving.Futures;
-import com.kavra.search.cluster.snapshot.SnapshotMessages.NodeProgress;
 import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import java.time.Duration;
@@ -27,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** Creates, lists, deletes and restores snapshots, on any node. Thread-safe. */
 public record SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
   private static final Pattern NAME_SYNTAX = Pattern.compile("[a-z0-9][a-z0-9._:+@=-]{0,199}");
+
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
 
   /** How often a node that waits for a job checks that it can still hear of its end. */
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(30);
@@ -143,16 +142,15 @@ public record SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
                                               shard.files())))
                       .toList());
     }
-    return Futures.collectAll(
-            context.getMap().getNodes().stream()
-                .filter(NodeInfo::reachable)
-                .map(
-                    node ->
-                        context
-                            .sendRequest(node.id(), SnapshotMessages.GET_PROGRESS, snapshotId)
-                            .exceptionally(_ -> new NodeProgress(List.of())))
-                .toList())
-        .thenApply(nodes -> nodes.stream().flatMap(node -> node.shards().stream()).toList());
+    return context
+        .environment()
+        .askNodes(
+            context.getMap().getNodes(),
+            SnapshotMessages.GET_PROGRESS,
+            snapshotId,
+            PROGRESS_TIMEOUT)
+        .thenApply(
+            nodes -> nodes.values().stream().flatMap(node -> node.shards().stream()).toList());
   }
 
   private CompletableFuture<SnapshotContent> readContent(SnapshotInfo snapshot) {

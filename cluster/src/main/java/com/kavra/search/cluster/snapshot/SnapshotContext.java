@@ -10,7 +10,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
-import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.MessageType;
@@ -81,7 +80,7 @@ public record SnapshotContext(
 
   /** Sends a request. An error names the node, and is a 503 if the node did not answer. */
   <Q, R> CompletableFuture<R> sendRequest(NodeId nodeId, MessageType<Q, R> type, Q request) {
-    NodeInfo node = getMap().findNode(nodeId);
+
     return environment
         .transport()
         .send(nodeId, type, request, MESSAGE_TIMEOUT)
@@ -95,8 +94,7 @@ public record SnapshotContext(
                   cause instanceof KavraException error ? error.getType() : ErrorType.UNAVAILABLE;
               throw new KavraException(
                   errorType,
-                  "node [%s]: %s"
-                      .formatted(node == null ? nodeId : node.name(), cause.getMessage()),
+                  "node [%s]: %s".formatted(getMap().getNodeName(nodeId), cause.getMessage()),
                   cause);
             },
             getExecutor());

@@ -171,6 +171,22 @@ public final class ClusterMap {
         || getShards().stream().anyMatch(shard -> shard.membership().isHostedBy(nodeId));
   }
 
+  /** Returns whether {@code nodeId} is draining and hosts nothing any more. */
+  public boolean isDrained(NodeId nodeId) {
+    NodeInfo node = nodes.get(nodeId);
+    return node != null && node.state() == NodeState.DRAINING && !hostsAnyReplica(nodeId);
+  }
+
+  /** Returns the name of a node, or its id if it has left. */
+  public String getNodeName(NodeId nodeId) {
+    NodeInfo node = nodes.get(nodeId);
+    return node == null ? nodeId.toString() : node.name();
+  }
+
+  public List<String> getSortedNodeNames(Collection<NodeId> nodeIds) {
+    return nodeIds.stream().map(this::getNodeName).sorted().toList();
+  }
+
   public Collection<MoveInfo> getMoves() {
     return moves.values();
   }

@@ -1,8 +1,11 @@
 package com.kavra.search.model.mapping;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.search.TimeValues;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -17,7 +20,10 @@ import tools.jackson.databind.JsonNode;
 public record IndexSettings(SortedMap<String, List<String>> values) {
   public static final IndexSettings DEFAULTS = new IndexSettings(new TreeMap<>());
 
-  /** Accepted and without effect. They tune OpenSearch's storage, caches, logs or own limits. */
+  /**
+   * Accepted and, apart from {@link #SLOW_LOG_KEY}, without effect. They tune OpenSearch's storage,
+   * caches, logs or own limits.
+   */
   private static final Pattern INEFFECTIVE_KEY =
       Pattern.compile(
           "index\\.(refresh_interval|codec|number_of_routing_shards|max_(ngram|shingle)_diff"
@@ -25,6 +31,8 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
 
   public static final String WRITE_BLOCK_KEY = "index.blocks.write";
 
+  private static final String SLOW_LOG_KEY = "index.search.slowlog.threshold.query.warn";
+  private static final Duration DEFAULT_SLOW_LOG_THRESHOLD = Duration.ofMillis(500);
   private static final List<String> TRUE = List.of("true");
   private static final List<String> FALSE = List.of("false");
 
@@ -77,6 +85,11 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
     return TRUE.equals(values.get(WRITE_BLOCK_KEY));
   }
 
+  /** Returns the duration from which a search is logged as slow, or nothing if none is. */
+  public Optional<Duration> findSlowLogThreshold() {
+    return parseSlowLogThreshold(values.getOrDefault(SLOW_LOG_KEY, List.of()));
+  }
+
   public AnalysisSettings getAnalysis() {
     return AnalysisSettings.EMPTY.merge(this);
   }
@@ -99,6 +112,15 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
     }
   }
 
+  private static Optional<Duration> parseSlowLogThreshold(List<String> value) {
+    String text = String.join(",", value);
+    return switch (text) {
+      case "" -> Optional.of(DEFAULT_SLOW_LOG_THRESHOLD);
+      case "-1" -> Optional.empty();
+      default -> Optional.of(TimeValues.parse(SLOW_LOG_KEY, text));
+    };
+  }
+
   private static boolean isNumeric(String key) {
     return !key.startsWith(AnalysisSettings.KEY_PREFIX)
         && !key.equals(WRITE_BLOCK_KEY)
@@ -111,6 +133,8 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "setting [%s] must be true or false, got %s", key, value);
       }
+    } else if (key.equals(SLOW_LOG_KEY)) {
+      parseSlowLogThreshold(value);
     } else if (isNumeric(key)) {
       IndexSetting setting = IndexSetting.forKey(key);
       if (!value.isEmpty()) {

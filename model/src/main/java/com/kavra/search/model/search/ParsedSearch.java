@@ -7,10 +7,14 @@ import java.util.Map;
  * SearchRequestParser#parse} of {@code json} equals {@code request}.
  *
  * @param aggregationMetadata the {@code meta} objects that the response echoes, by identity
+ * @param isProfiled whether the response says where the time was spent
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would cost each search.
 public record ParsedSearch(
-    SearchRequest request, byte[] json, Map<Aggregation, byte[]> aggregationMetadata) {
+    SearchRequest request,
+    byte[] json,
+    Map<Aggregation, byte[]> aggregationMetadata,
+    boolean isProfiled) {
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
     return SearchRequestParser.parseSearch(json);

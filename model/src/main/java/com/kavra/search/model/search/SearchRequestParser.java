@@ -31,6 +31,7 @@ public final class SearchRequestParser {
   private List<@Nullable Scalar> searchAfter = List.of();
   private int trackTotalHitsUpTo = SearchRequest.DEFAULT_TRACK_TOTAL_HITS;
   private boolean trackScores;
+  private boolean isProfiled;
   private SourceFilter source = SourceFilter.ALL;
   private boolean version;
   private boolean seqNoPrimaryTerm;
@@ -57,7 +58,7 @@ public final class SearchRequestParser {
           SearchRequestParser parser = new SearchRequestParser(cursor);
           SearchRequest request = parser.readRequest();
           request.checkWindow(SearchRequest.MAX_RESULT_WINDOW);
-          return new ParsedSearch(request, json, parser.aggregationMetadata);
+          return new ParsedSearch(request, json, parser.aggregationMetadata, parser.isProfiled);
         });
   }
 
@@ -112,7 +113,8 @@ public final class SearchRequestParser {
       }
       case "highlight" -> highlight = HighlightParser.readHighlight(cursor);
       case "timeout" -> timeout = TimeValues.parse(key, cursor.readString());
-      case "explain", "profile" -> cursor.readConstant("false");
+      case "explain" -> cursor.readConstant("false");
+      case "profile" -> isProfiled = cursor.readBoolean();
       default -> throw rejectField("search", key);
     }
   }

@@ -15,8 +15,8 @@ import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.NodeInfo;
-import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,7 +51,7 @@ final class ClusterRenderer {
             .objectNode()
             .put("cluster_id", HexFormat.of().toHexDigits(map.getClusterId()))
             .put("map_version", map.getVersion())
-            .put("controller", getNodeName(status.controller()))
+            .put("controller", map.getNodeName(status.controller()))
             .put("health", formatEnum(status.health()))
             .put("rebalancing", status.rebalancing());
     putNodeNames(json, "metadata_voters", map.getMetadataGroup().voters());
@@ -65,6 +65,14 @@ final class ClusterRenderer {
     map.getIndices().stream()
         .filter(IndexMetadata::open)
         .forEach(index -> renderIndex(indices.addObject(), index));
+    ArrayNode jobs = json.putArray("snapshot_jobs");
+    for (SnapshotJob job : map.getSnapshotJobs()) {
+      jobs.addObject()
+          .put("task", job.getTaskName())
+          .put("repository", job.repository().name())
+          .put("snapshot", job.snapshot())
+          .put("failure", job.failure());
+    }
     return json.setAll(renderMoves());
   }
 
@@ -107,7 +115,7 @@ final class ClusterRenderer {
         .put("http_address", HostAndPort.fromParts(node.host(), node.httpPort()).toString())
         .put("state", formatEnum(node.state()))
         .put("reachable", node.reachable())
-        .put("drained", node.state() == NodeState.DRAINING && !map.hostsAnyReplica(node.id()))
+        .put("drained", map.isDrained(node.id()))
         .put("replica_count", shards.size())
         .put(
             "leader_count",
@@ -155,7 +163,7 @@ final class ClusterRenderer {
     json.put("id", shard.id().value())
         .put("state", formatEnum(shard.state()))
         .put("health", formatEnum(shardStatus.health()))
-        .put("leader", leader == null ? null : getNodeName(leader));
+        .put("leader", leader == null ? null : map.getNodeName(leader));
     putNodeNames(json, "replicas", shard.getServingReplicas());
     putNodeNames(json, "search_replicas", shard.membership().searchReplicas().serving());
     putNodeNames(json, "active_replicas", shardStatus.activeReplicas());
@@ -199,12 +207,7 @@ final class ClusterRenderer {
   }
 
   private void putNodeNames(ObjectNode json, String field, List<NodeId> nodeIds) {
-    nodeIds.stream().map(this::getNodeName).sorted().forEach(json.putArray(field)::add);
-  }
-
-  private String getNodeName(NodeId nodeId) {
-    NodeInfo node = map.findNode(nodeId);
-    return node == null ? nodeId.toString() : node.name();
+    map.getSortedNodeNames(nodeIds).forEach(json.putArray(field)::add);
   }
 
   private static String formatEnum(Enum<?> value) {

@@ -6,14 +6,19 @@ import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The endpoints that report a node's statistics, and those that pause and resume indexing. */
+/** The endpoints that report statistics and readiness, and those that pause and resume indexing. */
 public final class MonitoringApi {
   private static final JsonMapper MAPPER =
-      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .build();
 
   /** {@code acknowledged} is false if any node is in {@code unconfirmedNodes}. */
   record PauseResponse(boolean acknowledged, boolean paused, List<String> unconfirmedNodes) {}
@@ -30,6 +35,20 @@ public final class MonitoringApi {
     router.register(
         Route.of(Role.SEARCH, "GET", "/_kavra/stats").asMonitoring(),
         _ -> createResponse(collector.collectStatistics()).toFuture());
+    ClusterStatistics cluster =
+        new ClusterStatistics(collector.readiness().node().getEnvironment(), collector);
+    router.register(
+        Route.of(Role.SEARCH, "GET", "/_kavra/cluster/stats").asMonitoring(),
+        _ ->
+            cluster
+                .fetchReport()
+                .thenApply(
+                    report ->
+                        RestResponse.ofJson(200, json -> MAPPER.writeValue(json, report))
+                            .asSlow()));
+    router.register(
+        Route.of(Role.PUBLIC, "GET HEAD", "/_ready").asMonitoring(),
+        _ -> renderReadiness(collector.readiness().getState()).toFuture());
     IndexingControl indexing = collector.searches().getIndexingControl();
     router.register(
         Route.of(Role.ADMIN, "POST", "/_kavra/indexing/pause"), _ -> setPaused(indexing, true));
@@ -42,6 +61,12 @@ public final class MonitoringApi {
     return indexing
         .setPaused(paused)
         .thenApply(nodes -> createResponse(new PauseResponse(nodes.isEmpty(), paused, nodes)));
+  }
+
+  private static RestResponse renderReadiness(Readiness.State state) {
+    return RestResponse.ofJson(
+        state == Readiness.State.READY ? 200 : 503,
+        json -> MAPPER.writeValue(json, Map.of("state", state)));
   }
 
   private static RestResponse createResponse(Object value) {

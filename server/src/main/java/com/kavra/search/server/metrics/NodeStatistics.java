@@ -1,7 +1,11 @@
 package com.kavra.search.server.metrics;
 
+import com.kavra.search.cluster.Health;
+import com.kavra.search.scheduler.DurationHistogram;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.stream.LongStream;
 
 /**
  * One node's counters and gauges at one moment. Counters are totals since the node started. The
@@ -9,6 +13,9 @@ import java.util.Map;
  */
 record NodeStatistics(
     String node,
+    boolean ready,
+    Disk disk,
+    SortedMap<Integer, Long> responsesByStatus,
     ProcessUsage process,
     Requests requests,
     Search search,
@@ -61,7 +68,12 @@ record NodeStatistics(
       long demotedTasks) {}
 
   /** {@code buckets} is not cumulative; bucket {@code i} ends at 2<sup>14+i</sup> nanoseconds. */
-  record Histogram(long count, long totalNanos, long[] buckets) {}
+  record Histogram(long count, long totalNanos, long[] buckets) {
+    static Histogram copyOf(DurationHistogram histogram) {
+      long[] buckets = histogram.getBucketCounts();
+      return new Histogram(LongStream.of(buckets).sum(), histogram.getTotalNanos(), buckets);
+    }
+  }
 
   record Cache(
       long hits,
@@ -75,13 +87,32 @@ record NodeStatistics(
   /** {@code overruns} counts the steps that lost their worker because they did not return. */
   record Requests(long memoryBytes, long memoryLimitBytes, long memoryRefusals, long overruns) {}
 
-  record Writes(long pendingBytes, long rejected) {}
+  /** {@code latency} counts requests, and {@code documentsByResult} their items. */
+  record Writes(
+      long pendingBytes, long rejected, Histogram latency, Map<String, Long> documentsByResult) {}
+
+  /** The file system of the data directory. */
+  record Disk(long freeBytes, long totalBytes) {}
 
   /** Sums over this node's replicas, except that {@code lagMillis} is their maximum. */
   record Indexing(boolean paused, long bufferedDocuments, long bufferBytes, long lagMillis) {}
 
-  /** What this node's copy of the cluster map says. */
-  record Cluster(long mapVersion, int nodeCount, long unreachableNodeCount, int moveCount) {}
+  /**
+   * The cluster as this node sees it.
+   *
+   * @param lastFailedSnapshotJobMillis when the newest failed job was accepted, or 0
+   */
+  record Cluster(
+      long mapVersion,
+      int nodeCount,
+      long unreachableNodeCount,
+      int moveCount,
+      Health health,
+      boolean controllerReachable,
+      int unavailableShardCount,
+      long activeSnapshotJobs,
+      long lastFailedSnapshotJobMillis,
+      List<String> problems) {}
 
   /** {@code replicationLagEntries} is how far the slowest follower trails, and 0 on a follower. */
   record Replica(

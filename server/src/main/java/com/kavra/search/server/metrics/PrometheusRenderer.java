@@ -113,13 +113,40 @@ final class PrometheusRenderer {
         .addCounter("overruns", "Steps that lost their worker", usage -> usage.overruns());
     new Family<>("kavra_write_", Map.of(Labels.EMPTY, statistics.writes()))
         .addGauge("pending_bytes", "Size of unanswered writes", writes -> writes.pendingBytes())
-        .addCounter("rejected", "Writes refused at admission", writes -> writes.rejected());
+        .addCounter("rejected", "Writes refused at admission", writes -> writes.rejected())
+        .addHistogram("duration_seconds", "Latency of write requests", writes -> writes.latency());
+    new Family<>("kavra_write_", labelValues("result", statistics.writes().documentsByResult()))
+        .addCounter("documents", "Answered document writes", Long::doubleValue);
+    new Family<>("kavra_http_", labelValues("status", statistics.responsesByStatus()))
+        .addCounter("responses", "HTTP responses", Long::doubleValue);
+    new Family<>("kavra_disk_", Map.of(Labels.EMPTY, statistics.disk()))
+        .addGauge("free_bytes", "Free space for the data directory", disk -> disk.freeBytes())
+        .addGauge("total_bytes", "Size of its file system", disk -> disk.totalBytes());
+    new Family<>("kavra_node_", Map.of(Labels.EMPTY, statistics))
+        .addGauge("ready", "1 while /_ready answers 200", node -> node.ready() ? 1 : 0);
     new Family<>("kavra_indexing_", Map.of(Labels.EMPTY, statistics.indexing()))
         .addGauge("paused", "1 while indexing is paused", indexing -> indexing.paused() ? 1 : 0);
     new Family<>("kavra_cluster_", Map.of(Labels.EMPTY, statistics.cluster()))
         .addGauge("map_version", "Version of this node's map", cluster -> cluster.mapVersion())
         .addGauge("nodes", "Members", cluster -> cluster.nodeCount())
         .addGauge("unreachable_nodes", "Silent members", cluster -> cluster.unreachableNodeCount())
+        .addGauge("health", "0 green, 1 yellow, 2 red", cluster -> cluster.health().ordinal())
+        .addGauge(
+            "controller_reachable",
+            "1 while a controller answers",
+            cluster -> cluster.controllerReachable() ? 1 : 0)
+        .addGauge(
+            "unavailable_shards",
+            "Shards without a majority",
+            cluster -> cluster.unavailableShardCount())
+        .addGauge(
+            "snapshot_jobs",
+            "Snapshot jobs that wait or run",
+            cluster -> cluster.activeSnapshotJobs())
+        .addGauge(
+            "snapshot_failure_timestamp_seconds",
+            "Start of the newest failed snapshot job",
+            cluster -> cluster.lastFailedSnapshotJobMillis() / 1e3)
         .addGauge("moves", "Partition moves in progress", cluster -> cluster.moveCount());
   }
 
@@ -147,9 +174,10 @@ final class PrometheusRenderer {
         .addGauge("disk_bytes", "Size of the segments", Replica::diskBytes);
   }
 
-  private static <T> Map<Labels, T> labelValues(String labelName, Map<String, T> values) {
+  private static <T> Map<Labels, T> labelValues(String labelName, Map<?, T> values) {
     Map<Labels, T> series = new LinkedHashMap<>();
-    values.forEach((labelValue, value) -> series.put(Labels.of(labelName, labelValue), value));
+    values.forEach(
+        (labelValue, value) -> series.put(Labels.of(labelName, labelValue.toString()), value));
     return series;
   }
 

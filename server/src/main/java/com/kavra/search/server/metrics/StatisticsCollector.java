@@ -1,30 +1,31 @@
 package com.kavra.search.server.metrics;
 
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.health.HealthView;
 import com.kavra.search.cluster.node.SearchService;
 import com.kavra.search.cluster.search.fanout.FanOutMetrics;
 import com.kavra.search.cluster.search.query.QueryMetrics;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardReport;
 import com.kavra.search.cluster.shard.ShardService;
-import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.scheduler.ClassMetrics;
 import com.kavra.search.scheduler.CoreScheduler;
-import com.kavra.search.scheduler.DurationHistogram;
 import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.metrics.NodeStatistics.Replica;
 import com.kavra.search.server.metrics.NodeStatistics.SearchClassUsage;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /** Reads the counters of a node's components. Nothing is computed between calls. Thread-safe. */
 public record StatisticsCollector(
@@ -33,8 +34,11 @@ public record StatisticsCollector(
     CoreScheduler scheduler,
     SearchService searches,
     SearchCache cache,
-    WriteCoordinator writes,
-    ShardService shards) {
+    WriteMetrics writes,
+    ShardService shards,
+    Readiness readiness,
+    ResponseCounts responseCounts,
+    Path dataDirectory) {
 
   NodeStatistics collectStatistics() {
     ClusterMap map = mapSource.getMap();
@@ -42,21 +46,40 @@ public record StatisticsCollector(
         shards.getReplicas().stream().map(replica -> describeReplica(replica, map)).toList();
     return new NodeStatistics(
         nodeName,
+        readiness.getState() == Readiness.State.READY,
+        new NodeStatistics.Disk(
+            dataDirectory.toFile().getUsableSpace(), dataDirectory.toFile().getTotalSpace()),
+        responseCounts.getCounts(),
         ProcessMonitor.readUsage(),
         describeRequests(),
         describeSearches(),
-        new NodeStatistics.Writes(writes.getPendingBytes(), writes.getRejectedWriteCount()),
+        writes.getStatistics(),
         new NodeStatistics.Indexing(
             scheduler.isIndexingPaused(),
             replicas.stream().mapToLong(Replica::bufferedDocuments).sum(),
             replicas.stream().mapToLong(Replica::bufferBytes).sum(),
             replicas.stream().mapToLong(Replica::indexingLagMillis).max().orElse(0)),
-        new NodeStatistics.Cluster(
-            map.getVersion(),
-            map.getNodes().size(),
-            map.getNodes().stream().filter(node -> !node.reachable()).count(),
-            map.getMoves().size()),
+        describeCluster(map),
         replicas);
+  }
+
+  NodeStatistics.Cluster describeCluster(ClusterMap map) {
+    HealthView view = readiness.healthMonitor().getView();
+    return new NodeStatistics.Cluster(
+        map.getVersion(),
+        map.getNodes().size(),
+        view.unreachableNodeCount(),
+        map.getMoves().size(),
+        view.health(),
+        view.hasController(),
+        view.unavailableShards().size(),
+        map.getSnapshotJobs().stream().filter(SnapshotJob::isActive).count(),
+        map.getSnapshotJobs().stream()
+            .filter(job -> !job.isActive())
+            .mapToLong(SnapshotJob::startEpochMillis)
+            .max()
+            .orElse(0),
+        view.problems());
   }
 
   private NodeStatistics.Requests describeRequests() {
@@ -99,23 +122,17 @@ public record StatisticsCollector(
     QueryMetrics queries = searches.getQueryMetrics(searchClass);
     ClassMetrics tasks = scheduler.getMetrics(searchClass);
     return new SearchClassUsage(
-        describeHistogram(queries.latency()),
+        NodeStatistics.Histogram.copyOf(queries.latency()),
         queries.rejectedSearches().sum(),
         queries.failedSearches().sum(),
         queries.repeatedSearches().sum(),
-        describeHistogram(tasks.queueDelay()),
+        NodeStatistics.Histogram.copyOf(tasks.queueDelay()),
         tasks.cpuNanos().sum(),
         scheduler.getQueuedCount(searchClass),
         tasks.completedTasks().sum(),
         tasks.rejectedTasks().sum(),
         tasks.cancelledTasks().sum(),
         tasks.demotedTasks().sum());
-  }
-
-  private static NodeStatistics.Histogram describeHistogram(DurationHistogram histogram) {
-    long[] buckets = histogram.getBucketCounts();
-    return new NodeStatistics.Histogram(
-        LongStream.of(buckets).sum(), histogram.getTotalNanos(), buckets);
   }
 
   private static Replica describeReplica(ShardReplica replica, ClusterMap map) {

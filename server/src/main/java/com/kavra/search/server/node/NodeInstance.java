@@ -1,6 +1,7 @@
 package com.kavra.search.server.node;
 
 import com.google.common.io.Closer;
+import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
 import com.kavra.search.cluster.node.ClusterNode;
@@ -16,8 +17,11 @@ import com.kavra.search.server.http.HttpServerConfig;
 import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.metrics.MonitoringApi;
+import com.kavra.search.server.metrics.Readiness;
 import com.kavra.search.server.metrics.StatisticsCollector;
+import com.kavra.search.server.metrics.WriteMetrics;
 import com.kavra.search.server.rest.RestApi;
+import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
 import com.kavra.search.transport.NettyTransport;
@@ -97,10 +101,11 @@ final class NodeInstance implements Closeable {
     clusterNode = ClusterNode.start(resources, config.settings(), directory);
     closer.register(this::stopClusterNode);
 
-    Router router = createRouter(node.name(), clusterNode, scheduler, cache);
+    ResponseCounts responseCounts = new ResponseCounts();
+    Router router = createRouter(config, clusterNode, scheduler, cache, responseCounts);
     NodeWarmUp warmUp = closer.register(new NodeWarmUp(clusterNode, router, scheduler));
     warmUp.awaitStartup();
-    httpServer = HttpServer.start(httpConfig, router, scheduler, new ResponseCounts());
+    httpServer = HttpServer.start(httpConfig, router, scheduler, responseCounts);
     closer.register(httpServer::close);
     LOGGER.info(
         "Node [{}] {} serves HTTP on port {} and its transport on port {}",
@@ -156,14 +161,21 @@ final class NodeInstance implements Closeable {
   }
 
   private static Router createRouter(
-      String nodeName, ClusterNode node, CoreScheduler scheduler, SearchCache cache) {
+      NodeConfig config,
+      ClusterNode node,
+      CoreScheduler scheduler,
+      SearchCache cache,
+      ResponseCounts responseCounts) {
+    String nodeName = config.getNode().name();
+    WriteMetrics writeMetrics = new WriteMetrics(node.getWriteCoordinator());
     Router router = new Router();
     RestApi.register(
         router,
         nodeName,
         node.getMapSource(),
         node.getAdmin(),
-        node.getWriteCoordinator(),
+        new WriteEndpoints(
+            writeMetrics::writeDocuments, node.getWriteCoordinator()::checkAdmission),
         node.getSearchService());
     ClusterEndpoints.register(router, node.getMapSource(), node.getAdmin());
     new RepositoryEndpoints(node.getMapSource(), node.getRepositoryAdmin()).register(router);
@@ -176,8 +188,11 @@ final class NodeInstance implements Closeable {
             scheduler,
             node.getSearchService(),
             cache,
-            node.getWriteCoordinator(),
-            node.getShardService()));
+            writeMetrics,
+            node.getShardService(),
+            new Readiness(node, HealthMonitor.start(node.getEnvironment(), node.getMapSource())),
+            responseCounts,
+            config.dataDirectory()));
     ConsoleRoutes.register(router);
     return router;
   }

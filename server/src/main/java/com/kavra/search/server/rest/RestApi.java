@@ -3,7 +3,6 @@ package com.kavra.search.server.rest;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.SearchCoordinator;
-import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.cluster.CatEndpoints;
 import com.kavra.search.server.rest.cluster.HealthEndpoint;
@@ -25,7 +24,7 @@ public final class RestApi {
       String nodeName,
       ClusterMapSource mapSource,
       ClusterAdmin admin,
-      WriteCoordinator writeCoordinator,
+      WriteEndpoints writeEndpoints,
       SearchCoordinator searchCoordinator) {
     new InfoEndpoint(nodeName, mapSource).register(router);
     new HealthEndpoint(mapSource, admin).register(router);
@@ -33,7 +32,7 @@ public final class RestApi {
     new IndexEndpoints(mapSource, admin).register(router);
     new AliasEndpoints(mapSource, admin).register(router);
     new AnalyzeEndpoint(mapSource).register(router);
-    new WriteEndpoints(writeCoordinator::write, writeCoordinator::checkAdmission).register(router);
+    writeEndpoints.register(router);
     new GetEndpoints(searchCoordinator).register(router);
     new SearchEndpoints(mapSource, searchCoordinator).register(router);
   }

@@ -7,6 +7,7 @@ const GOLDEN_ANGLE_DEGREES = 137.5;
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => Math.round(count).toLocaleString("en");
+const formatDecimal = (value) => value.toLocaleString("en", { maximumFractionDigits: 1 });
 const formatBytes = (bytes) =>
   bytes < 1e9 ? `${(bytes / 1e6).toFixed(1)} MB` : `${(bytes / 1e9).toFixed(1)} GB`;
 
@@ -76,7 +77,6 @@ function createIndex(index, moves) {
 }
 
 function renderCluster(cluster) {
-  Object.assign(getElement("health"), { className: `badge ${cluster.health}`, textContent: cluster.health });
   getElement("summary").textContent = `${cluster.nodes.length} nodes, controller ${cluster.controller}`;
   getElement("indices").replaceChildren(...cluster.indices.map((index) => createIndex(index, cluster.moves)));
   getElement("nodes").replaceChildren(
@@ -100,6 +100,13 @@ function renderCluster(cluster) {
         millis == null ? "unknown" : `${Math.ceil(millis / 1000)} s`,
     }),
   );
+  getElement("snapshot-jobs").replaceChildren(
+    createTable(cluster.snapshot_jobs, {
+      Task: (job) => job.task,
+      Snapshot: (job) => `${job.repository}:${job.snapshot}`,
+      State: (job) => (job.failure ? createElement("span", { className: "failing" }, job.failure) : "in progress"),
+    }),
+  );
   renderIndexChoices(cluster.indices.map((index) => index.name));
 }
 
@@ -111,34 +118,88 @@ function renderIndexChoices(names) {
   }
 }
 
-/** Returns the upper bound of the bucket that holds the p99 of the samples between two polls. */
-function formatP99(histogram, previousHistogram) {
-  const counts = histogram.buckets.map((count, bucket) => count - previousHistogram.buckets[bucket]);
-  let remainingCount = 0.99 * counts.reduce((sum, count) => sum + count, 0);
-  if (remainingCount <= 0) return "–";
-  const bucket = counts.findIndex((count) => (remainingCount -= count) <= 0);
-  return `≤ ${((FIRST_BUCKET_NANOS * 2 ** bucket) / 1e6).toLocaleString("en", { maximumFractionDigits: 1 })} ms`;
+// A sample is one node's statistics at two successive polls: `{ current, previous }`.
+
+const sumOver = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
+
+/** Returns the increase per second of a counter, summed over the nodes. */
+function computeRate(samples, getCounter) {
+  return sumOver(samples, ({ current, previous }) => {
+    const seconds = (current.process.uptime_millis - previous.process.uptime_millis) / 1000;
+    return seconds > 0 ? Math.max(0, getCounter(current) - getCounter(previous)) / seconds : 0;
+  });
 }
 
-function renderLoad(stats, previous) {
-  const seconds = (stats.process.uptime_millis - previous.process.uptime_millis) / 1000;
-  const figures = {};
-  for (const name of ["simple", "expensive"]) {
-    const latency = stats.search.classes[name].latency;
-    const previousLatency = previous.search.classes[name].latency;
-    figures[`${name} searches/s`] = seconds > 0 ? formatCount((latency.count - previousLatency.count) / seconds) : "–";
-    figures[`${name} p99`] = formatP99(latency, previousLatency);
-    figures[`${name} rejected`] = formatCount(stats.search.classes[name].rejected);
+/** Returns the upper bound of the bucket that holds the p99 of all nodes between two polls. */
+function formatP99(samples, getHistogram) {
+  const counts = [];
+  for (const { current, previous } of samples) {
+    getHistogram(current).buckets.forEach((count, bucket) => {
+      counts[bucket] = (counts[bucket] ?? 0) + Math.max(0, count - getHistogram(previous).buckets[bucket]);
+    });
   }
-  figures["writes rejected"] = formatCount(stats.writes.rejected);
-  figures["buffered documents"] = formatCount(stats.indexing.buffered_documents);
-  figures["indexing lag"] = `${(stats.indexing.lag_millis / 1000).toFixed(1)} s${stats.indexing.paused ? ", paused" : ""}`;
-  getElement("load-heading").textContent = `Load on ${stats.node}`;
+  let remainingCount = 0.99 * sumOver(counts, (count) => count);
+  if (remainingCount <= 0) return "–";
+  const bucket = counts.findIndex((count) => (remainingCount -= count) <= 0);
+  return `≤ ${formatDecimal((FIRST_BUCKET_NANOS * 2 ** bucket) / 1e6)} ms`;
+}
+
+function createErrorRate(samples, getCounter) {
+  const rate = computeRate(samples, getCounter);
+  return createElement("span", { className: rate > 0 ? "failing" : "" }, formatDecimal(rate));
+}
+
+const countResponses = (stats, statusPrefix) =>
+  sumOver(Object.entries(stats.responses_by_status), ([status, count]) => (status.startsWith(statusPrefix) ? count : 0));
+
+function formatIndexingLag(samples) {
+  const indexing = samples.map((sample) => sample.current.indexing);
+  const seconds = Math.max(0, ...indexing.map((node) => node.lag_millis)) / 1000;
+  return `${seconds.toFixed(1)} s${indexing.some((node) => node.paused) ? ", paused" : ""}`;
+}
+
+/** Each figure is a function of the samples of one node, or of all. */
+const LOAD_FIGURES = {
+  "simple searches/s": (samples) => formatCount(computeRate(samples, (stats) => stats.search.classes.simple.latency.count)),
+  "simple p99": (samples) => formatP99(samples, (stats) => stats.search.classes.simple.latency),
+  "expensive searches/s": (samples) =>
+    formatCount(computeRate(samples, (stats) => stats.search.classes.expensive.latency.count)),
+  "expensive p99": (samples) => formatP99(samples, (stats) => stats.search.classes.expensive.latency),
+  "writes/s": (samples) => formatCount(computeRate(samples, (stats) => stats.writes.documents_by_result.acknowledged)),
+  "write p99": (samples) => formatP99(samples, (stats) => stats.writes.latency),
+  "429/s": (samples) => createErrorRate(samples, (stats) => countResponses(stats, "429")),
+  "5xx/s": (samples) => createErrorRate(samples, (stats) => countResponses(stats, "5")),
+  "failed writes/s": (samples) =>
+    createErrorRate(samples, ({ writes }) => writes.documents_by_result.failed + writes.documents_by_result.busy),
+  "busy cores": (samples) => formatDecimal(computeRate(samples, (stats) => stats.process.cpu_nanos / 1e9)),
+  "buffered documents": (samples) => formatCount(sumOver(samples, ({ current }) => current.indexing.buffered_documents)),
+  "indexing lag": formatIndexingLag,
+};
+
+function renderLoad(report, previousReport) {
+  const samples = report.nodes
+    .map((current) => ({ current, previous: previousReport.nodes.find(({ node }) => node === current.node) ?? current }))
+    .sort((first, second) => first.current.node.localeCompare(second.current.node, "en", { numeric: true }));
+  const figures = Object.entries(LOAD_FIGURES);
+  const nodeCount = samples.length + report.silent_nodes.length;
+  getElement("load-heading").textContent = `Load and errors on ${samples.length} of ${nodeCount} nodes`;
   getElement("load").replaceChildren(
-    ...Object.entries(figures).map(([label, value]) =>
-      createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)),
+    ...figures.map(([label, compute]) =>
+      createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, compute(samples))),
     ),
   );
+  getElement("node-load").replaceChildren(
+    createTable(samples, {
+      node: ({ current }) => (current.ready ? current.node : `${current.node} (not ready)`),
+      ...Object.fromEntries(figures.map(([label, compute]) => [label, (sample) => compute([sample])])),
+      "free disk": ({ current }) => formatBytes(current.disk.free_bytes),
+    }),
+  );
+}
+
+function renderHealth({ health, problems }) {
+  Object.assign(getElement("health"), { className: `badge ${health}`, textContent: health });
+  getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", {}, problem)));
 }
 
 function formatSource(source) {
@@ -172,17 +233,17 @@ async function runSearch() {
   );
 }
 
-async function pollForever() {
-  let previousStats;
+/** Calls `render` with each answer to `path` and the one before it. A failure is shown in `errorId`. */
+async function pollForever(path, errorId, render) {
+  let previous;
   for (;;) {
     try {
-      const stats = await fetchJson("/_kavra/stats");
-      renderLoad(stats, previousStats ?? stats);
-      previousStats = stats;
-      renderCluster(await fetchJson("/_kavra/cluster"));
-      getElement("error").textContent = "";
+      const current = await fetchJson(path);
+      render(current, previous ?? current);
+      previous = current;
+      getElement(errorId).textContent = "";
     } catch (error) {
-      getElement("error").textContent = `Not up to date: ${error.message}`;
+      getElement(errorId).textContent = `Not up to date: ${error.message}`;
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
   }
@@ -192,4 +253,9 @@ getElement("search-form").addEventListener("submit", (event) => {
   event.preventDefault();
   runSearch().catch((error) => (getElement("search-summary").textContent = error.message));
 });
-pollForever();
+// Two loops, because only the second needs a controller.
+pollForever("/_kavra/cluster/stats", "error", (report, previousReport) => {
+  renderHealth(report.cluster);
+  renderLoad(report, previousReport);
+});
+pollForever("/_kavra/cluster", "map-error", renderCluster);

@@ -43,7 +43,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     this.search = search;
     statistics = service.getStatistics();
     nowMillis = service.getEnvironment().executor().getEpochMillis();
-    trace = new TraceRecorder(service.getEnvironment().executor());
+    trace = new TraceRecorder(service.getEnvironment().executor(), search.isProfiled());
   }
 
   @Override

@@ -31,6 +31,7 @@ public final class QueryService {
   private final StatisticsService statistics;
   private final ExpensiveAdmission admission;
   private final SearchReplay replay;
+  private final SlowLog slowLog;
   private final DocumentSizes documentSizes = new DocumentSizes();
   private final QueryMetrics simpleMetrics = new QueryMetrics();
   private final QueryMetrics expensiveMetrics = new QueryMetrics();
@@ -44,6 +45,7 @@ public final class QueryService {
     this.dispatcher = dispatcher;
     this.server = server;
     this.statistics = statistics;
+    slowLog = new SlowLog(environment.mapSource());
     replay = new SearchReplay(environment, dispatcher);
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
     server.register(QueryMessages.QUERY, new QueryHandler());
@@ -97,7 +99,11 @@ public final class QueryService {
     CompletableFuture<SearchResponse> response =
         dispatcher.runRead(timeout, memoryAccount, coordinated);
     response.whenComplete(
-        (_, failure) -> recordOutcome(coordinated.getSearchClass(), startNanos, failure));
+        (_, failure) -> {
+          long endNanos = environment.executor().getMonotonicNanos();
+          recordOutcome(coordinated.getSearchClass(), endNanos - startNanos, failure);
+          slowLog.recordSearch(indexExpression, search, coordinated, startNanos, endNanos, failure);
+        });
     return response;
   }
 
@@ -142,11 +148,10 @@ public final class QueryService {
     return Math.max(EXPENSIVE_SEARCHES_PER_WORKER, clusterPermitCount / nodeCount);
   }
 
-  private void recordOutcome(
-      SearchClass searchClass, long startNanos, @Nullable Throwable failure) {
+  private void recordOutcome(SearchClass searchClass, long tookNanos, @Nullable Throwable failure) {
     QueryMetrics metrics = getMetrics(searchClass);
     if (failure == null) {
-      metrics.latency().recordDuration(environment.executor().getMonotonicNanos() - startNanos);
+      metrics.latency().recordDuration(tookNanos);
     } else if (!(failure instanceof CancellationException)) {
       ErrorType type = KavraException.from(failure).getType();
       if (type == ErrorType.BUSY) {

@@ -4,20 +4,27 @@ import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.scheduler.SerialExecutor;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /** Builds the {@link SearchTrace} of one search. Thread-safe, because a timeout reads it. */
 final class TraceRecorder {
+  private static final Comparator<SearchTrace.NodeQuery> SLOWEST_FIRST =
+      Comparator.comparingLong(SearchTrace.NodeQuery::roundTripNanos).reversed();
+
   private final SerialExecutor clock;
+  private final boolean keepsAllReplies;
+  private final List<NodeReply<?>> replies = new ArrayList<>(1);
   private final EnumMap<SearchTrace.Phase, Long> phaseNanos =
       new EnumMap<>(SearchTrace.Phase.class);
   private SearchTrace.Phase phase = SearchTrace.Phase.RESOLVE;
   private long phaseStartNanos;
   private int repeatedRequestCount;
-  private @Nullable NodeReply<?> slowestReply;
 
-  TraceRecorder(SerialExecutor clock) {
+  TraceRecorder(SerialExecutor clock, boolean keepsAllReplies) {
+    this.keepsAllReplies = keepsAllReplies;
     this.clock = clock;
     phaseStartNanos = clock.getMonotonicNanos();
   }
@@ -30,8 +37,10 @@ final class TraceRecorder {
   }
 
   synchronized void recordReply(NodeReply<?> reply) {
-    if (slowestReply == null || reply.roundTripNanos() > slowestReply.roundTripNanos()) {
-      slowestReply = reply;
+    if (keepsAllReplies || replies.isEmpty()) {
+      replies.add(reply);
+    } else if (reply.roundTripNanos() > replies.getFirst().roundTripNanos()) {
+      replies.set(0, reply);
     }
   }
 
@@ -41,15 +50,17 @@ final class TraceRecorder {
 
   synchronized SearchTrace createTrace(int subRequestCount) {
     enterPhase(phase);
-    SearchTrace.NodeQuery slowestQuery =
-        slowestReply == null
-            ? null
-            : new SearchTrace.NodeQuery(
-                slowestReply.request().getNodeId(),
-                Lists.transform(slowestReply.routes(), route -> route.target().shardId()),
-                slowestReply.roundTripNanos(),
-                slowestReply.timing());
+    List<SearchTrace.NodeQuery> queries = new ArrayList<>(replies.size());
+    for (NodeReply<?> reply : replies) {
+      queries.add(
+          new SearchTrace.NodeQuery(
+              reply.request().getNodeId(),
+              Lists.transform(reply.routes(), route -> route.target().shardId()),
+              reply.roundTripNanos(),
+              reply.timing()));
+    }
+    queries.sort(SLOWEST_FIRST);
     return new SearchTrace(
-        new EnumMap<>(phaseNanos), subRequestCount, repeatedRequestCount, slowestQuery);
+        new EnumMap<>(phaseNanos), subRequestCount, repeatedRequestCount, queries);
   }
 }

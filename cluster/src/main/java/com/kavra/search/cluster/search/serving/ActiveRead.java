@@ -47,6 +47,7 @@ public final class ActiveRead {
 
   private volatile boolean coverComplete;
   private volatile long barrierNanos;
+  private volatile int lastFinishedViewIndex;
   private volatile IntSupplier shapeFunction = () -> 0;
   private volatile long expiryNanos;
   private volatile @Nullable Pin pin;
@@ -115,7 +116,9 @@ public final class ActiveRead {
     List<CompletableFuture<T>> results = new ArrayList<>(views.size());
     for (int i = 0; i < views.size(); i++) {
       int viewIndex = i;
-      results.add(submitTask(views.get(i), searchClass, () -> taskFactory.apply(viewIndex)));
+      results.add(
+          submitTask(views.get(i), searchClass, () -> taskFactory.apply(viewIndex))
+              .whenComplete((_, _) -> lastFinishedViewIndex = viewIndex));
     }
     return Futures.collectAll(results);
   }
@@ -132,7 +135,10 @@ public final class ActiveRead {
 
   ReadTiming computeTiming(long nowNanos) {
     return new ReadTiming(
-        barrierNanos, queueNanos.get(), nowNanos - arrivalNanos - barrierNanos - queueNanos.get());
+        barrierNanos,
+        queueNanos.get(),
+        nowNanos - arrivalNanos - barrierNanos - queueNanos.get(),
+        views.isEmpty() ? null : views.get(lastFinishedViewIndex).shardId());
   }
 
   /**

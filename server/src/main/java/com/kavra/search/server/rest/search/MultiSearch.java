@@ -3,6 +3,7 @@ package com.kavra.search.server.rest.search;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequestParser;
@@ -46,12 +47,15 @@ final class MultiSearch {
   private final BiFunction<IndexSelector, ParsedSearch, CompletableFuture<SearchResponse>> searcher;
   private final AtomicLong resultBytes = new AtomicLong();
   private final ResponseFormat format;
+  private final ClusterMap map;
   private final List<Item> items;
   private final int concurrency;
 
   MultiSearch(
       RestRequest request,
+      ClusterMap map,
       BiFunction<IndexSelector, ParsedSearch, CompletableFuture<SearchResponse>> searcher) {
+    this.map = map;
     this.searcher = searcher;
     this.format = ResponseFormat.read(request);
     this.items = readItems(request, format);
@@ -96,7 +100,8 @@ final class MultiSearch {
                             item.search(),
                             format,
                             response,
-                            Responses.computeTookMillis(searchStartNanos))));
+                            Responses.computeTookMillis(searchStartNanos),
+                            map)));
   }
 
   private Outcome recordResult(SearchResponseWriter writer) {

@@ -75,7 +75,11 @@ public final class SearchEndpoints {
             response -> {
               SearchResponseWriter writer =
                   new SearchResponseWriter(
-                      search, format, response, Responses.computeTookMillis(startNanos));
+                      search,
+                      format,
+                      response,
+                      Responses.computeTookMillis(startNanos),
+                      mapSource.getMap());
               return RestResponse.ofJson(
                       200,
                       json -> {
@@ -104,7 +108,10 @@ public final class SearchEndpoints {
 
   private CompletableFuture<RestResponse> searchMany(RestRequest request) {
     admitRequest(request);
-    return new MultiSearch(request, (selector, search) -> startSearch(request, selector, search))
+    return new MultiSearch(
+            request,
+            mapSource.getMap(),
+            (selector, search) -> startSearch(request, selector, search))
         .start();
   }
 

@@ -1,9 +1,11 @@
 package com.kavra.search.server.rest.search;
 
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.cluster.search.TraceRenderer;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequest;
@@ -15,7 +17,11 @@ import tools.jackson.core.JsonGenerator;
 
 /** Writes the result of one search in OpenSearch's shape. {@code _source} is copied as bytes. */
 record SearchResponseWriter(
-    ParsedSearch search, ResponseFormat format, SearchResponse response, long tookMillis) {
+    ParsedSearch search,
+    ResponseFormat format,
+    SearchResponse response,
+    long tookMillis,
+    ClusterMap map) {
 
   private static final int EXPECTED_FRAME_BYTES = 256;
   private static final int EXPECTED_HIT_METADATA_BYTES = 128;
@@ -55,6 +61,9 @@ record SearchResponseWriter(
               search.request().aggregations())
           .writeAll(response.aggregations());
       json.writeEndObject();
+    }
+    if (search.isProfiled()) {
+      json.writeName("profile").writeTree(TraceRenderer.renderProfile(response.trace(), map));
     }
   }
 

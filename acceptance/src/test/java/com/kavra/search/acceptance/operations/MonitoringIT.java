@@ -1,0 +1,90 @@
+package com.kavra.search.acceptance.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** What an operator sees of slow searches and of an outage. */
+final class MonitoringIT {
+  private static final Duration DETECTION_LIMIT = Duration.ofSeconds(15);
+
+  @Test
+  void explainsSearchesAndShowsAnOutageOnTheLastNode(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      LocalNode survivor = cluster.getNode(2);
+      RestClient client = survivor.getClient();
+      Documents.writeRange(client, "listings", 0, 100);
+      await()
+          .atMost(DETECTION_LIMIT)
+          .untilAsserted(
+              () ->
+                  assertThat(client.get("/metrics").body())
+                      .contains(
+                          "kavra_cluster_health 0.0",
+                          "kavra_node_ready 1.0",
+                          "kavra_write_documents_total{result=\"acknowledged\"} 100.0",
+                          "kavra_write_duration_seconds_count 1"));
+      assertThat(client.get("/_ready").status()).isEqualTo(200);
+      assertSearchIsExplained(survivor);
+
+      cluster.getNode(0).kill();
+      cluster.sendSignal(1, "STOP");
+      await()
+          .atMost(DETECTION_LIMIT)
+          .untilAsserted(
+              () ->
+                  assertThat(client.get("/metrics").body())
+                      .contains(
+                          "kavra_cluster_health 2.0",
+                          "kavra_cluster_unreachable_nodes 2.0",
+                          "kavra_cluster_unavailable_shards 1.0",
+                          "kavra_cluster_controller_reachable 0.0"));
+      assertThat(survivor.getLogFile())
+          .content()
+          .contains(
+              "Node [node-0] is unreachable",
+              "Node [node-1] is unreachable",
+              "Shard 0 of index [listings] is unavailable");
+      assertThat(client.get("/_ready"))
+          .isEqualTo(new RestResponse(503, "{\"state\":\"unavailable\"}"));
+      assertThat(client.get("/metrics").body())
+          .containsPattern("kavra_http_responses_total\\{status=\"503\"} [1-9]");
+    }
+  }
+
+  private static void assertSearchIsExplained(LocalNode node) {
+    RestClient client = node.getClient();
+    client
+        .put("/listings/_settings", "{\"index.search.slowlog.threshold.query.warn\":\"0ms\"}")
+        .requireSuccess();
+    JsonNode profile =
+        client
+            .post(
+                "/listings/_search",
+                "{\"profile\":true,\"query\":{\"match\":{\"title\":\"table\"}}}")
+            .requireSuccess()
+            .get("profile");
+
+    assertThat(profile.at("/slowest_shard/id").asString()).endsWith("][listings][0]");
+    assertThat(profile.at("/slowest_shard/execution_in_nanos").asLong())
+        .isPositive()
+        .isLessThan(profile.at("/phase_time_in_nanos/query").asLong());
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(node.getLogFile())
+                    .content()
+                    .containsPattern(
+                        "SlowLog: \\{\"index\":\"listings\".*\"fetch\":.*\"slowest_shard\".*table"));
+  }
+}

@@ -1,0 +1,92 @@
+package com.kavra.search.cluster.health;
+
+import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.HealthSummary;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.ShardInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of the cluster as one node sees it.
+ *
+ * @param unavailableShards those that hold a partition and have no majority
+ * @param problems one sentence for each thing that is wrong, which stays the same while it lasts
+ * @param canServe whether a request is as likely to succeed through this node as through any
+ */
+public record HealthView(
+    Health health,
+    boolean hasController,
+    int unreachableNodeCount,
+    List<ShardId> unavailableShards,
+    List<String> problems,
+    boolean canServe) {
+  static final HealthView STARTING =
+      new HealthView(Health.RED, false, 0, List.of(), List.of(), false);
+
+  /** {@code summary} is null if no controller answers. */
+  static HealthView create(
+      ClusterMap map, @Nullable HealthSummary summary, Predicate<NodeId> isReachable) {
+    if (map.getVersion() == 0) {
+      return new HealthView(
+          Health.RED, false, 0, List.of(), List.of("This node has not joined a cluster"), false);
+    }
+    List<ShardInfo> shardsInUse =
+        map.getShards().stream()
+            .filter(
+                shard ->
+                    map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id()))
+            .toList();
+    List<ShardInfo> unavailableShards =
+        shardsInUse.stream()
+            .filter(
+                shard ->
+                    summary == null
+                        ? shard.getVoters().stream().filter(isReachable).count()
+                            <= shard.getVoters().size() / 2
+                        : summary.unavailableShards().contains(shard.id()))
+            .toList();
+    List<NodeInfo> unreachableNodes =
+        map.getNodes().stream()
+            .filter(node -> node.state() != NodeState.SUPERSEDED && !isReachable.test(node.id()))
+            .toList();
+    Health health = summary == null ? Health.RED : summary.health();
+
+    List<String> problems = new ArrayList<>();
+    if (health != Health.GREEN) {
+      problems.add("Cluster health is " + health.name().toLowerCase(Locale.ROOT));
+    }
+    if (summary == null) {
+      problems.add(
+          "No controller answers; it needs a majority of "
+              + map.getSortedNodeNames(map.getMetadataGroup().voters()));
+    }
+    unreachableNodes.forEach(
+        node -> problems.add("Node [%s] is unreachable".formatted(node.name())));
+    for (ShardInfo shard : unavailableShards) {
+      problems.add(
+          "Shard %s of index [%s] is unavailable; it needs a majority of %s"
+              .formatted(
+                  shard.id(),
+                  map.getIndex(shard.indexId()).name(),
+                  map.getSortedNodeNames(shard.getVoters())));
+    }
+    boolean canServe =
+        unavailableShards.isEmpty()
+            || (summary != null && unavailableShards.size() < shardsInUse.size());
+    return new HealthView(
+        health,
+        summary != null,
+        unreachableNodes.size(),
+        unavailableShards.stream().map(ShardInfo::id).toList(),
+        problems,
+        canServe);
+  }
+}

@@ -1,0 +1,32 @@
+package com.kavra.search.server.metrics;
+
+import com.kavra.search.cluster.health.HealthMonitor;
+import com.kavra.search.cluster.node.ClusterNode;
+
+/** Decides whether a load balancer should send requests to this node. Thread-safe. */
+public record Readiness(ClusterNode node, HealthMonitor healthMonitor) {
+
+  /** The first of these that applies. */
+  enum State {
+    JOINING,
+    /** It is cut off from some shard, or no shard is available. */
+    UNAVAILABLE,
+    WARMING_UP,
+    /** It holds nothing any more, and is about to be stopped. */
+    DRAINED,
+    READY
+  }
+
+  State getState() {
+    if (!node.hasJoined()) {
+      return State.JOINING;
+    }
+    if (!healthMonitor.getView().canServe()) {
+      return State.UNAVAILABLE;
+    }
+    if (node.getMapSource().getMap().isDrained(node.getEnvironment().getLocalNodeId())) {
+      return State.DRAINED;
+    }
+    return node.getWarmUpState().isWarm() ? State.READY : State.WARMING_UP;
+  }
+}
