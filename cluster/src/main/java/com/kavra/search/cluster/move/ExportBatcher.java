@@ -31,7 +31,7 @@ final class ExportBatcher {
   private static final Duration COLLECTION_DELAY = Duration.ofMillis(100);
 
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
-  private static final int MAX_PARTITION_COUNT = 16;
+  private static final int MAX_PARTITION_COUNT = 24;
 
   private final ShardReplica source;
   private final Queue<Participant> waiting = new ArrayDeque<>();

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.planner;
 
+import static java.util.Comparator.comparing;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.kavra.search.model.NodeId;
@@ -34,7 +35,7 @@ public final class MoveScheduler {
   /** A batch may always be this large, since smaller ones wait for round trips and not for data. */
   private static final long MIN_BATCH_BYTES = 32 << 20;
 
-  private static final int MAX_BATCH_PARTITION_COUNT = 8;
+  private static final int MAX_BATCH_PARTITION_COUNT = 24;
 
   private final ClusterMap map;
   private final GenerationSizes sizes;
@@ -62,7 +63,8 @@ public final class MoveScheduler {
       long epochMillis) {
     MoveScheduler scheduler = new MoveScheduler(map, sizes, limits);
     List<MapChange> changes = new ArrayList<>();
-    for (PlannedMove planned : plannedMoves) {
+    // The balancer deals slots to the targets in turn, so a batch spreads over them.
+ for (PlannedMove planned : plannedMoves.stream().sorted(comparing(move -> move.partitions().getFirst())).toList()) {
       if (!scheduler.canStart(planned, new Batch(planned.source(), epochMillis))) {
         continue;
       }

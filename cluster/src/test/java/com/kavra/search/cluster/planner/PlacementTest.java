@@ -133,7 +133,7 @@ class PlacementTest {
     model.addNodes(12, 1);
     model.runStep();
 
-    int batchSize = 8;
+    int batchSize = 24;
     assertThat(model.planMoveStarts(new MoveScheduler.Limits(4, 100))).hasSize(4 * batchSize);
     assertThat(model.planMoveStarts(new MoveScheduler.Limits(4, 3))).hasSize(3 * batchSize);
   }

@@ -9,7 +9,7 @@ import com.kavra.search.engine.storage.checkpoint.CheckpointReader;
 import com.kavra.search.engine.storage.checkpoint.CheckpointReader.LoadedContent;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.EngineSettings;
-import com.kavra.search.engine.storage.state.MergeMemory;
+import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.TokenPipeline;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.io.IOException;
@@ -31,7 +31,7 @@ public final class LeafEngineFactory implements EngineFactory {
   private final Executor backgroundExecutor;
   private final Supplier<Runnable> mergePacers;
   private final EngineSettings settings;
-  private final MergeMemory mergeMemory = new MergeMemory(Runtime.getRuntime().maxMemory() / 3);
+  private final MergeBudget mergeBudget = new MergeBudget(Runtime.getRuntime().maxMemory() / 3);
   private final AtomicLong backlogBytes = new AtomicLong();
 
   /**
@@ -102,7 +102,7 @@ public final class LeafEngineFactory implements EngineFactory {
             indexingExecutor,
             backgroundExecutor,
             mergePacers,
-            mergeMemory,
+            mergeBudget,
             new AtomicBoolean());
     LoadedContent content =
         checkpointDirectory == null

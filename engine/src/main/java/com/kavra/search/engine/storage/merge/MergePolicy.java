@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.merge;
 
+import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,17 +12,6 @@ import java.util.List;
  * journal/merge-policy.md.
  */
 final class MergePolicy {
-  /** What a merge takes while it runs. */
-  record Cost(long diskBytes, long heapBytes) {
-    Cost add(Cost other) {
-      return new Cost(diskBytes + other.diskBytes, heapBytes + other.heapBytes);
-    }
-
-    boolean fits(Cost limit) {
-      return diskBytes <= limit.diskBytes && heapBytes <= limit.heapBytes;
-    }
-  }
-
   /**
    * A segment that is not being merged.
    *
@@ -80,7 +70,7 @@ final class MergePolicy {
   private static <T> List<Candidate<T>> selectAffordable(
       List<Candidate<T>> candidates, Cost limit) {
     List<Candidate<T>> selected = new ArrayList<>();
-    Cost total = new Cost(0, 0);
+    Cost total = Cost.NONE;
     for (Candidate<T> candidate : candidates) {
       if (total.add(candidate.mergeCost).fits(limit)) {
         total = total.add(candidate.mergeCost);

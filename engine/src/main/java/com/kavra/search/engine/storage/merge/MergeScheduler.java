@@ -1,12 +1,14 @@
 package com.kavra.search.engine.storage.merge;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.clustering.DocumentClusterer;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
-import com.kavra.search.engine.storage.merge.MergePolicy.Cost;
+import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
@@ -61,12 +63,13 @@ public final class MergeScheduler {
   private final MergePolicy policy;
   private final Runnable installListener;
   private final Deque<StartedTask> unfinishedFlushes = new ArrayDeque<>();
-  private int mergeCount;
+  private Future<?> diskMeasurement = Futures.immediateVoidFuture();
+ private int mergeCount;
   private boolean isRetryPending;
   private long failureNanos;
 
-  /** Measured after each task, because the writer thread does no file I/O. */
-  private volatile long freeDiskBytes = Long.MAX_VALUE;
+  /** Measured in the background, because the writer thread does no file I/O. */
+  private volatile long freeDiskBytes;
 
   public MergeScheduler(
       EngineContext context,
@@ -79,7 +82,7 @@ public final class MergeScheduler {
     this.mappingSupplier = mappingSupplier;
     this.workloadDetector = new WorkloadDetector(isEmpty);
     this.policy = new MergePolicy(context.settings());
-    this.installListener = installListener;
+    this.installListener = installListener; measureFreeDisk();
   }
 
   /** Starts whatever is due, unless the delay after a failure is still running. */
@@ -89,7 +92,7 @@ public final class MergeScheduler {
     }
     isRetryPending = false;
     for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
-      start(flush, /* reservedHeapBytes= */ 0, /* isClustered= */ false);
+      start(flush, Cost.NONE, /* isClustered= */ false);
     }
     while (mergeCount < MAX_MERGE_COUNT && tryStartMerge()) {
       mergeCount++;
@@ -101,6 +104,11 @@ public final class MergeScheduler {
     long liveCount =
         leaves.getLeaves().stream().mapToLong(leaf -> leaf.getColumns().getLiveCount()).sum();
     workloadDetector.recordSample(nowNanos, liveCount, textChangeCount);
+    long diskBytes = leaves.getLeaves().stream().mapToLong(leaf -> leaf.getContent().getDiskBytes()).sum();
+    // A merge may be waiting for space, which other work frees.
+    if (diskBytes > context.mergeBudget().getAvailable(freeDiskBytes).diskBytes() && diskMeasurement.isDone()) {
+      diskMeasurement = CompletableFuture.runAsync(this::measureFreeDisk, context.backgroundExecutor());
+    }
   }
 
   public WorkloadDetector getWorkloadDetector() {
@@ -139,7 +147,6 @@ public final class MergeScheduler {
     return unfinishedFlushes.size() == MAX_FLUSH_COUNT ? List.of() : chunks;
   }
 
-  /** A merge may fill half of the free disk; the rest is for the log, flushes and another merge. */
   private boolean tryStartMerge() {
     List<Candidate<OpenLeaf>> merge =
         policy.findMerge(
@@ -148,14 +155,12 @@ public final class MergeScheduler {
                 .map(this::createCandidate)
                 .toList(),
             workloadDetector.getWorkload(),
-            new Cost(freeDiskBytes / 2, context.mergeMemory().getAvailableBytes()));
-    long heapBytes = merge.stream().mapToLong(input -> input.mergeCost().heapBytes()).sum();
-    if (merge.isEmpty() || !context.mergeMemory().tryReserve(heapBytes)) {
-      return false;
+            context.mergeBudget().getAvailable(freeDiskBytes));
+    Cost cost = merge.stream().map(Candidate::mergeCost).reduce(Cost.NONE, Cost::add);
+    if (merge.isEmpty() || !context.mergeBudget().tryReserve(cost, freeDiskBytes)) {return false;
     }
     start(
-        merge.stream().map(Candidate::segment).toList(),
-        heapBytes,
+        merge.stream().map(Candidate::segment).toList(), cost,
         policy.shouldCluster(merge, workloadDetector.getWorkload()));
     return true;
   }
@@ -174,16 +179,16 @@ public final class MergeScheduler {
         segment.isClustered(),
         new Cost(
             segment.estimateMergeBytes(currentCount),
-            Math.min(heapBytes, context.mergeMemory().getLimitBytes())));
+            Math.min(heapBytes, context.mergeBudget().getHeapLimitBytes())));
   }
 
-  private void start(List<OpenLeaf> inputs, long reservedHeapBytes, boolean isClustered) {
+  private void start(List<OpenLeaf> inputs, Cost reservedCost, boolean isClustered) {
     Mapping mapping = mappingSupplier.get();
     MergeTask task =
         new MergeTask(
             context,
             inputs,
-            reservedHeapBytes,
+            reservedCost,
             (contents, cancellationCheck) ->
                 isClustered
                     ? clusterer.createOrder(contents, mapping, cancellationCheck)
@@ -241,7 +246,7 @@ public final class MergeScheduler {
       try {
         task.buildSegment(isUrgent);
       } finally {
-        freeDiskBytes = context.workingDirectory().readFreeBytes();
+        measureFreeDisk();
       }
       return null;
     } catch (IOException | RuntimeException e) {
@@ -275,4 +280,6 @@ public final class MergeScheduler {
     task.release();
     installListener.run();
   }
+
+private void measureFreeDisk() { freeDiskBytes = context.workingDirectory().readFreeBytes(); }
 }

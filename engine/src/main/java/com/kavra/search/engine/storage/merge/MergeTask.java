@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.merge;
 
+import com.kavra.search.engine.storage.state.MergeBudget;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.kavra.search.engine.column.LeafColumns;
@@ -44,23 +45,23 @@ final class MergeTask {
 
   private final EngineContext context;
   private final List<OpenLeaf> inputLeaves;
-  private final long reservedHeapBytes;
+  private final MergeBudget.Cost reservedCost;
   private final OrderFactory orderFactory;
   private final @Nullable SourceDictionary dictionary;
   private final List<ChangedDocuments> changedDocuments;
   private @Nullable Output output;
   private int stepCount;
 
-  /** Takes over {@code reservedHeapBytes} of the merge memory of {@code context}. */
+  /** Takes over {@code reservedCost} of the merge budget of {@code context}. */
   MergeTask(
       EngineContext context,
       List<OpenLeaf> inputLeaves,
-      long reservedHeapBytes,
+      MergeBudget.Cost reservedCost,
       OrderFactory orderFactory,
       @Nullable SourceDictionary dictionary) {
     this.context = context;
     this.inputLeaves = inputLeaves;
-    this.reservedHeapBytes = reservedHeapBytes;
+    this.reservedCost = reservedCost;
     this.orderFactory = orderFactory;
     this.dictionary = dictionary;
     this.changedDocuments = inputLeaves.stream().map(OpenLeaf::startMerge).toList();
@@ -156,7 +157,7 @@ final class MergeTask {
 
   /** Releases this task's references. Called once, on any thread. */
   void release() {
-    context.mergeMemory().release(reservedHeapBytes);
+    context.mergeBudget().release(reservedCost);
     inputLeaves.forEach(OpenLeaf::release);
     if (output != null) {
       output.leaf.release();

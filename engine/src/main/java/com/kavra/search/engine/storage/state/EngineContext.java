@@ -25,7 +25,7 @@ public record EngineContext(
     Executor indexingExecutor,
     Executor backgroundExecutor,
     Supplier<Runnable> mergePacers,
-    MergeMemory mergeMemory,
+    MergeBudget mergeBudget,
     AtomicBoolean closed) {
 
   /** Throws if the engine was closed, to stop background work. */

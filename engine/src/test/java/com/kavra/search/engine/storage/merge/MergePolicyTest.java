@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
-import com.kavra.search.engine.storage.merge.MergePolicy.Cost;
+import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import java.time.Duration;
 import java.util.Arrays;
