@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.planner;
 
 import static java.util.Comparator.comparing;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.kavra.search.model.NodeId;
@@ -64,7 +65,8 @@ public final class MoveScheduler {
     MoveScheduler scheduler = new MoveScheduler(map, sizes, limits);
     List<MapChange> changes = new ArrayList<>();
     // The balancer deals slots to the targets in turn, so a batch spreads over them.
- for (PlannedMove planned : plannedMoves.stream().sorted(comparing(move -> move.partitions().getFirst())).toList()) {
+    for (PlannedMove planned :
+        plannedMoves.stream().sorted(comparing(move -> move.partitions().getFirst())).toList()) {
       if (!scheduler.canStart(planned, new Batch(planned.source(), epochMillis))) {
         continue;
       }

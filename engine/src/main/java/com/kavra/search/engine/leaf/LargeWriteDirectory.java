@@ -75,7 +75,11 @@ final class LargeWriteDirectory extends MMapDirectory {
     public void write(byte[] bytes, int offset, int length) throws IOException {
       for (int copiedCount = 0; copiedCount < length; ) {
         if (!block.hasRemaining() && block.capacity() < BLOCK_BYTES) {
-          block = arena.allocate(Math.min(4L * block.capacity(), BLOCK_BYTES)).asByteBuffer().put(block.flip());
+          block =
+              arena
+                  .allocate(Math.min(4L * block.capacity(), BLOCK_BYTES))
+                  .asByteBuffer()
+                  .put(block.flip());
         } else if (!block.hasRemaining()) {
           writeBlock();
           if (channel.position() % SYNC_INTERVAL_BYTES == 0) {

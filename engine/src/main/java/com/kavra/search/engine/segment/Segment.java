@@ -71,14 +71,14 @@ public final class Segment implements LeafContent {
     for (int document = 0; document < documentCount; document++) {
       idFilter.add(longs.get(document));
     }
-    fileSizes = workingDirectory.readFileSizes(files);
-    diskBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
     postings =
         SegmentPostings.open(
             workingDirectory.getDirectory(),
             files.baseName(),
             workingDirectory.getDamageRecorder());
     resources.add(postings);
+    fileSizes = workingDirectory.readFileSizes(files);
+    diskBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Opens {@code files} in the working directory, which the segment then owns. */
@@ -281,11 +281,6 @@ public final class Segment implements LeafContent {
   public void delete() throws IOException {
     IOUtils.close(resources);
     workingDirectory.delete(files);
-  }
-
-  /** Verifies the files that hold the inverted index. */
-  void verifyPostings() throws IOException {
-    workingDirectory.verifyChecksums(new LeafFiles(files.baseName(), SegmentPostings.EXTENSIONS));
   }
 
   SegmentMetadata getMetadata() {

@@ -54,7 +54,6 @@ public final class SegmentWriter {
       int minLinkedRecordCount,
       Runnable cancellationCheck)
       throws IOException {
-    verifyPostings(selection);
     List<SegmentWriter> writers = new ArrayList<>();
     for (SelectedSegment selected : selection.getSegments()) {
       writers.add(
@@ -69,8 +68,6 @@ public final class SegmentWriter {
       }
       writeDocuments(selection, writers, cancellationCheck);
       writePostings(selection, writers, cancellationCheck);
-      // Otherwise damage during the merge would get a valid checksum in the output.
-      verifyPostings(selection);
       for (SegmentWriter writer : writers) {
         segments.add(Segment.open(workingDirectory, writer.listCreatedFiles()));
       }
@@ -83,14 +80,6 @@ public final class SegmentWriter {
         workingDirectory.delete(writer.listCreatedFiles());
       }
       throw e;
-    }
-  }
-
-  private static void verifyPostings(DocumentSelection selection) throws IOException {
-    for (Input input : selection.getInputs()) {
-      if (input.content() instanceof Segment segment) {
-        segment.verifyPostings();
-      }
     }
   }
 

@@ -1,7 +1,7 @@
 package com.kavra.search.engine.storage.merge;
 
-import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -89,7 +89,7 @@ final class MergePolicy {
     boolean isTierFull =
         2 * smallerCount >= largest.currentCount * (2L * settings.mergeFactor() - 3);
     boolean isWasteful = largest.deadShare > settings.maxDeadShare();
-    boolean isDiskScarce = largest.mergeCost.diskBytes > limit.diskBytes / 2;
+    boolean isDiskScarce = largest.mergeCost.diskBytes() > limit.diskBytes() / 2;
     return switch (workload) {
       case EXPORTING -> isTierFull;
       case LOADING ->

@@ -1,16 +1,14 @@
 package com.kavra.search.engine.storage.merge;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.clustering.DocumentClusterer;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
-import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
@@ -18,6 +16,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +64,7 @@ public final class MergeScheduler {
   private final Runnable installListener;
   private final Deque<StartedTask> unfinishedFlushes = new ArrayDeque<>();
   private Future<?> diskMeasurement = Futures.immediateVoidFuture();
- private int mergeCount;
+  private int mergeCount;
   private boolean isRetryPending;
   private long failureNanos;
 
@@ -82,7 +82,8 @@ public final class MergeScheduler {
     this.mappingSupplier = mappingSupplier;
     this.workloadDetector = new WorkloadDetector(isEmpty);
     this.policy = new MergePolicy(context.settings());
-    this.installListener = installListener; measureFreeDisk();
+    this.installListener = installListener;
+    measureFreeDisk();
   }
 
   /** Starts whatever is due, unless the delay after a failure is still running. */
@@ -104,10 +105,13 @@ public final class MergeScheduler {
     long liveCount =
         leaves.getLeaves().stream().mapToLong(leaf -> leaf.getColumns().getLiveCount()).sum();
     workloadDetector.recordSample(nowNanos, liveCount, textChangeCount);
-    long diskBytes = leaves.getLeaves().stream().mapToLong(leaf -> leaf.getContent().getDiskBytes()).sum();
+    long diskBytes =
+        leaves.getLeaves().stream().mapToLong(leaf -> leaf.getContent().getDiskBytes()).sum();
     // A merge may be waiting for space, which other work frees.
-    if (diskBytes > context.mergeBudget().getAvailable(freeDiskBytes).diskBytes() && diskMeasurement.isDone()) {
-      diskMeasurement = CompletableFuture.runAsync(this::measureFreeDisk, context.backgroundExecutor());
+    if (diskBytes > context.mergeBudget().getAvailable(freeDiskBytes).diskBytes()
+        && diskMeasurement.isDone()) {
+      diskMeasurement =
+          CompletableFuture.runAsync(this::measureFreeDisk, context.backgroundExecutor());
     }
   }
 
@@ -157,10 +161,12 @@ public final class MergeScheduler {
             workloadDetector.getWorkload(),
             context.mergeBudget().getAvailable(freeDiskBytes));
     Cost cost = merge.stream().map(Candidate::mergeCost).reduce(Cost.NONE, Cost::add);
-    if (merge.isEmpty() || !context.mergeBudget().tryReserve(cost, freeDiskBytes)) {return false;
+    if (merge.isEmpty() || !context.mergeBudget().tryReserve(cost, freeDiskBytes)) {
+      return false;
     }
     start(
-        merge.stream().map(Candidate::segment).toList(), cost,
+        merge.stream().map(Candidate::segment).toList(),
+        cost,
         policy.shouldCluster(merge, workloadDetector.getWorkload()));
     return true;
   }
@@ -281,5 +287,7 @@ public final class MergeScheduler {
     installListener.run();
   }
 
-private void measureFreeDisk() { freeDiskBytes = context.workingDirectory().readFreeBytes(); }
+  private void measureFreeDisk() {
+    freeDiskBytes = context.workingDirectory().readFreeBytes();
+  }
 }

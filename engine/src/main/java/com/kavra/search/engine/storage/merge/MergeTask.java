@@ -1,6 +1,5 @@
 package com.kavra.search.engine.storage.merge;
 
-import com.kavra.search.engine.storage.state.MergeBudget;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.kavra.search.engine.column.LeafColumns;
@@ -16,6 +15,7 @@ import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.state.ChangedDocuments;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
-import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
