@@ -46,6 +46,14 @@ public final class CurrentTask {
     }
   }
 
+  /** Ends the task with a 429 if the heap is full, whatever the task has reserved. */
+  static void checkHeap() {
+    MemoryAccount account = findMemoryAccount();
+    if (account != null) {
+      account.getBudget().checkHeap();
+    }
+  }
+
   private static @Nullable MemoryAccount findMemoryAccount() {
     SearchTask task =
         Thread.currentThread() instanceof WorkerThread thread ? thread.getRunningTask() : null;

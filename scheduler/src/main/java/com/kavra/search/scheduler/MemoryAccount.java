@@ -53,6 +53,10 @@ public final class MemoryAccount implements AutoCloseable {
     setReservedBytes(Math.min(reservedBytes, byteCount));
   }
 
+  MemoryBudget getBudget() {
+    return budget;
+  }
+
   public synchronized long getReservedBytes() {
     return reservedBytes;
   }

@@ -1,8 +1,10 @@
 package com.kavra.search.scheduler;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 
 /**
  * The memory that all requests on a node may hold (I12). Each request reserves what it expands to
@@ -14,16 +16,22 @@ public final class MemoryBudget {
   private static final long MAX_MEDIUM_REQUEST_BYTES = 1 << 20;
 
   private final long limitBytes;
+  private final BooleanSupplier isHeapFull;
   private final AtomicLong usedBytes = new AtomicLong();
   private final LongAdder refusalCount = new LongAdder();
 
   public MemoryBudget(long limitBytes) {
+    this(limitBytes, () -> false);
+  }
+
+  MemoryBudget(long limitBytes, BooleanSupplier isHeapFull) {
+    this.isHeapFull = isHeapFull;
     this.limitBytes = limitBytes;
   }
 
   /** Returns the budget of a node whose heap has at most {@code heapBytes}. */
   public static MemoryBudget createForHeap(long heapBytes) {
-    return new MemoryBudget(heapBytes / 4);
+    return new MemoryBudget(heapBytes / 4, new HeapPressure()::isHeapFull);
   }
 
   /** Returns a budget that refuses nothing. */
@@ -68,6 +76,9 @@ public final class MemoryBudget {
               + " bytes; send or ask for fewer documents, clauses or buckets",
           requestBytes, getMaxRequestBytes());
     }
+    if (requestBytes > MAX_MEDIUM_REQUEST_BYTES) {
+      checkHeap();
+    }
     long fillLimitBytes = getFillLimitBytes(requestBytes);
     long previousBytes;
     do {
@@ -80,6 +91,16 @@ public final class MemoryBudget {
             fillLimitBytes);
       }
     } while (!usedBytes.compareAndSet(previousBytes, previousBytes + byteCount));
+  }
+
+  /** Throws a 429 if the heap is full. Only requests that have allocated much call it. */
+  void checkHeap() {
+    if (isHeapFull.getAsBoolean()) {
+      refusalCount.increment();
+      throw new KavraException(
+          ErrorType.BUSY,
+          "the node has reached the limit of its heap, and serves only small requests; retry later");
+    }
   }
 
   /** Adds {@code byteCount}, which may be negative, whatever the limit. */

@@ -98,6 +98,7 @@ final class OverrunMonitor implements AutoCloseable {
       isParked = idlePeriodCount >= IDLE_PERIODS_BEFORE_PARKING;
       detachedThreads.removeIf(detached -> !detached.thread().isAlive());
       evictExcessTask();
+      detachedThreads.forEach(detached -> detached.thread().requestHeapCheck());
       Activity highest = detachedThreads.isEmpty() ? Activity.IDLE : Activity.IN_LONG_STEP;
       for (Observation observation : observations) {
         Activity activity = observation.checkWorker();

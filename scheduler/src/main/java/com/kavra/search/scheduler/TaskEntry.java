@@ -2,6 +2,7 @@ package com.kavra.search.scheduler;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,6 +24,9 @@ final class TaskEntry implements TimeSlice {
    * slice in this many is measured, and stands for the others in the metrics.
    */
   private static final int CPU_SAMPLING_PERIOD = 16;
+
+  /** A task that has used less CPU time cannot have allocated much. */
+  private static final long MIN_HEAP_CHECK_CPU_NANOS = Duration.ofMillis(10).toNanos();
 
   private final SearchTask task;
   private final int affinityKey;
@@ -77,6 +81,9 @@ final class TaskEntry implements TimeSlice {
   private void callTask() {
     WorkerThread.setRunningTask(task);
     try {
+      if (cpuNanos >= MIN_HEAP_CHECK_CPU_NANOS) {
+        CurrentTask.checkHeap();
+      }
       ended = task.runSlice(this);
     } catch (RuntimeException | Error e) {
       endWithFailure(e);

@@ -21,6 +21,7 @@ final class WorkerThread extends Thread {
   private final AtomicLong stepNumber = new AtomicLong();
 
   private volatile int kernelThreadId;
+  private volatile boolean isHeapCheckRequested;
   private volatile Runnable pacer = () -> {};
   private volatile @Nullable KavraException evictionError;
 
@@ -77,6 +78,11 @@ final class WorkerThread extends Thread {
     evictionError = error;
   }
 
+  /** Makes the next poll of this detached thread throw if the heap is full. */
+  void requestHeapCheck() {
+    isHeapCheckRequested = true;
+  }
+
   boolean isEvicted() {
     return evictionError != null;
   }
@@ -91,6 +97,10 @@ final class WorkerThread extends Thread {
     }
     if (runningTask.isCancelled()) {
       throw new CancellationException("the search was cancelled");
+    }
+    if (isHeapCheckRequested) {
+      isHeapCheckRequested = false;
+      CurrentTask.checkHeap();
     }
     pacer.run();
   }

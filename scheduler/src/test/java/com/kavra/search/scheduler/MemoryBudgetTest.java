@@ -34,6 +34,15 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void fullHeapRefusesOnlyLargeRequests() {
+    MemoryAccount account = new MemoryBudget(64 * MEBIBYTE, () -> true).openAccount();
+    account.reserve(MEBIBYTE);
+
+    assertThatThrownBy(() -> account.reserve(1))
+        .hasFieldOrPropertyWithValue("type", ErrorType.BUSY);
+  }
+
+  @Test
   void closedAccountHoldsNothing() {
     MemoryAccount account = budget.openAccount();
     account.reserve(5000);

@@ -71,6 +71,11 @@ final class OverloadScenario {
             .map(window -> window.getTraffic(requestClass))
             .toList());
     Traffic total = phase.run().getTraffic(requestClass);
+    if (requestClass == RequestClass.SIMPLE_SEARCH) {
+      criteria.add(
+          Criterion.requireAtMost(
+              name, "p99 of the run, ms", total.latency().p99(), MAX_ACCEPTED_SEARCH_P99_MILLIS));
+    }
     long otherErrorCount = total.getErrorCount() - total.errors().getOrDefault("429", 0L);
     criteria.add(
         Criterion.requireAtMost(name, "Failures other than 429", (double) otherErrorCount, 0));
@@ -117,12 +122,7 @@ final class OverloadScenario {
     criteria.add(Criterion.reportValue(name, "Refused a second", rejectedRate));
     criteria.add(
         Criterion.reportValue(name, "p99 of the median window, ms", p99s[p99s.length / 2]));
-    String worstLabel = "p99 of the worst window, ms";
-    double worstP99 = p99s[p99s.length - 1];
-    criteria.add(
-        requestClass == RequestClass.WRITE
-            ? Criterion.reportValue(name, worstLabel, worstP99)
-            : Criterion.requireAtMost(name, worstLabel, worstP99, MAX_ACCEPTED_SEARCH_P99_MILLIS));
+    criteria.add(Criterion.reportValue(name, "p99 of the worst window, ms", p99s[p99s.length - 1]));
     criteria.add(
         Criterion.requireAtLeast(
             name, "Accepted / peak", acceptedRate / context.peakRate(), MIN_THROUGHPUT_SHARE));

@@ -2,6 +2,7 @@ package com.kavra.search.engine.postings;
 
 import com.kavra.search.engine.postings.file.IntSequence;
 import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -11,6 +12,9 @@ import org.apache.lucene.util.ArrayUtil;
  */
 public final class PostingsBuffer {
   private static final int[] NO_INTS = {};
+
+  /** Only repeated positions are not bounded by the document count of a chunk. */
+  private static final int MIN_RESERVED_BYTES = 64 << 10;
 
   private final boolean hasPositions;
   int[] documents = NO_INTS;
@@ -80,6 +84,11 @@ public final class PostingsBuffer {
    * @param lengths the lengths of the field, from which the tiers are built when first needed
    */
   public TermPostings createView(int maxDocument, FieldLengths lengths) {
+    long positionBytes = (long) laterPositions.length * Integer.BYTES;
+    if (positionBytes >= MIN_RESERVED_BYTES) {
+      CurrentTask.reserveMemory(positionBytes);
+    }
+    CurrentTask.pollPreemption();
     return new DecodedPostings(
         this,
         DocumentSet.fromSortedArray(documents, size, maxDocument),

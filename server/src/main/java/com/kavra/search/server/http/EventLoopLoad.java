@@ -9,7 +9,7 @@ import java.time.Duration;
  * Confined to the loop.
  */
 final class EventLoopLoad {
-  private static final Duration TARGET_DELAY = Duration.ofMillis(20);
+  private static final Duration TARGET_DELAY = Duration.ofMillis(10);
 
   /** An iteration with fewer requests is slow for a reason that refusing them cannot cure. */
   static final int MIN_OVERLOAD_REQUEST_COUNT = 64;

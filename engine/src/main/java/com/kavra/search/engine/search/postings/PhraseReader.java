@@ -11,7 +11,9 @@ import com.kavra.search.engine.search.match.StepCursor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 
@@ -44,11 +46,14 @@ final class PhraseReader implements FrequencyReader {
 
   static FrequencyReader open(PostingsKey.Phrase phrase, FieldTerms terms, int maxDocument) {
     int lastIndex = phrase.slots().size() - 1;
+    // A buffer chunk decodes the postings at each lookup, and a phrase may repeat a term.
+    Map<String, TermPostings> postingsByTerm = new HashMap<>();
     List<List<TermPostings>> slots = new ArrayList<>();
     for (PhraseSlot slot : phrase.slots().subList(0, lastIndex + (phrase.isPrefix() ? 0 : 1))) {
       List<TermPostings> alternatives = new ArrayList<>();
       for (String term : slot.terms()) {
-        TermPostings postings = terms.findPostings(new BytesRef(term));
+        TermPostings postings =
+            postingsByTerm.computeIfAbsent(term, _ -> terms.findPostings(new BytesRef(term)));
         if (postings.getDocumentCount() > 0) {
           alternatives.add(postings);
         }
