@@ -1,13 +1,8 @@
 package com.kavra.search.scheduler;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
-import java.lang.invoke.MethodHandle;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -117,22 +112,6 @@ enum KernelPriority {
       }
     } catch (Throwable e) {
       LOGGER.warn("Cannot set kernel priority {}", this, e);
-    }
-  }
-
-  /** Links the native functions on first use, which keeps the cost out of the node's start-up. */
-  private static final class Libc {
-    static final int PRIO_PROCESS = 0;
-    static final int SCHED_IDLE = 5;
-    static final MethodHandle GET_THREAD_ID = link("gettid");
-    static final MethodHandle SET_PRIORITY = link("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
-    static final MethodHandle SET_SCHEDULER =
-        link("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
-
-    private static MethodHandle link(String name, MemoryLayout... parameters) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(
-          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
     }
   }
 }

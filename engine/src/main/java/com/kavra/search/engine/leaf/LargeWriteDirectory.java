@@ -3,6 +3,7 @@ package com.kavra.search.engine.leaf;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.kavra.search.scheduler.PageCache;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -32,8 +33,13 @@ final class LargeWriteDirectory extends MMapDirectory {
   private static final int SYNC_INTERVAL_BYTES = 4 * BLOCK_BYTES;
   private static final int CHECKSUM_BUFFER_BYTES = 16 << 10;
 
-  LargeWriteDirectory(Path path) throws IOException {
+  private final boolean isSearched;
+
+  /** Unless {@code isSearched}, the files that this instance writes give way in the page cache. */
+  LargeWriteDirectory(Path path, boolean isSearched) throws IOException {
     super(path, NoLockFactory.INSTANCE);
+    this.isSearched = isSearched;
+    setReadAdvice(ADVISE_BY_CONTEXT);
     setGroupingFunction(NO_GROUPING);
   }
 
@@ -48,22 +54,24 @@ final class LargeWriteDirectory extends MMapDirectory {
   @Override
   public IndexOutput createOutput(String name, IOContext context) throws IOException {
     Path path = getDirectory().resolve(name);
-    OutputStream stream = new BlockStream(FileChannel.open(path, CREATE_NEW, WRITE));
+    OutputStream stream = new BlockStream(path);
     return new OutputStreamIndexOutput(path.toString(), name, stream, CHECKSUM_BUFFER_BYTES);
   }
 
   /**
    * Ignores {@code flush}, which would break the alignment. Confined to the thread that creates it.
    */
-  private static final class BlockStream extends OutputStream {
+  private final class BlockStream extends OutputStream {
+    private final Path path;
     private final FileChannel channel;
     private final Arena arena = Arena.ofConfined();
 
     /** Outside the heap once it is large, which saves the channel a copy. */
     private ByteBuffer block = ByteBuffer.allocate(CHECKSUM_BUFFER_BYTES);
 
-    BlockStream(FileChannel channel) {
-      this.channel = channel;
+    BlockStream(Path path) throws IOException {
+      this.path = path;
+      this.channel = FileChannel.open(path, CREATE_NEW, WRITE);
     }
 
     @Override
@@ -83,7 +91,7 @@ final class LargeWriteDirectory extends MMapDirectory {
         } else if (!block.hasRemaining()) {
           writeBlock();
           if (channel.position() % SYNC_INTERVAL_BYTES == 0) {
-            channel.force(/* metaData= */ false);
+            syncInterval();
           }
         }
         int count = Math.min(length - copiedCount, block.remaining());
@@ -98,6 +106,14 @@ final class LargeWriteDirectory extends MMapDirectory {
           arena) {
         writeBlock();
         channel.force(/* metaData= */ true);
+      }
+    }
+
+    private void syncInterval() throws IOException {
+      channel.force(/* metaData= */ false);
+      if (!isSearched) {
+        PageCache.releaseIfScarce(
+            path, channel.position() - SYNC_INTERVAL_BYTES, SYNC_INTERVAL_BYTES);
       }
     }
 

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.store.FSDirectory;
-import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -32,16 +31,14 @@ public final class WorkingDirectory {
   public WorkingDirectory(Path path) throws IOException {
     IOUtils.rm(path);
     this.path = path;
-    this.directory = openDirectory(path);
+    this.directory = new LargeWriteDirectory(path, /* isSearched= */ true);
     // An earlier engine on this path may still be deleting its files, so names must not repeat.
     this.namePrefix = "_" + Long.toUnsignedString(System.nanoTime(), Character.MAX_RADIX) + "-";
   }
 
-  /** Returns a Lucene view of {@code path}, which is created if necessary. */
+  /** Returns a Lucene view of {@code path}, which is created if necessary, for unsearched files. */
   public static FSDirectory openDirectory(Path path) throws IOException {
-    MMapDirectory directory = new LargeWriteDirectory(path);
-    directory.setReadAdvice(MMapDirectory.ADVISE_BY_CONTEXT);
-    return directory;
+    return new LargeWriteDirectory(path, /* isSearched= */ false);
   }
 
   public FSDirectory getDirectory() {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.TrackingDirectoryWrapper;
 import org.jspecify.annotations.Nullable;
 
@@ -33,22 +34,24 @@ public final class SegmentWriter {
   private final String baseName;
   private final List<String> linkNames = new ArrayList<>();
 
-  private SegmentWriter(WorkingDirectory workingDirectory, SegmentPlan plan) {
+  private SegmentWriter(WorkingDirectory workingDirectory, Directory output, SegmentPlan plan) {
     this.workingDirectory = workingDirectory;
     this.plan = plan;
-    this.directory = new TrackingDirectoryWrapper(workingDirectory.getDirectory());
+    this.directory = new TrackingDirectoryWrapper(output);
     this.baseName = workingDirectory.createBaseName();
   }
 
   /**
    * Writes and opens a segment for each output of {@code selection}, or leaves no file behind.
    *
+   * @param output the view of the working directory through which files are written
    * @param sharedDictionary the dictionary to use, unless the selection can train a better one
    * @param minLinkedRecordCount a source file with fewer selected records is copied, not linked
    * @param cancellationCheck called often; it throws to stop the work
    */
   public static List<Segment> write(
       WorkingDirectory workingDirectory,
+      Directory output,
       DocumentSelection selection,
       @Nullable SourceDictionary sharedDictionary,
       int minLinkedRecordCount,
@@ -59,6 +62,7 @@ public final class SegmentWriter {
       writers.add(
           new SegmentWriter(
               workingDirectory,
+              output,
               SegmentPlan.create(selected, sharedDictionary, minLinkedRecordCount)));
     }
     List<Segment> segments = new ArrayList<>();

@@ -5,6 +5,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.FileMessages.Chunk;
 import com.kavra.search.replication.files.FileMessages.ChunkRequest;
 import com.kavra.search.replication.files.FileMessages.FileInfo;
+import com.kavra.search.scheduler.PageCache;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.io.IOException;
@@ -26,6 +27,8 @@ import java.util.concurrent.Executor;
  * target directory already holds, so it is right whatever an earlier attempt or a crash left there.
  */
 public final class FileTransfer {
+  private static final int RELEASE_INTERVAL_BYTES = 8 * FileMessages.CHUNK_BYTES;
+
   private final Transport transport;
   private final SerialExecutor timerExecutor;
   private final Executor fileExecutor;
@@ -105,14 +108,25 @@ public final class FileTransfer {
         || request.length() > FileMessages.CHUNK_BYTES) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException("invalid chunk request: %s", request);
     }
-    try (FileChannel channel = FileChannel.open(files.directory().resolve(request.fileName()))) {
+    Path path = files.directory().resolve(request.fileName());
+    try (FileChannel channel = FileChannel.open(path)) {
       byte[] content = DurableFiles.readFully(channel, request.offset(), request.length());
+      releasePages(path, request.offset() + request.length());
       int checksum = FileMessages.computeChecksum(content);
       Integer localChecksum = request.localChecksum();
       return new Chunk(
           checksum, localChecksum != null && localChecksum == checksum ? null : content);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A file with another link may belong to a segment that searches read. */
+  private static void releasePages(Path path, long end) throws IOException {
+    if (end > 0
+        && end % RELEASE_INTERVAL_BYTES == 0
+        && Files.getAttribute(path, "unix:nlink").equals(1)) {
+      PageCache.releaseIfScarce(path, end - RELEASE_INTERVAL_BYTES, RELEASE_INTERVAL_BYTES);
     }
   }
 

@@ -3,6 +3,7 @@ package com.kavra.search.engine.storage.checkpoint;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.segment.DocumentSelection;
 import com.kavra.search.engine.segment.Segment;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.apache.lucene.store.Directory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,17 +82,7 @@ public final class ExportWriter implements SnapshotWriter {
 
   @Override
   public void writeContent(LeafSnapshot snapshot) throws IOException {
-    Runnable pacer = context.mergePacers().get();
-    List<Segment> segments =
-        SegmentWriter.write(
-            context.workingDirectory(),
-            requireNonNull(selection),
-            dictionary,
-            context.settings().getMinLinkedRecordCount(),
-            () -> {
-              context.checkNotClosed();
-              pacer.run();
-            });
+    List<Segment> segments = writeSegments();
     try {
       for (int index = 0; index < requests.size(); index++) {
         commitExport(snapshot, requests.get(index), directories.get(index), segments.get(index));
@@ -99,6 +91,23 @@ public final class ExportWriter implements SnapshotWriter {
       for (Segment segment : segments) {
         segment.delete();
       }
+    }
+  }
+
+  private List<Segment> writeSegments() throws IOException {
+    Runnable pacer = context.mergePacers().get();
+    Path path = context.workingDirectory().getDirectory().getDirectory();
+    try (Directory output = WorkingDirectory.openDirectory(path)) {
+      return SegmentWriter.write(
+          context.workingDirectory(),
+          output,
+          requireNonNull(selection),
+          dictionary,
+          context.settings().getMinLinkedRecordCount(),
+          () -> {
+            context.checkNotClosed();
+            pacer.run();
+          });
     }
   }
 

@@ -112,6 +112,7 @@ final class MergeTask {
     Segment segment =
         SegmentWriter.write(
                 context.workingDirectory(),
+                context.workingDirectory().getDirectory(),
                 selection,
                 dictionary,
                 context.settings().getMinLinkedRecordCount(),
