@@ -32,6 +32,16 @@ final class DocumentMap {
     return selectedDocuments.get(document);
   }
 
+  /** Returns a bit for each selected one of up to 64 documents, from index {@code from} on. */
+  long matchSelected(int[] documents, int from, int to) {
+    long[] words = selectedDocuments.getBits();
+    long matches = 0;
+    for (int i = to - 1; i >= from; i--) {
+      matches = matches << 1 | words[documents[i] >>> 6] >>> documents[i] & 1;
+    }
+    return matches;
+  }
+
   /** Returns the new number of {@code document}, or {@link DocumentPermutation#SKIPPED}. */
   int get(int document) {
     return newNumbers[document];

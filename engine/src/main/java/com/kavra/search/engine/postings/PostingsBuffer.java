@@ -130,12 +130,15 @@ public final class PostingsBuffer {
     int end = oldSize + source.getSize();
     reserveDocuments(source.getSize());
     source.copyMembers(0, documents, oldSize, source.getSize());
-    for (int i = oldSize; i < end; i++) {
-      if (documentMap.contains(documents[i])) {
+    for (int start = oldSize; start < end; start += Long.SIZE) {
+      long selected = documentMap.matchSelected(documents, start, Math.min(end, start + Long.SIZE));
+      for (; selected != 0; selected &= selected - 1) {
+        int index = start + Long.numberOfTrailingZeros(selected);
         // The rank stands in for the position until the loop below reads it.
-        appendDocument(documentMap.get(documents[i]), i - oldSize);
+        appendDocument(documents[index], index - oldSize);
       }
     }
+    documentMap.renumber(documents, oldSize, size);
     if (hasPositions && size > oldSize) {
       int[] positions = copyValues(postings.getFirstPositions(), source.getSize());
       for (int i = oldSize; i < size; i++) {
