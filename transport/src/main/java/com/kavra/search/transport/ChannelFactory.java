@@ -44,19 +44,23 @@ final class ChannelFactory implements AutoCloseable {
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
   private final EventLoopGroup eventLoops;
+private final PollingPolicy pollingPolicy;
 
-  ChannelFactory(@Nullable TlsFiles tlsFiles) throws IOException {
+  ChannelFactory(@Nullable TlsFiles tlsFiles, PollingPolicy pollingPolicy) throws IOException {
+this.pollingPolicy = pollingPolicy;
     serverTls = tlsFiles == null ? null : tlsFiles.createServerContext();
     clientTls = tlsFiles == null ? null : tlsFiles.createClientContext();
     int coreCount = Runtime.getRuntime().availableProcessors();
     eventLoops =
-        new MultiThreadIoEventLoopGroup(
+        new PollingEventLoopGroup(
             Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS),
             new DefaultThreadFactory("transport", /* daemon= */ true),
-            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(), pollingPolicy);
   }
 
-  EventLoop selectEventLoop() {
+  PollingPolicy getPollingPolicy() { return pollingPolicy; }
+
+EventLoop selectEventLoop() {
     return eventLoops.next();
   }
 

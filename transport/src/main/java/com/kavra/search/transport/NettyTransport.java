@@ -1,5 +1,6 @@
 package com.kavra.search.transport;
 
+import java.util.function.LongSupplier;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Frames.Handshake;
@@ -54,10 +55,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
       NodeId localNode,
       InetSocketAddress bindAddress,
       InetSocketAddress advertisedAddress,
-      @Nullable TlsFiles tlsFiles)
-      throws IOException {
+      @Nullable TlsFiles tlsFiles) throws IOException { return start(localNode, bindAddress, advertisedAddress, tlsFiles, () -> 0); }
+
+/** Starts listening, for handlers whose work waits {@code queueDelayNanos} for a thread. */
+public static NettyTransport start(NodeId localNode, InetSocketAddress bindAddress, InetSocketAddress advertisedAddress, @Nullable TlsFiles tlsFiles, LongSupplier queueDelayNanos) throws IOException {
     Handshake handshake = new Handshake(localNode, advertisedAddress);
-    NettyTransport transport = new NettyTransport(new ChannelFactory(tlsFiles), handshake);
+    NettyTransport transport = new NettyTransport(new ChannelFactory(tlsFiles, new PollingPolicy(queueDelayNanos)), handshake);
     try {
       transport.channelFactory.listen(
           bindAddress,

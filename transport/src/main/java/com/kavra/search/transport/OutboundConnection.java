@@ -41,8 +41,8 @@ final class OutboundConnection {
 
   private record Call<R>(
       long requestId,
-      String typeName,
-      Codec<R> responseCodec,
+      String typeName, Lane lane,
+      Codec<R> responseCodec, long startNanos,
       long deadlineNanos,
       CompletableFuture<R> response) {
 
@@ -94,12 +94,12 @@ final class OutboundConnection {
   <Q, R> CompletableFuture<R> send(MessageType<Q, R> type, Q request, Duration timeout) {
     long requestId = lastRequestId.incrementAndGet();
     BinaryWriter frame = Frames.encodeRequest(requestId, type.name(), type.requestCodec(), request);
-    Call<R> call =
+    long startNanos = System.nanoTime();
+Call<R> call =
         new Call<>(
             requestId,
-            type.name(),
-            type.responseCodec(),
-            System.nanoTime() + timeout.toNanos(),
+            type.name(), type.lane(), type.responseCodec(),
+            startNanos, startNanos + timeout.toNanos(),
             new CompletableFuture<>());
     if (!sendQueue.offer(new Message(frame, call))) {
       failCall(call, Reason.QUEUE_FULL, "no space for %d bytes".formatted(frame.getSize()));
@@ -261,7 +261,8 @@ final class OutboundConnection {
     void onFrame(BinaryReader reader) {
       Call<?> call = writtenCalls.remove(reader.readVarLong());
       if (call != null) {
-        call.complete(reader);
+        if (call.lane() == Lane.INTERACTIVE) { channelFactory.getPollingPolicy().recordCallTime(System.nanoTime() - call.startNanos()); }
+call.complete(reader);
       }
     }
 

@@ -29,15 +29,15 @@ public final class CompiledSearch {
   private final WeightTable weights;
   private final @Nullable Highlighter highlighter;
 
-  private CompiledSearch(
-      SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis) {
+  /** {@code compiledQuery}, which refers to {@code weights}, replaces the query of the request. */
+CompiledSearch(SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis, WeightTable weights, @Nullable QueryPlan compiledQuery) {
     request.checkWindow(schema.maxResultWindow());
     this.request = request;
     this.indexId = indexId;
-    weights = new WeightTable(schema.mapping());
+    this.weights = weights;
     QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis);
     sort = SortPlan.compile(request, schema.mapping());
-    query =
+    query = compiledQuery != null ? compiledQuery :
         sort.needsScores() && request.from() + request.size() > 0
             ? compiler.compileScoring(request.query())
             : compiler.compileFilter(request.query());
@@ -61,7 +61,7 @@ public final class CompiledSearch {
    */
   public static CompiledSearch compile(
       SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis) {
-    return new CompiledSearch(request, indexId, schema, nowMillis);
+    return new CompiledSearch(request, indexId, schema, nowMillis, new WeightTable(schema.mapping()), null);
   }
 
   public SearchRequest getRequest() {

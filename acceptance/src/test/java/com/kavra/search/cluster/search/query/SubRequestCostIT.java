@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.query;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -51,8 +52,7 @@ final class SubRequestCostIT {
           new long[0],
           SearchClass.SIMPLE,
           QueryLimits.NONE,
-          2000,
-          null);
+          2000, null, Optional::empty);
 
   private final Queue<Long> answeredIds = new ConcurrentLinkedQueue<>();
   private final AtomicLong answeredCount = new AtomicLong();

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.engine.search.CompactSearch;
+import com.kavra.search.model.mapping.IndexSchema;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.serving.ActiveRead;
@@ -228,7 +230,7 @@ final class NodeSearch {
     List<RankedHit> hits = merged.result().hits();
     int hitLimit =
         ShardLimits.computeHitLimit(search.from() + search.size(), computeShare(read.getViews()));
-    return hits.subList(0, Math.min(hits.size(), hitLimit));
+    return hits.subList(0, Math.min(PartialResult.countHitsUpTo(search, hits, request.limits().fetchThreshold()), hitLimit));
   }
 
   /** Returns whether {@code merged} is the result of the whole search, with nothing left out. */
@@ -273,12 +275,10 @@ final class NodeSearch {
   private CompiledSearch getCompiledSearch() {
     CompiledSearch search = compiled;
     if (search == null) {
-      search =
-          CompiledSearch.compile(
-              SearchRequestParser.parse(request.json()),
-              read.getIndexId(),
-              read.getViews().getFirst().snapshot().schema(),
-              request.nowMillis());
+      IndexSchema schema = read.getViews().getFirst().snapshot().schema();
+byte[] compact = request.compactSearch().get().orElse(null);
+search = compact != null ? CompactSearch.decodeSearch(compact, read.getIndexId(), schema)
+: CompiledSearch.compile(SearchRequestParser.parse(request.json()), read.getIndexId(), schema, request.nowMillis());
       compiled = search;
     }
     return search;

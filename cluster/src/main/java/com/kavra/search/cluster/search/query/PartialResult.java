@@ -87,13 +87,14 @@ record PartialResult(QueryResult result, @Nullable RankedHit cutoff) {
             ? second
             : first;
     List<RankedHit> hits = result.hits();
-    int size = hits.size();
-    while (cutoff != null
-        && size > 0
-        && ResultMerger.compareHits(request.sort(), hits.get(size - 1), cutoff) > 0) {
-      size--;
-    }
+    int size = countHitsUpTo(request, hits, cutoff);
     return new PartialResult(
         size == hits.size() ? result : result.withHits(hits.subList(0, size)), cutoff);
   }
+
+/** Returns how many of {@code hits} do not rank after {@code last}, where null is no limit. */
+static int countHitsUpTo(SearchRequest request, List<RankedHit> hits, @Nullable RankedHit last) {
+int count = hits.size();
+while (last != null && count > 0 && ResultMerger.compareHits(request.sort(), hits.get(count - 1), last) > 0) { count--; }
+return count; }
 }

@@ -14,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param threshold hits that rank after it are not needed
  * @param bucketLimit the {@link TermsSelection#bucketLimit} of each shard
  * @param fetchMode which documents come with the reply
+ * @param fetchThreshold candidates that rank after it come without their documents
  */
 record QueryLimits(
-    long sharedDocumentCount, @Nullable RankedHit threshold, int bucketLimit, FetchMode fetchMode) {
+    long sharedDocumentCount, @Nullable RankedHit threshold, int bucketLimit, FetchMode fetchMode, @Nullable RankedHit fetchThreshold) {
   static final QueryLimits NONE =
-      new QueryLimits(0, null, TermsSelection.ALL.bucketLimit(), FetchMode.NONE);
+      new QueryLimits(0, null, TermsSelection.ALL.bucketLimit(), FetchMode.NONE, null);
 
   private static final FetchMode[] FETCH_MODES = FetchMode.values();
 
@@ -29,13 +30,13 @@ record QueryLimits(
                   .writeVarLong(limits.sharedDocumentCount)
                   .writeNullable(limits.threshold, RankedHit.CODEC::write)
                   .writeVarInt(limits.bucketLimit)
-                  .writeEnum(limits.fetchMode),
+                  .writeEnum(limits.fetchMode).writeNullable(limits.fetchThreshold, RankedHit.CODEC::write),
           reader ->
               new QueryLimits(
                   reader.readVarLong(),
                   reader.readNullable(RankedHit.CODEC::read),
                   reader.readVarInt(),
-                  reader.readEnum(FETCH_MODES)));
+                  reader.readEnum(FETCH_MODES), reader.readNullable(RankedHit.CODEC::read)));
 
   enum FetchMode {
     NONE,
@@ -46,7 +47,7 @@ record QueryLimits(
   }
 
   QueryLimits withFetchMode(FetchMode newFetchMode) {
-    return new QueryLimits(sharedDocumentCount, threshold, bucketLimit, newFetchMode);
+    return new QueryLimits(sharedDocumentCount, threshold, bucketLimit, newFetchMode, fetchThreshold);
   }
 
   /** Returns the fraction of the searched documents that {@code documentCount} is taken to be. */

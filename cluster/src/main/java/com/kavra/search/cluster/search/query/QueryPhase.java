@@ -1,5 +1,11 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.engine.search.CompactSearch;
+import java.util.function.Supplier;
+import java.util.Optional;
+import com.kavra.search.engine.search.CompiledSearch;
+import com.google.common.base.Suppliers;
+
 import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.fanout.NodeReply;
@@ -42,7 +48,7 @@ final class QueryPhase {
   private static final long LARGE_SHARD_DOCUMENT_COUNT = 4_000_000;
 
   /** Fetching this much in vain costs about as much as one more message and its reply. */
-  private static final long MAX_WASTED_BYTES_PER_FETCH = 12 << 10;
+  private static final long MAX_WASTED_BYTES_PER_FETCH = 24 << 10;
 
   private final SearchContext context;
   private final SearchRequest request;
@@ -60,7 +66,7 @@ final class QueryPhase {
     hitCount = request.from() + request.size();
     shardCount = SearchedIndex.countShards(indices);
     fullLimits =
-        new QueryLimits(0, null, TermsSelection.computeBucketLimit(shardCount), FetchMode.NONE);
+        new QueryLimits(0, null, TermsSelection.computeBucketLimit(shardCount), FetchMode.NONE, null);
   }
 
   CompletableFuture<List<NodeResult>> searchPartitions() {
@@ -74,10 +80,10 @@ final class QueryPhase {
     // Aggregations visit every match, so limits would save nothing and a repeat would cost much.
     boolean hasLimits = request.aggregations().isEmpty();
     FetchMode fetchMode =
-        !areShardsLarge && isFetchingCandidatesCheaper() ? FetchMode.CANDIDATES : FetchMode.NONE;
+        areShardsLarge || shardCount == 1 ? FetchMode.NONE : selectFetchMode((long) shardCount * ShardLimits.computeHitLimit(hitCount, 1.0 / shardCount) - hitCount);
     QueryLimits limits =
         hasLimits
-            ? new QueryLimits(documentCount, null, fullLimits.bucketLimit(), fetchMode)
+            ? new QueryLimits(documentCount, null, fullLimits.bucketLimit(), fetchMode, null)
             : fullLimits;
     if (hasLimits
         && areShardsLarge
@@ -105,19 +111,15 @@ final class QueryPhase {
         index, index.plan().selectCoverOf(lost.getReply()), fullLimits, ReadMessages.MAX_TIMEOUT);
   }
 
-  private boolean isFetchingCandidatesCheaper() {
-    if (shardCount == 1
-        || indices.size() != 1
+  /** Weighs the messages of a fetch against {@code wastedCount} documents that miss the page. */
+private FetchMode selectFetchMode(long wastedCount) { if ( indices.size() != 1
         || request.from() > 0
         || request.highlight() != null) {
-      return false;
-    }
-    long wastedCount =
-        (long) shardCount * ShardLimits.computeHitLimit(hitCount, 1.0 / shardCount) - hitCount;
+      return FetchMode.NONE; }
     double fetchCount = shardCount * -Math.expm1(-(double) hitCount / shardCount);
     long documentBytes =
         context.service().getDocumentSizes().estimateBytes(indices.getFirst().getIndexId());
-    return wastedCount * documentBytes <= (long) (fetchCount * MAX_WASTED_BYTES_PER_FETCH);
+    return wastedCount * documentBytes <= (long) (fetchCount * MAX_WASTED_BYTES_PER_FETCH) ? FetchMode.CANDIDATES : FetchMode.NONE;
   }
 
   private CompletableFuture<List<NodeResult>> searchInTwoWaves(
@@ -132,12 +134,7 @@ final class QueryPhase {
     return searchPlan(index, index.plan().selectRoutes(firstRoutes), limits, SHORT_LEASE)
         .thenCompose(
             firstResults -> {
-              QueryLimits otherLimits =
-                  new QueryLimits(
-                      limits.sharedDocumentCount(),
-                      findThreshold(firstResults, limits),
-                      limits.bucketLimit(),
-                      limits.fetchMode());
+              QueryLimits otherLimits = deriveThresholds(firstResults, limits);
               return searchPlan(
                       index, index.plan().selectRoutes(otherRoutes), otherLimits, SHORT_LEASE)
                   .thenApply(
@@ -145,19 +142,26 @@ final class QueryPhase {
             });
   }
 
-  private @Nullable RankedHit findThreshold(List<NodeResult> results, QueryLimits limits) {
+  /**
+ * Returns the limits of the second wave. Its threshold is almost certainly behind the end of the
+ * page, and it returns the documents up to the expected end.
+ */
+private QueryLimits deriveThresholds(List<NodeResult> results, QueryLimits limits) {
     long documentCount = 0;
     for (NodeResult result : results) {
       for (ShardProgress shard : result.getReply().body().shards()) {
         documentCount += shard.documentCount();
       }
     }
-    int rank = ShardLimits.computeThresholdRank(hitCount, limits.computeShare(documentCount));
+    double share = limits.computeShare(documentCount);
+int rank = ShardLimits.computeThresholdRank(hitCount, share);
+int expectedRank = (int) Math.round(share * hitCount) + 1;
     List<RankedHit> hits =
         new ResultMerger(request)
             .merge(Lists.transform(results, result -> result.getPartialResult().result()))
             .hits();
-    return rank <= hits.size() ? hits.get(rank - 1) : null;
+    return new QueryLimits(limits.sharedDocumentCount(), rank <= hits.size() ? hits.get(rank - 1) : null, limits.bucketLimit(),
+selectFetchMode(hitCount), expectedRank <= hits.size() ? hits.get(expectedRank - 1) : null);
   }
 
   private CompletableFuture<List<NodeResult>> searchPlan(
@@ -167,7 +171,9 @@ final class QueryPhase {
             ? minLease
             : ReadMessages.MAX_TIMEOUT;
     boolean isWholeSearch = indices.size() == 1 && plan.equals(index.plan());
-    ReadOperation<QueryRequest, QueryReply> operation =
+    CompiledSearch compiled = index.compiled();
+Supplier<Optional<byte[]>> compactSearch = Suppliers.memoize(() -> Optional.ofNullable(CompactSearch.encodeSearch(compiled)));
+ReadOperation<QueryRequest, QueryReply> operation =
         new ReadOperation<>(
             QueryMessages.QUERY,
             index.computeAffinityKey(),
@@ -179,8 +185,7 @@ final class QueryPhase {
                     index.statistics().values(),
                     context.searchClass(),
                     coversPlan && isWholeSearch ? limits.withFetchMode(FetchMode.PAGE) : limits,
-                    lease.toMillis(),
-                    index.compiled()));
+                    lease.toMillis(), compiled, compactSearch));
     return context
         .scope()
         .readPartitions(plan, operation)

@@ -1,5 +1,10 @@
 package com.kavra.search.cluster.search.query;
 
+import java.util.function.Supplier;
+import com.kavra.search.model.codec.BinaryWriter;
+import java.util.Optional;
+import com.google.common.base.Suppliers;
+
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.model.codec.Codec;
@@ -14,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param statistics the cluster-wide value of each of the search's statistics keys (I7)
  * @param leaseMillis how long the node keeps the snapshots for a follow-up
  * @param compiled spares the coordinator's own node a second compilation; never serialized
+ * @param compactSearch supplies the {@link CompactSearch} form for other nodes, if there is one
  */
 record QueryRequest(
     byte[] json,
@@ -22,7 +28,7 @@ record QueryRequest(
     SearchClass searchClass,
     QueryLimits limits,
     long leaseMillis,
-    @Nullable CompiledSearch compiled) {
+    @Nullable CompiledSearch compiled, Supplier<Optional<byte[]>> compactSearch) {
 
   private static final SearchClass[] SEARCH_CLASSES = SearchClass.values();
 
@@ -32,7 +38,7 @@ record QueryRequest(
             writer.writeByteArray(request.json).writeLong(request.nowMillis);
             ReadMessages.COUNTS_CODEC.write(writer, request.statistics);
             QueryLimits.CODEC.write(writer.writeEnum(request.searchClass), request.limits);
-            writer.writeVarLong(request.leaseMillis);
+            writer.writeVarLong(request.leaseMillis).writeNullable(request.compactSearch.get().orElse(null), BinaryWriter::writeByteArray);
           },
           reader ->
               new QueryRequest(
@@ -41,8 +47,7 @@ record QueryRequest(
                   ReadMessages.COUNTS_CODEC.read(reader),
                   reader.readEnum(SEARCH_CLASSES),
                   QueryLimits.CODEC.read(reader),
-                  reader.readVarLong(),
-                  null));
+                  reader.readVarLong(), null, Suppliers.ofInstance(Optional.ofNullable(reader.readNullable(input -> input.readByteArray())))));
 
   /** Returns this request for a replay in two phases, with the priority of an expensive search. */
   QueryRequest toLowPriorityReplay(Duration lease) {
@@ -53,6 +58,6 @@ record QueryRequest(
         SearchClass.EXPENSIVE,
         QueryLimits.NONE,
         lease.toMillis(),
-        /* compiled= */ null);
+        /* compiled= */ null, compactSearch);
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.kavra.search.cluster.shard.ownership.PartitionState;
@@ -30,6 +31,9 @@ final class FakeShard {
   IndexSchema schema;
   int openSnapshotCount;
 
+/** The size that snapshots report, whatever they hold. */
+long documentCount;
+
   FakeShard(ShardLocation location, IndexSchema schema) {
     this.location = location;
     this.schema = schema;
@@ -51,7 +55,9 @@ final class FakeShard {
     private final Map<PartitionId, Long> frozenWriteCounts = new TreeMap<>(writeCounts);
     private boolean released;
 
-    long getWriteCount(PartitionId partition) {
+    Set<PartitionId> getPartitions() { return frozenWriteCounts.keySet(); }
+
+long getWriteCount(PartitionId partition) {
       checkState(!released, "the snapshot was read after its release");
       return frozenWriteCounts.getOrDefault(partition, 0L);
     }
@@ -84,13 +90,11 @@ final class FakeShard {
     }
 
     @Override
-    public long getLiveDocumentCount() {
-      throw new UnsupportedOperationException();
+    public long getLiveDocumentCount() { return documentCount;
     }
 
     @Override
-    public long getTextChangeCount() {
-      throw new UnsupportedOperationException();
+    public long getTextChangeCount() { return 0;
     }
 
     @Override

@@ -155,8 +155,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   }
 
   @Override
-  public Executor getBackgroundExecutor() {
-    throw new UnsupportedOperationException();
+  public Executor getBackgroundExecutor() { return executor;
   }
 
   @Override

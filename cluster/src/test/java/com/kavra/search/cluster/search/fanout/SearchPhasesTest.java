@@ -1,0 +1,128 @@
+package com.kavra.search.cluster.search.fanout;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.cluster.search.statistics.StatisticsService;
+import com.kavra.search.cluster.search.SearchEnvironment;
+import java.util.List;
+import com.kavra.search.model.PartitionId;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import com.kavra.search.cluster.search.query.QueryService;
+import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.engine.search.result.RankedHit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+
+/** Searches 18 shards of one partition each, whose results the coordinator limits and extends. */
+class SearchPhasesTest {
+  private static final int SHARD_COUNT = 3 * ReadCluster.SLOT_COUNT;
+  private static final long SMALL_SHARD = 1000;
+  private static final long LARGE_SHARD = 10_000_000;
+
+  private final ReadCluster cluster = new ReadCluster(1);
+  private final FakeSearcher searcher = new FakeSearcher();
+  private QueryService coordinator;
+
+  @BeforeEach
+  void startServices() {
+    cluster.startRollover().forEach(Runnable::run);
+    cluster.startRollover().forEach(Runnable::run);
+    for (int i = 0; i < SHARD_COUNT; i++) {
+      PartitionId partition = new PartitionId(i / ReadCluster.SLOT_COUNT, i % ReadCluster.SLOT_COUNT);
+      cluster.startMove(partition, cluster.addShard(i % 5, 2)).forEach(Runnable::run);
+    }
+    cluster.writeEverywhere();
+    for (ReadNode node : cluster.nodes) {
+      node.refreshMap();
+      SearchEnvironment environment = new SearchEnvironment(node.transport, node.process.createSerialExecutor(), node, node, searcher, cluster.simulator.getRandom());
+      coordinator = new QueryService(environment, node.dispatcher, node.server, new StatisticsService(environment, node.dispatcher, node.server));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {SMALL_SHARD, LARGE_SHARD})
+  void answersExactlyHoweverTheHitsAreDistributed(long documentCount) {
+    setShardSize(documentCount);
+    SplittableRandom random = new SplittableRandom(documentCount);
+    for (int i = 0; i < 300; i++) {
+      double[] weights = random.doubles(SHARD_COUNT).map(weight -> weight < 0.1 ? 100 : 1).toArray();
+      double minScore = random.nextDouble(1.2);
+      double[] scores = random.doubles((long) SHARD_COUNT * FakeSearcher.DOCUMENTS_PER_PARTITION).toArray();
+      searcher.scoreFunction = number -> scores[number] * weights[number / FakeSearcher.DOCUMENTS_PER_PARTITION] - minScore;
+
+      cluster.simulator.waitFor(startCheckedSearch(random.nextInt(3) / 2 * 15, random.nextInt(40), 1 + random.nextInt(400)));
+    }
+
+    assertThat(countRepeats()).isGreaterThan(100);
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.countOpenSnapshots()).isZero();
+  }
+
+  @Test
+  void asksLargeShardsForFewHitsAboveAThreshold() {
+    setShardSize(LARGE_SHARD);
+
+    cluster.simulator.waitFor(startCheckedSearch(0, 20, 10_000));
+
+    assertThat(searcher.searchedScopes).hasSize(SHARD_COUNT).allMatch(scope -> scope.hitLimit() <= 6 && scope.hitCountLimit() < 700)
+        .filteredOn(scope -> scope.threshold() == null).hasSizeBetween(2, 3);
+  }
+
+  @Test
+  void needsNoFetchFromSmallShards() {
+    setShardSize(SMALL_SHARD);
+    Hold fetches = cluster.network.holdMessages(message -> message.typeName().equals("search.fetch"));
+
+    cluster.simulator.waitFor(startCheckedSearch(0, 10, 10_000));
+
+    assertThat(fetches.getHeldCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void searchesOnlyTheShardsOfANodeThatStopsBeforeTheFetch(boolean crash) {
+    Hold fetches = cluster.network.holdMessages(message -> message.typeName().equals("search.fetch"));
+    CompletableFuture<Void> search = startCheckedSearch(5, 100, 10_000);
+    cluster.simulator.waitUntil(() -> fetches.getHeldCount() > 0);
+    ReadNode victim = cluster.nodes.stream().filter(node -> node.sliceCount > 0).findFirst().orElseThrow();
+    if (crash) { victim.process.crash(); } else { victim.process.pause(); }
+    fetches.release();
+
+    cluster.simulator.waitFor(search);
+
+    assertThat(searcher.searchedScopes).hasSize(SHARD_COUNT + victim.sliceCount);
+    assertThat(victim.sliceCount).isLessThan(SHARD_COUNT);
+    assertThat(Duration.ofNanos(cluster.simulator.getNowNanos())).isLessThan(Duration.ofMillis(50));
+  }
+
+  /** Also runs the search from which the coordinator learns the size. */
+  private void setShardSize(long documentCount) {
+    cluster.shards.forEach(shard -> shard.documentCount = documentCount);
+    cluster.simulator.waitFor(startCheckedSearch(0, 10, 10_000));
+    searcher.searchedScopes.clear();
+  }
+
+  private long countRepeats() {
+    return Stream.of(SearchClass.values()).mapToLong(searchClass -> coordinator.getMetrics(searchClass).repeatedSearches().sum()).sum();
+  }
+
+  private CompletableFuture<Void> startCheckedSearch(int from, int size, int countLimit) {
+    List<RankedHit> matches = searcher.rankDocuments(cluster.writeCounts.keySet().stream());
+    String json = "{\"from\":%d,\"size\":%d,\"track_total_hits\":%d}".formatted(from, size, countLimit);
+    return coordinator.search("listings", ParsedSearch.parse(json.getBytes(UTF_8)), MemoryBudget.createUnlimited().openAccount())
+        .thenAccept(response -> {
+          assertThat(response.hits().stream().map(hit -> Long.parseLong(hit.document().id())))
+              .as(json).isEqualTo(matches.stream().skip(from).limit(size).map(RankedHit::address).toList());
+          assertThat(response.totalHits()).as(json).isEqualTo(new TotalHits(Math.min(matches.size(), countLimit), matches.size() <= countLimit));
+        });
+  }
+}
