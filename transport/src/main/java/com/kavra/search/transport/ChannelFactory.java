@@ -9,7 +9,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -44,10 +43,10 @@ final class ChannelFactory implements AutoCloseable {
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
   private final EventLoopGroup eventLoops;
-private final PollingPolicy pollingPolicy;
+  private final PollingPolicy pollingPolicy;
 
   ChannelFactory(@Nullable TlsFiles tlsFiles, PollingPolicy pollingPolicy) throws IOException {
-this.pollingPolicy = pollingPolicy;
+    this.pollingPolicy = pollingPolicy;
     serverTls = tlsFiles == null ? null : tlsFiles.createServerContext();
     clientTls = tlsFiles == null ? null : tlsFiles.createClientContext();
     int coreCount = Runtime.getRuntime().availableProcessors();
@@ -55,12 +54,15 @@ this.pollingPolicy = pollingPolicy;
         new PollingEventLoopGroup(
             Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS),
             new DefaultThreadFactory("transport", /* daemon= */ true),
-            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(), pollingPolicy);
+            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            pollingPolicy);
   }
 
-  PollingPolicy getPollingPolicy() { return pollingPolicy; }
+  PollingPolicy getPollingPolicy() {
+    return pollingPolicy;
+  }
 
-EventLoop selectEventLoop() {
+  EventLoop selectEventLoop() {
     return eventLoops.next();
   }
 

@@ -41,8 +41,10 @@ final class OutboundConnection {
 
   private record Call<R>(
       long requestId,
-      String typeName, Lane lane,
-      Codec<R> responseCodec, long startNanos,
+      String typeName,
+      Lane lane,
+      Codec<R> responseCodec,
+      long startNanos,
       long deadlineNanos,
       CompletableFuture<R> response) {
 
@@ -95,11 +97,14 @@ final class OutboundConnection {
     long requestId = lastRequestId.incrementAndGet();
     BinaryWriter frame = Frames.encodeRequest(requestId, type.name(), type.requestCodec(), request);
     long startNanos = System.nanoTime();
-Call<R> call =
+    Call<R> call =
         new Call<>(
             requestId,
-            type.name(), type.lane(), type.responseCodec(),
-            startNanos, startNanos + timeout.toNanos(),
+            type.name(),
+            type.lane(),
+            type.responseCodec(),
+            startNanos,
+            startNanos + timeout.toNanos(),
             new CompletableFuture<>());
     if (!sendQueue.offer(new Message(frame, call))) {
       failCall(call, Reason.QUEUE_FULL, "no space for %d bytes".formatted(frame.getSize()));
@@ -261,8 +266,10 @@ Call<R> call =
     void onFrame(BinaryReader reader) {
       Call<?> call = writtenCalls.remove(reader.readVarLong());
       if (call != null) {
-        if (call.lane() == Lane.INTERACTIVE) { channelFactory.getPollingPolicy().recordCallTime(System.nanoTime() - call.startNanos()); }
-call.complete(reader);
+        if (call.lane() == Lane.INTERACTIVE) {
+          channelFactory.getPollingPolicy().recordCallTime(System.nanoTime() - call.startNanos());
+        }
+        call.complete(reader);
       }
     }
 

@@ -30,17 +30,25 @@ public final class CompiledSearch {
   private final @Nullable Highlighter highlighter;
 
   /** {@code compiledQuery}, which refers to {@code weights}, replaces the query of the request. */
-CompiledSearch(SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis, WeightTable weights, @Nullable QueryPlan compiledQuery) {
+  CompiledSearch(
+      SearchRequest request,
+      IndexId indexId,
+      IndexSchema schema,
+      long nowMillis,
+      WeightTable weights,
+      @Nullable QueryPlan compiledQuery) {
     request.checkWindow(schema.maxResultWindow());
     this.request = request;
     this.indexId = indexId;
     this.weights = weights;
     QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis);
     sort = SortPlan.compile(request, schema.mapping());
-    query = compiledQuery != null ? compiledQuery :
-        sort.needsScores() && request.from() + request.size() > 0
-            ? compiler.compileScoring(request.query())
-            : compiler.compileFilter(request.query());
+    query =
+        compiledQuery != null
+            ? compiledQuery
+            : sort.needsScores() && request.from() + request.size() > 0
+                ? compiler.compileScoring(request.query())
+                : compiler.compileFilter(request.query());
     postFilter =
         request.postFilter() == null
             ? new QueryPlan.All()
@@ -61,7 +69,8 @@ CompiledSearch(SearchRequest request, IndexId indexId, IndexSchema schema, long 
    */
   public static CompiledSearch compile(
       SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis) {
-    return new CompiledSearch(request, indexId, schema, nowMillis, new WeightTable(schema.mapping()), null);
+    return new CompiledSearch(
+        request, indexId, schema, nowMillis, new WeightTable(schema.mapping()), null);
   }
 
   public SearchRequest getRequest() {

@@ -198,8 +198,11 @@ class SearchPropertyTest {
   private NaiveSearch.Response search(
       SearchRequest request, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
     CompiledSearch compiled = CompiledSearch.compile(request, INDEX_ID, RandomDocuments.SCHEMA, 0);
-byte[] compact = CompactSearch.encodeSearch(compiled);
-CompiledSearch search = compact == null ? compiled : CompactSearch.decodeSearch(compact, INDEX_ID, RandomDocuments.SCHEMA);
+    byte[] compact = CompactSearch.encodeSearch(compiled);
+    CompiledSearch search =
+        compact == null
+            ? compiled
+            : CompactSearch.decodeSearch(compact, INDEX_ID, RandomDocuments.SCHEMA);
     long[] statistics =
         runTask(
                 searcher.startStatistics(

@@ -78,7 +78,8 @@ final class NodeInstance implements Closeable {
             directory.getNodeId(),
             new InetSocketAddress(config.bindHost(), node.transportPort()),
             InetSocketAddress.createUnresolved(node.host(), node.transportPort()),
-            config.security().findTlsFiles(), scheduler::estimateQueueDelayNanos);
+            config.security().findTlsFiles(),
+            scheduler::estimateQueueDelayNanos);
     closer.register(transport::close);
 
     SearchCache cache = SearchCache.createDefault();

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.query;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -52,7 +52,9 @@ final class SubRequestCostIT {
           new long[0],
           SearchClass.SIMPLE,
           QueryLimits.NONE,
-          2000, null, Optional::empty);
+          2000,
+          null,
+          Optional::empty);
 
   private final Queue<Long> answeredIds = new ConcurrentLinkedQueue<>();
   private final AtomicLong answeredCount = new AtomicLong();

@@ -1,13 +1,12 @@
 package com.kavra.search.cluster.search.query;
 
-import com.kavra.search.engine.search.CompactSearch;
-import com.kavra.search.model.mapping.IndexSchema;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.serving.ActiveRead;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
+import com.kavra.search.engine.search.CompactSearch;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.SearchScope;
@@ -21,6 +20,7 @@ import com.kavra.search.engine.search.result.TermsResolver;
 import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.scheduler.SearchClass;
@@ -230,7 +230,11 @@ final class NodeSearch {
     List<RankedHit> hits = merged.result().hits();
     int hitLimit =
         ShardLimits.computeHitLimit(search.from() + search.size(), computeShare(read.getViews()));
-    return hits.subList(0, Math.min(PartialResult.countHitsUpTo(search, hits, request.limits().fetchThreshold()), hitLimit));
+    return hits.subList(
+        0,
+        Math.min(
+            PartialResult.countHitsUpTo(search, hits, request.limits().fetchThreshold()),
+            hitLimit));
   }
 
   /** Returns whether {@code merged} is the result of the whole search, with nothing left out. */
@@ -276,9 +280,15 @@ final class NodeSearch {
     CompiledSearch search = compiled;
     if (search == null) {
       IndexSchema schema = read.getViews().getFirst().snapshot().schema();
-byte[] compact = request.compactSearch().get().orElse(null);
-search = compact != null ? CompactSearch.decodeSearch(compact, read.getIndexId(), schema)
-: CompiledSearch.compile(SearchRequestParser.parse(request.json()), read.getIndexId(), schema, request.nowMillis());
+      byte[] compact = request.compactSearch().get().orElse(null);
+      search =
+          compact != null
+              ? CompactSearch.decodeSearch(compact, read.getIndexId(), schema)
+              : CompiledSearch.compile(
+                  SearchRequestParser.parse(request.json()),
+                  read.getIndexId(),
+                  schema,
+                  request.nowMillis());
       compiled = search;
     }
     return search;

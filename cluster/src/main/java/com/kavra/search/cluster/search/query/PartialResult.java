@@ -92,9 +92,14 @@ record PartialResult(QueryResult result, @Nullable RankedHit cutoff) {
         size == hits.size() ? result : result.withHits(hits.subList(0, size)), cutoff);
   }
 
-/** Returns how many of {@code hits} do not rank after {@code last}, where null is no limit. */
-static int countHitsUpTo(SearchRequest request, List<RankedHit> hits, @Nullable RankedHit last) {
-int count = hits.size();
-while (last != null && count > 0 && ResultMerger.compareHits(request.sort(), hits.get(count - 1), last) > 0) { count--; }
-return count; }
+  /** Returns how many of {@code hits} do not rank after {@code last}, where null is no limit. */
+  static int countHitsUpTo(SearchRequest request, List<RankedHit> hits, @Nullable RankedHit last) {
+    int count = hits.size();
+    while (last != null
+        && count > 0
+        && ResultMerger.compareHits(request.sort(), hits.get(count - 1), last) > 0) {
+      count--;
+    }
+    return count;
+  }
 }

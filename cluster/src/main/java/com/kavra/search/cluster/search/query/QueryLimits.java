@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param fetchThreshold candidates that rank after it come without their documents
  */
 record QueryLimits(
-    long sharedDocumentCount, @Nullable RankedHit threshold, int bucketLimit, FetchMode fetchMode, @Nullable RankedHit fetchThreshold) {
+    long sharedDocumentCount,
+    @Nullable RankedHit threshold,
+    int bucketLimit,
+    FetchMode fetchMode,
+    @Nullable RankedHit fetchThreshold) {
   static final QueryLimits NONE =
       new QueryLimits(0, null, TermsSelection.ALL.bucketLimit(), FetchMode.NONE, null);
 
@@ -30,13 +34,15 @@ record QueryLimits(
                   .writeVarLong(limits.sharedDocumentCount)
                   .writeNullable(limits.threshold, RankedHit.CODEC::write)
                   .writeVarInt(limits.bucketLimit)
-                  .writeEnum(limits.fetchMode).writeNullable(limits.fetchThreshold, RankedHit.CODEC::write),
+                  .writeEnum(limits.fetchMode)
+                  .writeNullable(limits.fetchThreshold, RankedHit.CODEC::write),
           reader ->
               new QueryLimits(
                   reader.readVarLong(),
                   reader.readNullable(RankedHit.CODEC::read),
                   reader.readVarInt(),
-                  reader.readEnum(FETCH_MODES), reader.readNullable(RankedHit.CODEC::read)));
+                  reader.readEnum(FETCH_MODES),
+                  reader.readNullable(RankedHit.CODEC::read)));
 
   enum FetchMode {
     NONE,
@@ -47,7 +53,8 @@ record QueryLimits(
   }
 
   QueryLimits withFetchMode(FetchMode newFetchMode) {
-    return new QueryLimits(sharedDocumentCount, threshold, bucketLimit, newFetchMode, fetchThreshold);
+    return new QueryLimits(
+        sharedDocumentCount, threshold, bucketLimit, newFetchMode, fetchThreshold);
   }
 
   /** Returns the fraction of the searched documents that {@code documentCount} is taken to be. */

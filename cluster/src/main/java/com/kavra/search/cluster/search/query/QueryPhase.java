@@ -1,11 +1,6 @@
 package com.kavra.search.cluster.search.query;
 
-import com.kavra.search.engine.search.CompactSearch;
-import java.util.function.Supplier;
-import java.util.Optional;
-import com.kavra.search.engine.search.CompiledSearch;
 import com.google.common.base.Suppliers;
-
 import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.fanout.NodeReply;
@@ -15,6 +10,8 @@ import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.query.QueryLimits.FetchMode;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
+import com.kavra.search.engine.search.CompactSearch;
+import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ShardLimits;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
@@ -25,8 +22,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * Searches every partition once, and asks each shard for no more than it is likely to contribute.
@@ -66,7 +64,8 @@ final class QueryPhase {
     hitCount = request.from() + request.size();
     shardCount = SearchedIndex.countShards(indices);
     fullLimits =
-        new QueryLimits(0, null, TermsSelection.computeBucketLimit(shardCount), FetchMode.NONE, null);
+        new QueryLimits(
+            0, null, TermsSelection.computeBucketLimit(shardCount), FetchMode.NONE, null);
   }
 
   CompletableFuture<List<NodeResult>> searchPartitions() {
@@ -80,7 +79,11 @@ final class QueryPhase {
     // Aggregations visit every match, so limits would save nothing and a repeat would cost much.
     boolean hasLimits = request.aggregations().isEmpty();
     FetchMode fetchMode =
-        areShardsLarge || shardCount == 1 ? FetchMode.NONE : selectFetchMode((long) shardCount * ShardLimits.computeHitLimit(hitCount, 1.0 / shardCount) - hitCount);
+        areShardsLarge || shardCount == 1
+            ? FetchMode.NONE
+            : selectFetchMode(
+                (long) shardCount * ShardLimits.computeHitLimit(hitCount, 1.0 / shardCount)
+                    - hitCount);
     QueryLimits limits =
         hasLimits
             ? new QueryLimits(documentCount, null, fullLimits.bucketLimit(), fetchMode, null)
@@ -112,14 +115,16 @@ final class QueryPhase {
   }
 
   /** Weighs the messages of a fetch against {@code wastedCount} documents that miss the page. */
-private FetchMode selectFetchMode(long wastedCount) { if ( indices.size() != 1
-        || request.from() > 0
-        || request.highlight() != null) {
-      return FetchMode.NONE; }
+  private FetchMode selectFetchMode(long wastedCount) {
+    if (indices.size() != 1 || request.from() > 0 || request.highlight() != null) {
+      return FetchMode.NONE;
+    }
     double fetchCount = shardCount * -Math.expm1(-(double) hitCount / shardCount);
     long documentBytes =
         context.service().getDocumentSizes().estimateBytes(indices.getFirst().getIndexId());
-    return wastedCount * documentBytes <= (long) (fetchCount * MAX_WASTED_BYTES_PER_FETCH) ? FetchMode.CANDIDATES : FetchMode.NONE;
+    return wastedCount * documentBytes <= (long) (fetchCount * MAX_WASTED_BYTES_PER_FETCH)
+        ? FetchMode.CANDIDATES
+        : FetchMode.NONE;
   }
 
   private CompletableFuture<List<NodeResult>> searchInTwoWaves(
@@ -143,10 +148,10 @@ private FetchMode selectFetchMode(long wastedCount) { if ( indices.size() != 1
   }
 
   /**
- * Returns the limits of the second wave. Its threshold is almost certainly behind the end of the
- * page, and it returns the documents up to the expected end.
- */
-private QueryLimits deriveThresholds(List<NodeResult> results, QueryLimits limits) {
+   * Returns the limits of the second wave. Its threshold is almost certainly behind the end of the
+   * page, and it returns the documents up to the expected end.
+   */
+  private QueryLimits deriveThresholds(List<NodeResult> results, QueryLimits limits) {
     long documentCount = 0;
     for (NodeResult result : results) {
       for (ShardProgress shard : result.getReply().body().shards()) {
@@ -154,14 +159,18 @@ private QueryLimits deriveThresholds(List<NodeResult> results, QueryLimits limit
       }
     }
     double share = limits.computeShare(documentCount);
-int rank = ShardLimits.computeThresholdRank(hitCount, share);
-int expectedRank = (int) Math.round(share * hitCount) + 1;
+    int rank = ShardLimits.computeThresholdRank(hitCount, share);
+    int expectedRank = (int) Math.round(share * hitCount) + 1;
     List<RankedHit> hits =
         new ResultMerger(request)
             .merge(Lists.transform(results, result -> result.getPartialResult().result()))
             .hits();
-    return new QueryLimits(limits.sharedDocumentCount(), rank <= hits.size() ? hits.get(rank - 1) : null, limits.bucketLimit(),
-selectFetchMode(hitCount), expectedRank <= hits.size() ? hits.get(expectedRank - 1) : null);
+    return new QueryLimits(
+        limits.sharedDocumentCount(),
+        rank <= hits.size() ? hits.get(rank - 1) : null,
+        limits.bucketLimit(),
+        selectFetchMode(hitCount),
+        expectedRank <= hits.size() ? hits.get(expectedRank - 1) : null);
   }
 
   private CompletableFuture<List<NodeResult>> searchPlan(
@@ -172,8 +181,9 @@ selectFetchMode(hitCount), expectedRank <= hits.size() ? hits.get(expectedRank -
             : ReadMessages.MAX_TIMEOUT;
     boolean isWholeSearch = indices.size() == 1 && plan.equals(index.plan());
     CompiledSearch compiled = index.compiled();
-Supplier<Optional<byte[]>> compactSearch = Suppliers.memoize(() -> Optional.ofNullable(CompactSearch.encodeSearch(compiled)));
-ReadOperation<QueryRequest, QueryReply> operation =
+    Supplier<Optional<byte[]>> compactSearch =
+        Suppliers.memoize(() -> Optional.ofNullable(CompactSearch.encodeSearch(compiled)));
+    ReadOperation<QueryRequest, QueryReply> operation =
         new ReadOperation<>(
             QueryMessages.QUERY,
             index.computeAffinityKey(),
@@ -185,7 +195,9 @@ ReadOperation<QueryRequest, QueryReply> operation =
                     index.statistics().values(),
                     context.searchClass(),
                     coversPlan && isWholeSearch ? limits.withFetchMode(FetchMode.PAGE) : limits,
-                    lease.toMillis(), compiled, compactSearch));
+                    lease.toMillis(),
+                    compiled,
+                    compactSearch));
     return context
         .scope()
         .readPartitions(plan, operation)

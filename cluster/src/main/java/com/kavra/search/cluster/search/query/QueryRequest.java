@@ -1,15 +1,14 @@
 package com.kavra.search.cluster.search.query;
 
-import java.util.function.Supplier;
-import com.kavra.search.model.codec.BinaryWriter;
-import java.util.Optional;
 import com.google.common.base.Suppliers;
-
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,8 @@ record QueryRequest(
     SearchClass searchClass,
     QueryLimits limits,
     long leaseMillis,
-    @Nullable CompiledSearch compiled, Supplier<Optional<byte[]>> compactSearch) {
+    @Nullable CompiledSearch compiled,
+    Supplier<Optional<byte[]>> compactSearch) {
 
   private static final SearchClass[] SEARCH_CLASSES = SearchClass.values();
 
@@ -38,7 +38,10 @@ record QueryRequest(
             writer.writeByteArray(request.json).writeLong(request.nowMillis);
             ReadMessages.COUNTS_CODEC.write(writer, request.statistics);
             QueryLimits.CODEC.write(writer.writeEnum(request.searchClass), request.limits);
-            writer.writeVarLong(request.leaseMillis).writeNullable(request.compactSearch.get().orElse(null), BinaryWriter::writeByteArray);
+            writer
+                .writeVarLong(request.leaseMillis)
+                .writeNullable(
+                    request.compactSearch.get().orElse(null), BinaryWriter::writeByteArray);
           },
           reader ->
               new QueryRequest(
@@ -47,7 +50,10 @@ record QueryRequest(
                   ReadMessages.COUNTS_CODEC.read(reader),
                   reader.readEnum(SEARCH_CLASSES),
                   QueryLimits.CODEC.read(reader),
-                  reader.readVarLong(), null, Suppliers.ofInstance(Optional.ofNullable(reader.readNullable(input -> input.readByteArray())))));
+                  reader.readVarLong(),
+                  null,
+                  Suppliers.ofInstance(
+                      Optional.ofNullable(reader.readNullable(input -> input.readByteArray())))));
 
   /** Returns this request for a replay in two phases, with the priority of an expensive search. */
   QueryRequest toLowPriorityReplay(Duration lease) {
@@ -58,6 +64,7 @@ record QueryRequest(
         SearchClass.EXPENSIVE,
         QueryLimits.NONE,
         lease.toMillis(),
-        /* compiled= */ null, compactSearch);
+        /* compiled= */ null,
+        compactSearch);
   }
 }

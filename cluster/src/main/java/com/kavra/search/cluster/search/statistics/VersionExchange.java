@@ -20,8 +20,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
-import org.slf4j.event.Level;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Builds statistics versions and spreads them to every node.
@@ -188,8 +188,14 @@ final class VersionExchange {
             (summary, failure) -> {
               if (failure == null) {
                 publishVersion(new StatisticsVersion(indexId, number + tieBreaker, summary));
-Duration duration = Duration.ofNanos(executor.getMonotonicNanos() - startNanos);
-LOGGER.atLevel(duration.toSeconds() > 0 ? Level.INFO : Level.DEBUG).log("Built statistics of {} documents of index {} in {} ms", summary.documentCount(), indexId, duration.toMillis());
+                Duration duration = Duration.ofNanos(executor.getMonotonicNanos() - startNanos);
+                LOGGER
+                    .atLevel(duration.toSeconds() > 0 ? Level.INFO : Level.DEBUG)
+                    .log(
+                        "Built statistics of {} documents of index {} in {} ms",
+                        summary.documentCount(),
+                        indexId,
+                        duration.toMillis());
               } else {
                 LOGGER.debug("Cannot build statistics for index {}", indexId, failure);
               }

@@ -1,30 +1,31 @@
 package com.kavra.search.cluster.search.fanout;
 
-import com.kavra.search.engine.search.CompiledSearch;
-import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import com.kavra.search.engine.search.statistics.CountTable;
-import java.util.function.ObjLongConsumer;
-import java.util.List;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.kavra.search.engine.EngineSnapshot;
-import com.kavra.search.engine.search.result.FetchedDocument;
-import java.util.Map;
-import com.kavra.search.engine.search.plan.StatisticsKey;
-import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.SearchScope;
 import com.kavra.search.engine.search.SnapshotSearcher;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.stream.IntStream;
-import com.kavra.search.engine.search.ResumableTask;
-import com.kavra.search.model.PartitionId;
-import java.util.function.Predicate;
-import com.kavra.search.model.mapping.IndexSchema;
-import java.util.stream.Stream;
-import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
-import static com.google.common.base.Preconditions.checkState;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.engine.search.statistics.CountTable;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Searches {@link FakeShard}s, whose partitions each hold {@link #DOCUMENTS_PER_PARTITION} matches.
@@ -37,38 +38,86 @@ final class FakeSearcher implements SnapshotSearcher {
   final List<SearchScope> searchedScopes = new ArrayList<>();
 
   static IntStream streamDocumentNumbers(PartitionId partition) {
-    int first = (partition.generation() * ReadCluster.SLOT_COUNT + partition.slot()) * DOCUMENTS_PER_PARTITION;
+    int first =
+        (partition.generation() * ReadCluster.SLOT_COUNT + partition.slot())
+            * DOCUMENTS_PER_PARTITION;
     return IntStream.range(first, first + DOCUMENTS_PER_PARTITION);
   }
 
   /** Returns the documents of {@code partitions} that have a positive score, best first. */
   List<RankedHit> rankDocuments(Stream<PartitionId> partitions) {
-    return partitions.flatMapToInt(FakeSearcher::streamDocumentNumbers)
-        .mapToObj(number -> new RankedHit(0, number, (float) scoreFunction.applyAsDouble(number), number, ReadCluster.INDEX_ID, List.of()))
+    return partitions
+        .flatMapToInt(FakeSearcher::streamDocumentNumbers)
+        .mapToObj(
+            number ->
+                new RankedHit(
+                    0,
+                    number,
+                    (float) scoreFunction.applyAsDouble(number),
+                    number,
+                    ReadCluster.INDEX_ID,
+                    List.of()))
         .filter(hit -> hit.score() > 0)
-        .sorted((left, right) -> ResultMerger.compareHits(List.of(), left, right)).toList();
+        .sorted((left, right) -> ResultMerger.compareHits(List.of(), left, right))
+        .toList();
   }
 
   @Override
-  public ResumableTask<QueryResult> startSearch(CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
+  public ResumableTask<QueryResult> startSearch(
+      CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
     searchedScopes.add(scope);
-    List<RankedHit> matches = rankDocuments(((FakeShard.Content) snapshot).getPartitions().stream().filter(scope.partitions()));
-    List<RankedHit> hits = matches.stream()
-        .filter(hit -> scope.threshold() == null || ResultMerger.compareHits(List.of(), hit, scope.threshold()) <= 0)
-        .limit(scope.hitLimit()).toList();
-    return ResumableTask.fromStep(() -> new QueryResult(Math.min(matches.size(), scope.hitCountLimit() + 1L), matches.size() <= scope.hitCountLimit(), Float.NaN, hits, List.of()));
+    List<RankedHit> matches =
+        rankDocuments(
+            ((FakeShard.Content) snapshot).getPartitions().stream().filter(scope.partitions()));
+    List<RankedHit> hits =
+        matches.stream()
+            .filter(
+                hit ->
+                    scope.threshold() == null
+                        || ResultMerger.compareHits(List.of(), hit, scope.threshold()) <= 0)
+            .limit(scope.hitLimit())
+            .toList();
+    return ResumableTask.fromStep(
+        () ->
+            new QueryResult(
+                Math.min(matches.size(), scope.hitCountLimit() + 1L),
+                matches.size() <= scope.hitCountLimit(),
+                Float.NaN,
+                hits,
+                List.of()));
   }
 
   @Override
-  public ResumableTask<List<FetchedDocument>> startFetch(CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits) {
-    Set<Integer> numbers = ((FakeShard.Content) snapshot).getPartitions().stream().flatMapToInt(FakeSearcher::streamDocumentNumbers).boxed().collect(Collectors.toSet());
-    checkState(hits.stream().allMatch(hit -> numbers.contains((int) hit.address())), "a hit belongs to another shard");
-    return ResumableTask.fromStep(() -> hits.stream().map(hit -> new FetchedDocument(Long.toString(hit.address()), 0, 0, null, Map.of())).toList());
+  public ResumableTask<List<FetchedDocument>> startFetch(
+      CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits) {
+    Set<Integer> numbers =
+        ((FakeShard.Content) snapshot)
+            .getPartitions().stream()
+                .flatMapToInt(FakeSearcher::streamDocumentNumbers)
+                .boxed()
+                .collect(Collectors.toSet());
+    checkState(
+        hits.stream().allMatch(hit -> numbers.contains((int) hit.address())),
+        "a hit belongs to another shard");
+    return ResumableTask.fromStep(
+        () ->
+            hits.stream()
+                .map(hit -> new FetchedDocument(Long.toString(hit.address()), 0, 0, null, Map.of()))
+                .toList());
   }
 
   @Override
-  public ResumableTask<CountTable> startStatistics(List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) { throw new UnsupportedOperationException(); }
+  public ResumableTask<CountTable> startStatistics(
+      List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
+    throw new UnsupportedOperationException();
+  }
 
   @Override
-  public void visitStatistics(IndexSchema schema, EngineSnapshot snapshot, Predicate<PartitionId> partitions, ObjLongConsumer<StatisticsKey> visitor) { throw new UnsupportedOperationException(); }
+  public void visitStatistics(
+      IndexSchema schema,
+      EngineSnapshot snapshot,
+      Predicate<PartitionId> partitions,
+      ObjLongConsumer<StatisticsKey> visitor) {
+    throw new UnsupportedOperationException();
+  }
 }

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.fanout;
 
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.kavra.search.cluster.shard.ownership.PartitionState;
@@ -16,6 +15,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -31,8 +31,8 @@ final class FakeShard {
   IndexSchema schema;
   int openSnapshotCount;
 
-/** The size that snapshots report, whatever they hold. */
-long documentCount;
+  /** The size that snapshots report, whatever they hold. */
+  long documentCount;
 
   FakeShard(ShardLocation location, IndexSchema schema) {
     this.location = location;
@@ -55,9 +55,11 @@ long documentCount;
     private final Map<PartitionId, Long> frozenWriteCounts = new TreeMap<>(writeCounts);
     private boolean released;
 
-    Set<PartitionId> getPartitions() { return frozenWriteCounts.keySet(); }
+    Set<PartitionId> getPartitions() {
+      return frozenWriteCounts.keySet();
+    }
 
-long getWriteCount(PartitionId partition) {
+    long getWriteCount(PartitionId partition) {
       checkState(!released, "the snapshot was read after its release");
       return frozenWriteCounts.getOrDefault(partition, 0L);
     }
@@ -90,11 +92,13 @@ long getWriteCount(PartitionId partition) {
     }
 
     @Override
-    public long getLiveDocumentCount() { return documentCount;
+    public long getLiveDocumentCount() {
+      return documentCount;
     }
 
     @Override
-    public long getTextChangeCount() { return 0;
+    public long getTextChangeCount() {
+      return 0;
     }
 
     @Override

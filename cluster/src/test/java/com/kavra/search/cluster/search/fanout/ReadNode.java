@@ -155,7 +155,8 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   }
 
   @Override
-  public Executor getBackgroundExecutor() { return executor;
+  public Executor getBackgroundExecutor() {
+    return executor;
   }
 
   @Override

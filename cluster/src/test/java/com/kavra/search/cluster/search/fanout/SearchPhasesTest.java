@@ -1,26 +1,27 @@
 package com.kavra.search.cluster.search.fanout;
 
-import java.time.Duration;
-import java.util.SplittableRandom;
-import com.kavra.search.engine.search.result.TotalHits;
-import com.kavra.search.model.search.ParsedSearch;
-import com.kavra.search.cluster.search.statistics.StatisticsService;
-import com.kavra.search.cluster.search.SearchEnvironment;
-import java.util.List;
-import com.kavra.search.model.PartitionId;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import com.kavra.search.cluster.search.query.QueryService;
-import com.kavra.search.scheduler.SearchClass;
-import com.kavra.search.scheduler.MemoryBudget;
-import com.kavra.search.engine.search.result.RankedHit;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeEach;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.query.QueryService;
+import com.kavra.search.cluster.search.statistics.StatisticsService;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.scheduler.SearchClass;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches 18 shards of one partition each, whose results the coordinator limits and extends. */
 class SearchPhasesTest {
@@ -37,14 +38,27 @@ class SearchPhasesTest {
     cluster.startRollover().forEach(Runnable::run);
     cluster.startRollover().forEach(Runnable::run);
     for (int i = 0; i < SHARD_COUNT; i++) {
-      PartitionId partition = new PartitionId(i / ReadCluster.SLOT_COUNT, i % ReadCluster.SLOT_COUNT);
+      PartitionId partition =
+          new PartitionId(i / ReadCluster.SLOT_COUNT, i % ReadCluster.SLOT_COUNT);
       cluster.startMove(partition, cluster.addShard(i % 5, 2)).forEach(Runnable::run);
     }
     cluster.writeEverywhere();
     for (ReadNode node : cluster.nodes) {
       node.refreshMap();
-      SearchEnvironment environment = new SearchEnvironment(node.transport, node.process.createSerialExecutor(), node, node, searcher, cluster.simulator.getRandom());
-      coordinator = new QueryService(environment, node.dispatcher, node.server, new StatisticsService(environment, node.dispatcher, node.server));
+      SearchEnvironment environment =
+          new SearchEnvironment(
+              node.transport,
+              node.process.createSerialExecutor(),
+              node,
+              node,
+              searcher,
+              cluster.simulator.getRandom());
+      coordinator =
+          new QueryService(
+              environment,
+              node.dispatcher,
+              node.server,
+              new StatisticsService(environment, node.dispatcher, node.server));
     }
   }
 
@@ -54,12 +68,18 @@ class SearchPhasesTest {
     setShardSize(documentCount);
     SplittableRandom random = new SplittableRandom(documentCount);
     for (int i = 0; i < 300; i++) {
-      double[] weights = random.doubles(SHARD_COUNT).map(weight -> weight < 0.1 ? 100 : 1).toArray();
+      double[] weights =
+          random.doubles(SHARD_COUNT).map(weight -> weight < 0.1 ? 100 : 1).toArray();
       double minScore = random.nextDouble(1.2);
-      double[] scores = random.doubles((long) SHARD_COUNT * FakeSearcher.DOCUMENTS_PER_PARTITION).toArray();
-      searcher.scoreFunction = number -> scores[number] * weights[number / FakeSearcher.DOCUMENTS_PER_PARTITION] - minScore;
+      double[] scores =
+          random.doubles((long) SHARD_COUNT * FakeSearcher.DOCUMENTS_PER_PARTITION).toArray();
+      searcher.scoreFunction =
+          number ->
+              scores[number] * weights[number / FakeSearcher.DOCUMENTS_PER_PARTITION] - minScore;
 
-      cluster.simulator.waitFor(startCheckedSearch(random.nextInt(3) / 2 * 15, random.nextInt(40), 1 + random.nextInt(400)));
+      cluster.simulator.waitFor(
+          startCheckedSearch(
+              random.nextInt(3) / 2 * 15, random.nextInt(40), 1 + random.nextInt(400)));
     }
 
     assertThat(countRepeats()).isGreaterThan(100);
@@ -73,14 +93,18 @@ class SearchPhasesTest {
 
     cluster.simulator.waitFor(startCheckedSearch(0, 20, 10_000));
 
-    assertThat(searcher.searchedScopes).hasSize(SHARD_COUNT).allMatch(scope -> scope.hitLimit() <= 6 && scope.hitCountLimit() < 700)
-        .filteredOn(scope -> scope.threshold() == null).hasSizeBetween(2, 3);
+    assertThat(searcher.searchedScopes)
+        .hasSize(SHARD_COUNT)
+        .allMatch(scope -> scope.hitLimit() <= 6 && scope.hitCountLimit() < 700)
+        .filteredOn(scope -> scope.threshold() == null)
+        .hasSizeBetween(2, 3);
   }
 
   @Test
   void needsNoFetchFromSmallShards() {
     setShardSize(SMALL_SHARD);
-    Hold fetches = cluster.network.holdMessages(message -> message.typeName().equals("search.fetch"));
+    Hold fetches =
+        cluster.network.holdMessages(message -> message.typeName().equals("search.fetch"));
 
     cluster.simulator.waitFor(startCheckedSearch(0, 10, 10_000));
 
@@ -90,11 +114,17 @@ class SearchPhasesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void searchesOnlyTheShardsOfANodeThatStopsBeforeTheFetch(boolean crash) {
-    Hold fetches = cluster.network.holdMessages(message -> message.typeName().equals("search.fetch"));
+    Hold fetches =
+        cluster.network.holdMessages(message -> message.typeName().equals("search.fetch"));
     CompletableFuture<Void> search = startCheckedSearch(5, 100, 10_000);
     cluster.simulator.waitUntil(() -> fetches.getHeldCount() > 0);
-    ReadNode victim = cluster.nodes.stream().filter(node -> node.sliceCount > 0).findFirst().orElseThrow();
-    if (crash) { victim.process.crash(); } else { victim.process.pause(); }
+    ReadNode victim =
+        cluster.nodes.stream().filter(node -> node.sliceCount > 0).findFirst().orElseThrow();
+    if (crash) {
+      victim.process.crash();
+    } else {
+      victim.process.pause();
+    }
     fetches.release();
 
     cluster.simulator.waitFor(search);
@@ -112,17 +142,31 @@ class SearchPhasesTest {
   }
 
   private long countRepeats() {
-    return Stream.of(SearchClass.values()).mapToLong(searchClass -> coordinator.getMetrics(searchClass).repeatedSearches().sum()).sum();
+    return Stream.of(SearchClass.values())
+        .mapToLong(searchClass -> coordinator.getMetrics(searchClass).repeatedSearches().sum())
+        .sum();
   }
 
   private CompletableFuture<Void> startCheckedSearch(int from, int size, int countLimit) {
     List<RankedHit> matches = searcher.rankDocuments(cluster.writeCounts.keySet().stream());
-    String json = "{\"from\":%d,\"size\":%d,\"track_total_hits\":%d}".formatted(from, size, countLimit);
-    return coordinator.search("listings", ParsedSearch.parse(json.getBytes(UTF_8)), MemoryBudget.createUnlimited().openAccount())
-        .thenAccept(response -> {
-          assertThat(response.hits().stream().map(hit -> Long.parseLong(hit.document().id())))
-              .as(json).isEqualTo(matches.stream().skip(from).limit(size).map(RankedHit::address).toList());
-          assertThat(response.totalHits()).as(json).isEqualTo(new TotalHits(Math.min(matches.size(), countLimit), matches.size() <= countLimit));
-        });
+    String json =
+        "{\"from\":%d,\"size\":%d,\"track_total_hits\":%d}".formatted(from, size, countLimit);
+    return coordinator
+        .search(
+            "listings",
+            ParsedSearch.parse(json.getBytes(UTF_8)),
+            MemoryBudget.createUnlimited().openAccount())
+        .thenAccept(
+            response -> {
+              assertThat(response.hits().stream().map(hit -> Long.parseLong(hit.document().id())))
+                  .as(json)
+                  .isEqualTo(
+                      matches.stream().skip(from).limit(size).map(RankedHit::address).toList());
+              assertThat(response.totalHits())
+                  .as(json)
+                  .isEqualTo(
+                      new TotalHits(
+                          Math.min(matches.size(), countLimit), matches.size() <= countLimit));
+            });
   }
 }

@@ -1,14 +1,25 @@
 package com.kavra.search.engine.search.plan;
 
-import com.kavra.search.model.codec.BinaryReader;
-import com.kavra.search.model.mapping.EncodedRange;
-import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.engine.search.postings.PhraseSlot;
-import java.util.List;
 import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.mapping.EncodedRange;
+import java.util.List;
+
 /** Encodes the plans of ordinary searches: terms, phrases and ranges, and their combinations. */
 public final class QueryPlanCodec {
-  private enum Tag { ALL, NONE, IN_POSTINGS, IN_RANGE, WEIGHTED, CONSTANT, SUM, MAX, FILTERED }
+  private enum Tag {
+    ALL,
+    NONE,
+    IN_POSTINGS,
+    IN_RANGE,
+    WEIGHTED,
+    CONSTANT,
+    SUM,
+    MAX,
+    FILTERED
+  }
 
   private static final Tag[] TAGS = Tag.values();
 
@@ -22,17 +33,28 @@ public final class QueryPlanCodec {
         yield true;
       }
       case QueryPlan.InRange(String field, EncodedRange range) -> {
-        writer.writeEnum(Tag.IN_RANGE).writeString(field).writeLong(range.min()).writeLong(range.max());
+        writer
+            .writeEnum(Tag.IN_RANGE)
+            .writeString(field)
+            .writeLong(range.min())
+            .writeLong(range.max());
         yield true;
       }
-      case QueryPlan.InPostings(PostingsKey key) -> tryWriteKey(writer.writeEnum(Tag.IN_POSTINGS), key);
-      case QueryPlan.Weighted(PostingsKey key, int weightIndex) -> tryWriteKey(writer.writeEnum(Tag.WEIGHTED).writeVarInt(weightIndex), key);
-      case QueryPlan.Constant(QueryPlan filter, float score) -> tryWritePlan(writer.writeEnum(Tag.CONSTANT).writeFloat(score), filter);
+      case QueryPlan.InPostings(PostingsKey key) ->
+          tryWriteKey(writer.writeEnum(Tag.IN_POSTINGS), key);
+      case QueryPlan.Weighted(PostingsKey key, int weightIndex) ->
+          tryWriteKey(writer.writeEnum(Tag.WEIGHTED).writeVarInt(weightIndex), key);
+      case QueryPlan.Constant(QueryPlan filter, float score) ->
+          tryWritePlan(writer.writeEnum(Tag.CONSTANT).writeFloat(score), filter);
       case QueryPlan.Sum(List<QueryPlan> required, List<QueryPlan> optional, int count) ->
-          tryWritePlans(writer.writeEnum(Tag.SUM).writeVarInt(count), required) && tryWritePlans(writer, optional);
-      case QueryPlan.Max(List<QueryPlan> clauses, float tieBreaker) -> tryWritePlans(writer.writeEnum(Tag.MAX).writeFloat(tieBreaker), clauses);
+          tryWritePlans(writer.writeEnum(Tag.SUM).writeVarInt(count), required)
+              && tryWritePlans(writer, optional);
+      case QueryPlan.Max(List<QueryPlan> clauses, float tieBreaker) ->
+          tryWritePlans(writer.writeEnum(Tag.MAX).writeFloat(tieBreaker), clauses);
       case QueryPlan.Filtered(QueryPlan query, List<QueryPlan> filters, List<QueryPlan> excluded) ->
-          tryWritePlan(writer.writeEnum(Tag.FILTERED), query) && tryWritePlans(writer, filters) && tryWritePlans(writer, excluded);
+          tryWritePlan(writer.writeEnum(Tag.FILTERED), query)
+              && tryWritePlans(writer, filters)
+              && tryWritePlans(writer, excluded);
       default -> false;
     };
   }
@@ -41,33 +63,62 @@ public final class QueryPlanCodec {
     return switch (reader.readEnum(TAGS)) {
       case ALL -> new QueryPlan.All();
       case NONE -> new QueryPlan.None();
-      case IN_RANGE -> new QueryPlan.InRange(reader.readString(), new EncodedRange(reader.readLong(), reader.readLong()));
+      case IN_RANGE ->
+          new QueryPlan.InRange(
+              reader.readString(), new EncodedRange(reader.readLong(), reader.readLong()));
       case IN_POSTINGS -> new QueryPlan.InPostings(readKey(reader));
-      case WEIGHTED -> { int weightIndex = reader.readVarInt(); yield new QueryPlan.Weighted(readKey(reader), weightIndex); }
-      case CONSTANT -> { float score = reader.readFloat(); yield new QueryPlan.Constant(readPlan(reader), score); }
-      case SUM -> { int count = reader.readVarInt(); yield new QueryPlan.Sum(readPlans(reader), readPlans(reader), count); }
-      case MAX -> { float tieBreaker = reader.readFloat(); yield new QueryPlan.Max(readPlans(reader), tieBreaker); }
-      case FILTERED -> new QueryPlan.Filtered(readPlan(reader), readPlans(reader), readPlans(reader));
+      case WEIGHTED -> {
+        int weightIndex = reader.readVarInt();
+        yield new QueryPlan.Weighted(readKey(reader), weightIndex);
+      }
+      case CONSTANT -> {
+        float score = reader.readFloat();
+        yield new QueryPlan.Constant(readPlan(reader), score);
+      }
+      case SUM -> {
+        int count = reader.readVarInt();
+        yield new QueryPlan.Sum(readPlans(reader), readPlans(reader), count);
+      }
+      case MAX -> {
+        float tieBreaker = reader.readFloat();
+        yield new QueryPlan.Max(readPlans(reader), tieBreaker);
+      }
+      case FILTERED ->
+          new QueryPlan.Filtered(readPlan(reader), readPlans(reader), readPlans(reader));
     };
   }
 
   private static boolean tryWritePlans(BinaryWriter writer, List<QueryPlan> plans) {
     writer.writeVarInt(plans.size());
-    for (QueryPlan plan : plans) { if (!tryWritePlan(writer, plan)) { return false; } }
+    for (QueryPlan plan : plans) {
+      if (!tryWritePlan(writer, plan)) {
+        return false;
+      }
+    }
     return true;
   }
 
-  private static List<QueryPlan> readPlans(BinaryReader reader) { return reader.readList(QueryPlanCodec::readPlan); }
+  private static List<QueryPlan> readPlans(BinaryReader reader) {
+    return reader.readList(QueryPlanCodec::readPlan);
+  }
 
   private static boolean tryWriteKey(BinaryWriter writer, PostingsKey key) {
     writer.writeString(key.field());
     if (key instanceof PostingsKey.SingleTerm(_, String term)) {
       writer.writeBoolean(true).writeString(term);
       return true;
-    } else if (key instanceof PostingsKey.Phrase(_, List<PhraseSlot> slots, int slop, boolean isPrefix)) {
-      writer.writeBoolean(false)
-          .writeList(slots, (output, slot) -> output.writeVarInt(slot.position()).writeList(slot.terms(), BinaryWriter::writeString))
-          .writeVarInt(slop).writeBoolean(isPrefix);
+    } else if (key
+        instanceof PostingsKey.Phrase(_, List<PhraseSlot> slots, int slop, boolean isPrefix)) {
+      writer
+          .writeBoolean(false)
+          .writeList(
+              slots,
+              (output, slot) ->
+                  output
+                      .writeVarInt(slot.position())
+                      .writeList(slot.terms(), BinaryWriter::writeString))
+          .writeVarInt(slop)
+          .writeBoolean(isPrefix);
       return true;
     }
     return false;
@@ -75,7 +126,14 @@ public final class QueryPlanCodec {
 
   private static PostingsKey readKey(BinaryReader reader) {
     String field = reader.readString();
-    return reader.readBoolean() ? new PostingsKey.SingleTerm(field, reader.readString())
-        : new PostingsKey.Phrase(field, reader.readList(input -> new PhraseSlot(input.readVarInt(), input.readList(BinaryReader::readString))), reader.readVarInt(), reader.readBoolean());
+    return reader.readBoolean()
+        ? new PostingsKey.SingleTerm(field, reader.readString())
+        : new PostingsKey.Phrase(
+            field,
+            reader.readList(
+                input ->
+                    new PhraseSlot(input.readVarInt(), input.readList(BinaryReader::readString))),
+            reader.readVarInt(),
+            reader.readBoolean());
   }
 }

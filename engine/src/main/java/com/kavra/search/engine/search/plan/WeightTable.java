@@ -1,16 +1,16 @@
 package com.kavra.search.engine.search.plan;
 
-import com.kavra.search.model.codec.BinaryReader;
-import com.kavra.search.model.codec.BinaryWriter;
-import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
@@ -39,23 +39,36 @@ public final class WeightTable {
   }
 
   /** Reads what {@link #writeTo} wrote for the same mapping. */
-public static WeightTable readFrom(BinaryReader reader, Mapping mapping) {
-WeightTable table = new WeightTable(mapping);
-table.keys.addAll(reader.readList(StatisticsKey.CODEC::read));
-for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-int[][] groups = new int[reader.readVarInt()][];
-for (int i = 0; i < groups.length; i++) { groups[i] = new int[reader.readVarInt()]; Arrays.setAll(groups[i], _ -> reader.readVarInt()); }
-table.entries.add(new Entry(reader.readVarInt(), reader.readBoolean(), groups, reader.readFloat())); }
-return table; }
+  public static WeightTable readFrom(BinaryReader reader, Mapping mapping) {
+    WeightTable table = new WeightTable(mapping);
+    table.keys.addAll(reader.readList(StatisticsKey.CODEC::read));
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      int[][] groups = new int[reader.readVarInt()][];
+      for (int i = 0; i < groups.length; i++) {
+        groups[i] = new int[reader.readVarInt()];
+        Arrays.setAll(groups[i], _ -> reader.readVarInt());
+      }
+      table.entries.add(
+          new Entry(reader.readVarInt(), reader.readBoolean(), groups, reader.readFloat()));
+    }
+    return table;
+  }
 
-public void writeTo(BinaryWriter writer) {
-writer.writeList(keys, StatisticsKey.CODEC::write).writeVarInt(entries.size());
-for (Entry entry : entries) {
-writer.writeVarInt(entry.frequencyGroups.length);
-for (int[] group : entry.frequencyGroups) { writer.writeVarInt(group.length); for (int keyIndex : group) { writer.writeVarInt(keyIndex); } }
-writer.writeVarInt(entry.fieldIndex).writeBoolean(entry.hasNorms).writeFloat(entry.boost); } }
+  public void writeTo(BinaryWriter writer) {
+    writer.writeList(keys, StatisticsKey.CODEC::write).writeVarInt(entries.size());
+    for (Entry entry : entries) {
+      writer.writeVarInt(entry.frequencyGroups.length);
+      for (int[] group : entry.frequencyGroups) {
+        writer.writeVarInt(group.length);
+        for (int keyIndex : group) {
+          writer.writeVarInt(keyIndex);
+        }
+      }
+      writer.writeVarInt(entry.fieldIndex).writeBoolean(entry.hasNorms).writeFloat(entry.boost);
+    }
+  }
 
-/** Returns the statistics that the weights need. */
+  /** Returns the statistics that the weights need. */
   public List<StatisticsKey> getKeys() {
     return Collections.unmodifiableList(keys);
   }

@@ -1,0 +1,31 @@
+# Exact terms aggregations over millions of values
+
+## Problem
+
+Every shard returned every bucket, so that counts were exact, and a search failed beyond a million buckets. A
+marketplace has several million sellers, and a top-10 facet over them got 400.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A higher limit | The coordinator holds about 100 bytes for each bucket of each shard: 5 GB for 3 million sellers on 16 shards. |
+| OpenSearch's `shard_size` | Counts and order then depend on placement (I7). |
+| Each shard's most frequent buckets, with a bound on the rest, then exact counts of the candidates | One or two passes for skewed values. It decides nothing when the values are about equally frequent, or for an order by a metric, and a shard still holds all its buckets. |
+| One pass for each hash range of the values | Works for every order, and bounds the shards' memory too. It sends every bucket, in many scans. |
+| **The bound first, and hash ranges where it decides nothing** | Chosen. Each range gets the bound again. |
+
+Candidates are named by their 64-bit hashes, which avoids turning keys of every type back into an `include` list. A
+collision only adds an exact bucket.
+
+The passes read the pinned snapshots of the query, so counts, `sum_other_doc_count` and hits belong to one state. If a
+node is lost, its shards are searched again and the passes start over.
+
+`SearchPropertyTest` compares the passes with the naive model at limits of 2 to 256 buckets.
+
+## Left open
+
+A shard with over a million distinct values stops collecting, so even a skewed facet needs nine scans there. Keeping
+the counts of each segment by ordinal, and merging the sorted dictionaries into a heap, would need one.
