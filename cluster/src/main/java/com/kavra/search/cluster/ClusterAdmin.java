@@ -2,6 +2,7 @@ package com.kavra.search.cluster;
 
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -10,6 +11,7 @@ import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -71,6 +73,10 @@ public interface ClusterAdmin {
    * Adds {@code job} to the map. {@link ClusterMap#isSnapshotJobActive} tells when it has ended.
    */
   CompletableFuture<Void> startSnapshotJob(SnapshotJob job);
+
+  /** Records a step of a recovery from a lost majority in the map. */
+  CompletableFuture<Void> recordRecovery(
+      List<NodeId> expelledNodes, @Nullable RecoveredGroup group);
 
   /** Returns health, sizes and move progress from the controller, and brings the map up to date. */
   CompletableFuture<ClusterStatus> fetchStatus();

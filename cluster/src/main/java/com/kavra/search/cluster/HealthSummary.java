@@ -1,7 +1,6 @@
 package com.kavra.search.cluster;
 
 import com.kavra.search.model.ShardId;
-import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
 
@@ -13,6 +12,5 @@ import java.util.List;
 public record HealthSummary(Health health, List<ShardId> unavailableShards) {
   /** Fails with a 503 unless the receiver is the controller and has polled every node. */
   public static final MessageType<Boolean, HealthSummary> REQUEST =
-      new MessageType<>(
-          "controller.health", Codec.ofRecord(Boolean.class), Codec.ofRecord(HealthSummary.class));
+      MessageType.ofRecords("controller.health", Boolean.class, HealthSummary.class);
 }

@@ -1,10 +1,13 @@
 package com.kavra.search.cluster;
 
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.MessageType;
-import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
@@ -22,7 +25,10 @@ import java.util.random.RandomGenerator;
  * @param random used only on {@code executor}
  */
 public record NodeEnvironment(
-    Transport transport, SerialExecutor executor, Executor fileExecutor, RandomGenerator random) {
+    FencedTransport transport,
+    SerialExecutor executor,
+    Executor fileExecutor,
+    RandomGenerator random) {
   public NodeId getLocalNodeId() {
     return transport.getLocalNodeId();
   }
@@ -43,5 +49,27 @@ public record NodeEnvironment(
                             .thenAcceptAsync(answer -> answers.put(node.id(), answer), executor))
                 .toArray(CompletableFuture[]::new))
         .handleAsync((_, _) -> answers, executor);
+  }
+
+  /**
+   * Completes on the control executor. An error names the node, and is a 503 if the node did not
+   * answer.
+   */
+  public <Q, R> CompletableFuture<R> askNode(
+      ClusterMap map, NodeId nodeId, MessageType<Q, R> type, Q request, Duration timeout) {
+    return transport
+        .send(nodeId, type, request, timeout)
+        .handleAsync(
+            (response, failure) -> {
+              if (failure == null) {
+                return response;
+              }
+              Throwable cause = KavraException.unwrap(failure);
+              throw new KavraException(
+                  cause instanceof KavraException error ? error.getType() : ErrorType.UNAVAILABLE,
+                  "node [%s]: %s".formatted(map.getNodeName(nodeId), cause.getMessage()),
+                  cause);
+            },
+            executor);
   }
 }

@@ -66,6 +66,19 @@ public interface ReplicatedGroup<R> {
    */
   void setLearners(List<NodeId> learners);
 
+  /** Like {@link #forceSoleVoter}, only supported by the built-in log. */
+  LogPosition getLastLogPosition();
+
+  /**
+   * Makes this replica the only voter, without consensus, and applies {@code commands} before any
+   * later one. Entries that it lacks are lost. It must have the greatest {@link
+   * #getLastLogPosition} of all members that may ever contact it. Completes when the change is
+   * durable and applied.
+   *
+   * @param changeNumber as in {@link #changeVoters}
+   */
+  CompletableFuture<Void> forceSoleVoter(long changeNumber, List<byte[]> commands);
+
   /** On the leader, makes the voter {@code target} the leader. */
   CompletableFuture<Void> transferLeadership(NodeId target);
 

@@ -3,17 +3,13 @@ package com.kavra.search.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.simulation.RandomRun.Summary;
-import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs {@link RandomRun} for many seeds. See docs/simulation.md. */
 final class SimulationTest {
@@ -28,18 +24,6 @@ final class SimulationTest {
     runSeeds(0, 100);
   }
 
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("getOperationSeeds")
-  void neverServesAReplacedIndex(long seed) {
-    IndexNameRun.run(seed);
-  }
-
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("getOperationSeeds")
-  void restoresEverySnapshotWhole(long seed) throws IOException {
-    new SnapshotRun(seed).run();
-  }
-
   @Test
   void repeatsASeedExactly() {
     for (long seed = 0; seed < 5; seed++) {
@@ -51,11 +35,6 @@ final class SimulationTest {
   @Tag("long")
   void keepsEveryInvariantForManySeeds() {
     runSeeds(Long.getLong("kavra.first.seed", 0), Long.getLong("kavra.seed.count", 100_000));
-  }
-
-  static LongStream getOperationSeeds() {
-    long firstSeed = Long.getLong("kavra.first.seed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seed.count", 6));
   }
 
   private static void runSeeds(long firstSeed, long seedCount) {

@@ -1,7 +1,6 @@
 package com.kavra.search.simulation;
 
 import static com.kavra.search.simulation.cluster.SimulatedCluster.INDEX_NAME;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
@@ -11,27 +10,20 @@ import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.cluster.snapshot.RestoreOptions;
 import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
-import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.codec.Json;
-import com.kavra.search.model.document.WriteAction;
-import com.kavra.search.model.document.WriteCondition;
-import com.kavra.search.model.document.WriteOutcome;
-import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.IndexSettings;
-import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
-import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.fault.FaultInjector;
 import com.kavra.search.simulation.fault.RandomOperator;
+import com.kavra.search.simulation.workload.InsertWorkload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +32,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -51,17 +42,14 @@ import java.util.stream.Stream;
  */
 final class SnapshotRun {
   private static final int STEP_COUNT = 40;
-  private static final int MAX_DOCUMENT_COUNT = 150;
+  private static final int WRITES_PER_STEP = 3;
   private static final Duration MAX_STEP_INTERVAL = Duration.ofSeconds(2);
   private static final RepositoryInfo REPOSITORY =
       new RepositoryInfo("backups", new TreeMap<>(Map.of("location", "backups")));
-  private static final ParsedSearch COUNT =
-      ParsedSearch.parse("{\"size\": 0, \"track_total_hits\": true}".getBytes(UTF_8));
 
   private final long seed;
   private final SplittableRandom random;
-  private final List<String> sentIds = new ArrayList<>();
-  private final List<String> acknowledgedIds = new ArrayList<>();
+  private final InsertWorkload workload = new InsertWorkload();
   private final Map<String, List<String>> requiredIdsBySnapshot = new HashMap<>();
   private final Set<String> deletedSnapshots = new HashSet<>();
   private final Set<String> confirmedSnapshots = new HashSet<>();
@@ -102,10 +90,8 @@ final class SnapshotRun {
     RandomOperator operator = new RandomOperator(cluster);
     faults.degradeNetwork();
     for (int step = 0; step < STEP_COUNT; step++) {
-      for (int i = 0; i < MAX_DOCUMENT_COUNT / STEP_COUNT; i++) {
-        sentIds.add("id-" + sentIds.size());
-        writeDocuments(selectNode(cluster), INDEX_NAME, List.of(sentIds.getLast()))
-            .thenAccept(acknowledgedIds::addAll);
+      for (int i = 0; i < WRITES_PER_STEP; i++) {
+        workload.insertDocument(selectNode(cluster), INDEX_NAME);
       }
       operator.sendRandomRequest();
       simulator.runFor(Duration.ofNanos(simulator.drawSkewedNanos(MAX_STEP_INTERVAL)));
@@ -130,7 +116,7 @@ final class SnapshotRun {
 
   private CompletableFuture<Void> createSnapshot(SimulatedCluster cluster, String name) {
     SnapshotAdmin admin = selectNode(cluster).getSnapshotAdmin();
-    requiredIdsBySnapshot.put(name, List.copyOf(acknowledgedIds));
+    requiredIdsBySnapshot.put(name, workload.getAcknowledgedIds());
     return admin
         .startSnapshot(REPOSITORY, name, List.of(cluster.getIndex()), null)
         .thenCompose(admin::awaitJob)
@@ -183,43 +169,20 @@ final class SnapshotRun {
     List<GetResult> results =
         simulator.waitFor(
             node.getSearchService()
-                .getDocuments(sentIds.stream().map(id -> new GetRequest(name, id)).toList()));
+                .getDocuments(
+                    workload.getSentIds().stream().map(id -> new GetRequest(name, id)).toList()));
     List<String> foundIds =
         results.stream()
             .filter(GetResult.Found.class::isInstance)
             .map(result -> ((GetResult.Found) result).id())
             .toList();
-    LongSupplier countDocuments =
-        () -> simulator.waitFor(node.getSearchService().search(name, COUNT)).totalHits().value();
     assertThat(requiredIdsBySnapshot.get(name))
         .as("writes acknowledged before %s", name)
         .isSubsetOf(foundIds);
-    assertThat(countDocuments.getAsLong()).as("documents in %s", name).isEqualTo(foundIds.size());
-
-    // An id that a write does not find in its generation would be stored twice.
-    assertThat(simulator.waitFor(writeDocuments(node, name, sentIds))).isEqualTo(sentIds);
-    assertThat(countDocuments.getAsLong())
-        .as("documents in %s after writing all", name)
-        .isEqualTo(sentIds.size());
+    assertThat(simulator.waitFor(InsertWorkload.countDocuments(node, name)))
+        .isEqualTo(foundIds.size());
+    workload.writeAllAndCheckCount(simulator, node, name);
     simulator.waitFor(node.getAdmin().deleteIndices(name));
-  }
-
-  /** Returns the ids whose write was acknowledged. */
-  private static CompletableFuture<List<String>> writeDocuments(
-      ClusterNode node, String indexName, List<String> ids) {
-    WriteAction action = new WriteAction.Index(Listing.createSource(0, null));
-    return node.getWriteCoordinator()
-        .write(
-            ids.stream()
-                .map(id -> new WriteRequest(indexName, id, action, WriteCondition.NONE))
-                .toList(),
-            WriteCoordinator.DEFAULT_TIMEOUT)
-        .thenApply(
-            outcomes ->
-                outcomes.stream()
-                    .filter(WriteOutcome.Success.class::isInstance)
-                    .map(outcome -> ((WriteOutcome.Success) outcome).id())
-                    .toList());
   }
 
   private static boolean hasNoActiveJob(SimulatedCluster cluster) {

@@ -15,4 +15,10 @@ public record MessageType<Q, R>(
   public MessageType(String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
     this(name, Lane.INTERACTIVE, requestCodec, responseCodec);
   }
+
+  /** Returns a type for rare messages, encoded as by {@link Codec#ofRecord}. */
+  public static <Q, R> MessageType<Q, R> ofRecords(
+      String name, Class<Q> requestType, Class<R> responseType) {
+    return new MessageType<>(name, Codec.ofRecord(requestType), Codec.ofRecord(responseType));
+  }
 }

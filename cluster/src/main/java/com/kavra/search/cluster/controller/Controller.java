@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,6 +160,14 @@ final class Controller {
           commitAndReply(map -> SnapshotPlanner.planRemoval(map, delete.name()));
       case ControllerRequest.StartSnapshotJob start ->
           commitAndReply(map -> SnapshotPlanner.planStart(map, start.job()));
+      case ControllerRequest.RecordRecovery recovery ->
+          commitAndReply(
+              map ->
+                  Stream.concat(
+                          Stream.of(new MapChange.ExpelNodes(recovery.expelledNodes())),
+                          Stream.ofNullable(recovery.group())
+                              .flatMap(group -> group.planChange(map).stream()))
+                      .toList());
       case ControllerRequest.GetStatus _ ->
           statusCollection
               .requestRun()

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.RecoveredGroup;
 import com.kavra.search.cluster.membership.MembershipMessages;
 import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.metadata.SeedCheck;
@@ -183,6 +184,13 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> startSnapshotJob(SnapshotJob job) {
     return sendChange(() -> new ControllerRequest.StartSnapshotJob(job));
+  }
+
+  @Override
+  public CompletableFuture<Void> recordRecovery(
+      List<NodeId> expelledNodes, @Nullable RecoveredGroup group) {
+    return sendRequest(new ControllerRequest.RecordRecovery(expelledNodes, group))
+        .thenAccept(_ -> {});
   }
 
   @Override

@@ -3,8 +3,10 @@ package com.kavra.search.cluster.controller;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.RecoveredGroup;
 import com.kavra.search.cluster.membership.MembershipMessages.JoinRequest;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -13,6 +15,7 @@ import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a node can ask of the controller. {@link ClusterAdmin} describes the operations. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -56,4 +59,7 @@ sealed interface ControllerRequest {
   record DeleteRepository(String name) implements ControllerRequest {}
 
   record StartSnapshotJob(SnapshotJob job) implements ControllerRequest {}
+
+  record RecordRecovery(List<NodeId> expelledNodes, @Nullable RecoveredGroup group)
+      implements Idempotent {}
 }

@@ -10,7 +10,6 @@ import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.snapshot.JobRunner;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.MapUpdate;
-import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.transport.MessageType;
@@ -26,10 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControllerService {
   static final MessageType<ControllerRequest, ControllerReply> REQUEST =
-      new MessageType<>(
-          "controller.request",
-          Codec.ofRecord(ControllerRequest.class),
-          Codec.ofRecord(ControllerReply.class));
+      MessageType.ofRecords("controller.request", ControllerRequest.class, ControllerReply.class);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerService.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);

@@ -22,7 +22,12 @@ final class Majorities {
   }
 
   private static boolean canFormMajority(ClusterMap map, List<NodeId> voters) {
-    return voters.stream().filter(voter -> !isReplacedAtItsAddress(map, map.getNode(voter))).count()
+    return voters.stream()
+            .filter(
+                voter ->
+                    !map.getExpelledNodes().contains(voter)
+                        && !isReplacedAtItsAddress(map, map.getNode(voter)))
+            .count()
         > voters.size() / 2;
   }
 

@@ -8,7 +8,6 @@ import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
-import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -29,8 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class HealthMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
   private static final MessageType<Boolean, Boolean> PING =
-      new MessageType<>(
-          "health.ping", Codec.ofRecord(Boolean.class), Codec.ofRecord(Boolean.class));
+      MessageType.ofRecords("health.ping", Boolean.class, Boolean.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 

@@ -9,6 +9,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.files.DurableFiles;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * member/membership        the node id and the last stored map
  * member/disk-epoch-{0,1}  written in turn, in place
+ * member/expelled          the nodes that a recovery has expelled, if any
  * member/groups/NAME/      one replica
  * member/invalid           present once the directory must not be used again
  * quarantine/ID/           a former member/, kept until the cluster has replaced its replicas
@@ -50,6 +52,7 @@ public final class DataDirectory {
   private final Path root;
   private final StoredMembership initialMembership;
   private final StoredEpochs initialEpochs;
+  private final List<NodeId> initiallyExpelledNodes;
   private int nextEpochFile;
 
   private DataDirectory(Path root) {
@@ -60,6 +63,8 @@ public final class DataDirectory {
     }
     initialMembership = getMembershipFile(member).read();
     initialEpochs = readNewestEpochs(member);
+    initiallyExpelledNodes =
+        Files.exists(getExpulsionFile().path()) ? getExpulsionFile().read().nodeIds() : List.of();
   }
 
   /**
@@ -122,6 +127,14 @@ public final class DataDirectory {
       }
     }
     return addresses;
+  }
+
+  public List<NodeId> getInitiallyExpelledNodes() {
+    return initiallyExpelledNodes;
+  }
+
+  public void writeExpelledNodes(List<NodeId> nodeIds) {
+    getExpulsionFile().replace(new MapChange.ExpelNodes(nodeIds));
   }
 
   StoredEpochs getInitialEpochs() {
@@ -250,6 +263,11 @@ public final class DataDirectory {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private StateFile<MapChange.ExpelNodes> getExpulsionFile() {
+    return new StateFile<>(
+        root.resolve(MEMBER).resolve("expelled"), Codec.ofRecord(MapChange.ExpelNodes.class));
   }
 
   private static StateFile<StoredMembership> getMembershipFile(Path member) {

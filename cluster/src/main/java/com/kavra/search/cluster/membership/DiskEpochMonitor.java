@@ -138,6 +138,7 @@ final class DiskEpochMonitor {
             .filter(
                 voter ->
                     voter.equals(environment.getLocalNodeId())
+                        || environment.transport().isExpelled(voter)
                         || confirmations.getOrDefault(voter, false))
             .count()
         > voters.size() / 2;

@@ -9,6 +9,7 @@ import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.replication.GroupId;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -105,6 +106,11 @@ public final class MembershipService {
               .thenCompose(announced -> announced);
     }
     return stopping;
+  }
+
+  /** Returns the groups whose replica on this node must be deleted and copied again. */
+  public List<GroupId> getUnusableReplicas() {
+    return reconciler.getUnusableReplicas();
   }
 
   /** Completes, with the reason, when the node has stopped because it needs a new identity. */

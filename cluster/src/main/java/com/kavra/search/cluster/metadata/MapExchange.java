@@ -10,7 +10,6 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.cluster.NodeInfo;
-import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.MessageType;
@@ -27,8 +26,7 @@ import java.util.function.Consumer;
  */
 public final class MapExchange implements ClusterMapSource {
   private static final MessageType<FetchRequest, FetchResponse> FETCH_MAP =
-      new MessageType<>(
-          "map.fetch", Codec.ofRecord(FetchRequest.class), Codec.ofRecord(FetchResponse.class));
+      MessageType.ofRecords("map.fetch", FetchRequest.class, FetchResponse.class);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
   private static final Duration SPACING_PER_NODE = Duration.ofMillis(1);

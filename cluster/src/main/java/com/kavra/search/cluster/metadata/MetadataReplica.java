@@ -105,9 +105,11 @@ public final class MetadataReplica {
   }
 
   /**
-   * Returns whether the log holds a map. A founder has only a local one until it has appended it.
+   * Returns whether the log holds this node's map. A founder has only a local one until it has
+   * appended it, and the survivor of a lost majority may have a newer one from a peer.
    */
   public boolean isInitialized() {
-    return replica != null && replica.stateMachine().getMapVersion() > 0;
+    return replica != null
+        && replica.stateMachine().getMapVersion() >= localMap.getMap().getVersion();
   }
 }

@@ -67,7 +67,8 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
   @Override
   public Boolean apply(long index, byte[] command) {
     MapUpdate update = MapUpdate.CODEC.decode(command);
-    if (update.baseVersion() != map.getVersion()) {
+    boolean isNewerWholeMap = update.baseVersion() == 0 && update.version() > map.getVersion();
+    if (update.baseVersion() != map.getVersion() && !isNewerWholeMap) {
       return false;
     }
     map = map.apply(update);

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.ClusterMap;
-import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.MessageType;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -27,8 +26,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class SeedCheck {
   private static final MessageType<Standing, Standing> GET_STANDING =
-      new MessageType<>(
-          "seed.get_standing", Codec.ofRecord(Standing.class), Codec.ofRecord(Standing.class));
+      MessageType.ofRecords("seed.get_standing", Standing.class, Standing.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Comparator<Standing> LEAST_ESTABLISHED_FIRST =

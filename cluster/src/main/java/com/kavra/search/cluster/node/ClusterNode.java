@@ -12,6 +12,8 @@ import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.metadata.SeedCheck;
 import com.kavra.search.cluster.move.MoveService;
+import com.kavra.search.cluster.recovery.RecoveryAdmin;
+import com.kavra.search.cluster.recovery.RecoveryParticipant;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.shard.LearnerUpdater;
 import com.kavra.search.cluster.shard.ShardClient;
@@ -26,7 +28,7 @@ import com.kavra.search.cluster.snapshot.repository.RepositoryRoots;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
-import com.kavra.search.transport.Transport;
+import com.kavra.search.transport.FencedTransport;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +54,8 @@ public final class ClusterNode {
   private final ControllerClient admin;
   private final RepositoryAdmin repositoryAdmin;
   private final SnapshotAdmin snapshotAdmin;
+  private final RecoveryAdmin recoveryAdmin;
+  private final RecoveryParticipant recoveryParticipant;
   private final ShardService shardService;
   private final LocalReplicas replicas;
   private final MembershipService membership;
@@ -61,7 +65,7 @@ public final class ClusterNode {
   private final WarmUpState warmUpState;
 
   private ClusterNode(NodeResources resources, NodeSettings settings, DataDirectory directory) {
-    Transport transport = resources.transport();
+    FencedTransport transport = resources.transport();
     Supplier<RandomGenerator> createRandom =
         () -> new SplittableRandom(resources.random().nextLong());
     SerialExecutor timerExecutor = resources.timerExecutor();
@@ -150,6 +154,10 @@ public final class ClusterNode {
             replicas,
             settings.node().toNodeInfo(directory.getNodeId()),
             settings.seeds());
+    recoveryAdmin = new RecoveryAdmin(environment, mapSource, admin, shardClient);
+    recoveryParticipant =
+        new RecoveryParticipant(
+            environment, directory, localMap, mapSource, membership, replicas::findGroup);
   }
 
   /**
@@ -163,10 +171,12 @@ public final class ClusterNode {
         .executor()
         .execute(
             () -> {
+              node.recoveryParticipant.start();
               node.controllerService.start();
               node.membership.start(node.replicas::getReports);
               node.seedCheck.getSupersession().thenAccept(node.membership::discardIdentity);
               node.seedCheck.start();
+              node.recoveryParticipant.greetNodes();
             });
     return node;
   }
@@ -195,6 +205,10 @@ public final class ClusterNode {
 
   public SnapshotAdmin getSnapshotAdmin() {
     return snapshotAdmin;
+  }
+
+  public RecoveryAdmin getRecoveryAdmin() {
+    return recoveryAdmin;
   }
 
   public WriteCoordinator getWriteCoordinator() {

@@ -151,7 +151,7 @@ final class LocalReplicas implements ReplicaHost {
             .toArray(CompletableFuture[]::new));
   }
 
-  private @Nullable ReplicatedGroup<?> findGroup(GroupId groupId) {
+  @Nullable ReplicatedGroup<?> findGroup(GroupId groupId) {
     if (groupId.equals(MetadataReplica.GROUP_ID)) {
       return metadataReplica.findGroup();
     }

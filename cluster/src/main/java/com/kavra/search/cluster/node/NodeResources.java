@@ -5,7 +5,7 @@ import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
-import com.kavra.search.transport.Transport;
+import com.kavra.search.transport.FencedTransport;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * @param random seeds a separate generator for each executor that needs one
  */
 public record NodeResources(
-    Transport transport,
+    FencedTransport transport,
     SerialExecutorFactory executors,
     SerialExecutor timerExecutor,
     Executor fileExecutor,

@@ -78,26 +78,8 @@ public record SnapshotContext(
         .thenAccept(_ -> {});
   }
 
-  /** Sends a request. An error names the node, and is a 503 if the node did not answer. */
   <Q, R> CompletableFuture<R> sendRequest(NodeId nodeId, MessageType<Q, R> type, Q request) {
-
-    return environment
-        .transport()
-        .send(nodeId, type, request, MESSAGE_TIMEOUT)
-        .handleAsync(
-            (response, failure) -> {
-              if (failure == null) {
-                return response;
-              }
-              Throwable cause = KavraException.unwrap(failure);
-              ErrorType errorType =
-                  cause instanceof KavraException error ? error.getType() : ErrorType.UNAVAILABLE;
-              throw new KavraException(
-                  errorType,
-                  "node [%s]: %s".formatted(getMap().getNodeName(nodeId), cause.getMessage()),
-                  cause);
-            },
-            getExecutor());
+    return environment.askNode(getMap(), nodeId, type, request, MESSAGE_TIMEOUT);
   }
 
   /** Answers requests of {@code type} on the control executor. */

@@ -7,7 +7,6 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.RepositoryInfo;
-import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
@@ -16,17 +15,17 @@ import org.jspecify.annotations.Nullable;
 /** The messages of snapshots and restores. Those that start a copy are repeated to follow it. */
 final class SnapshotMessages {
   static final MessageType<Probe, Boolean> CHECK_PROBE =
-      createType("snapshot.check_probe", Probe.class, Boolean.class);
+      MessageType.ofRecords("snapshot.check_probe", Probe.class, Boolean.class);
   static final MessageType<CaptureRequest, Capture> CAPTURE =
-      createType("snapshot.capture", CaptureRequest.class, Capture.class);
+      MessageType.ofRecords("snapshot.capture", CaptureRequest.class, Capture.class);
   static final MessageType<UploadRequest, UploadResult> UPLOAD =
-      createType("snapshot.upload", UploadRequest.class, UploadResult.class);
+      MessageType.ofRecords("snapshot.upload", UploadRequest.class, UploadResult.class);
   static final MessageType<DownloadRequest, DownloadState> DOWNLOAD =
-      createType("snapshot.download", DownloadRequest.class, DownloadState.class);
+      MessageType.ofRecords("snapshot.download", DownloadRequest.class, DownloadState.class);
 
   /** Takes a job id. */
   static final MessageType<String, NodeProgress> GET_PROGRESS =
-      createType("snapshot.get_progress", String.class, NodeProgress.class);
+      MessageType.ofRecords("snapshot.get_progress", String.class, NodeProgress.class);
 
   /** {@code token} is null for a read-only repository. */
   record Probe(RepositoryInfo repository, @Nullable String token) {}
@@ -72,9 +71,4 @@ final class SnapshotMessages {
   record NodeProgress(List<ShardProgress> shards) {}
 
   private SnapshotMessages() {}
-
-  private static <Q, R> MessageType<Q, R> createType(
-      String name, Class<Q> requestType, Class<R> responseType) {
-    return new MessageType<>(name, Codec.ofRecord(requestType), Codec.ofRecord(responseType));
-  }
 }

@@ -10,6 +10,7 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.BinaryReader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,13 +39,14 @@ final class WriteRouter implements ShardChannel.Listener {
   private final ChannelContext context;
   private final SchemaResolver schemaResolver;
   private final SortedMap<ShardId, ShardChannel> channels = new TreeMap<>();
+  private ClusterMap previousMap = ClusterMap.EMPTY;
 
   WriteRouter(ChannelContext context, SchemaResolver schemaResolver) {
     this.context = context;
     this.schemaResolver = schemaResolver;
     context
         .mapSource()
-        .addListener(map -> context.executor().execute(() -> removeDeletedShards(map)));
+        .addListener(map -> context.executor().execute(() -> removeObsoleteChannels(map)));
   }
 
   /** Starts a chunk whose writes were validated against one cluster map, or not at all. */
@@ -184,8 +186,20 @@ final class WriteRouter implements ShardChannel.Listener {
             () -> routeGroup(group));
   }
 
-  private void removeDeletedShards(ClusterMap map) {
+  private void removeObsoleteChannels(ClusterMap map) {
     // A removed channel still finishes what it holds.
-    channels.keySet().removeIf(map::isShardDeleted);
+    channels
+        .keySet()
+        .removeIf(
+            shardId ->
+                map.isShardDeleted(shardId)
+                    || getRecoveryCount(map, shardId) != getRecoveryCount(previousMap, shardId));
+    previousMap = map;
+  }
+
+  /** A recovery can lose a session and give its id, a log index, to another coordinator. */
+  private static long getRecoveryCount(ClusterMap map, ShardId shardId) {
+    ShardInfo shard = map.findShard(shardId);
+    return shard == null ? 0 : shard.membership().getRecoveryCount();
   }
 }

@@ -29,6 +29,7 @@ public final class ClusterMap {
   final int nextShardId;
   final long nextOperationId;
   final GroupMembership metadataGroup;
+  final List<NodeId> expelledNodes;
   final Map<NodeId, NodeInfo> nodes;
   final Map<IndexId, IndexMetadata> indices;
   final Map<IndexId, IndexRouting> routings;
@@ -46,6 +47,7 @@ public final class ClusterMap {
     nextShardId = builder.nextShardId;
     nextOperationId = builder.nextOperationId;
     metadataGroup = builder.metadataGroup;
+    expelledNodes = builder.expelledNodes;
     nodes = builder.nodes.freeze();
     indices = builder.indices.freeze();
     routings = builder.routings.freeze();
@@ -83,6 +85,11 @@ public final class ClusterMap {
   /** Returns the nodes in the order in which they joined. */
   public Collection<NodeInfo> getNodes() {
     return nodes.values();
+  }
+
+  /** Returns the ids that a recovery from a lost majority has banned. */
+  public List<NodeId> getExpelledNodes() {
+    return expelledNodes;
   }
 
   public @Nullable NodeInfo findNode(NodeId nodeId) {
@@ -270,6 +277,7 @@ public final class ClusterMap {
     List<MapChange> changes = new ArrayList<>();
     changes.add(new MapChange.Initialize(clusterId, nextShardId, nextOperationId));
     changes.add(new MapChange.PutMetadataGroup(metadataGroup));
+    changes.add(new MapChange.ExpelNodes(expelledNodes));
     getNodes().forEach(node -> changes.add(new MapChange.PutNode(node)));
     for (IndexMetadata index : getIndices()) {
       changes.add(new MapChange.PutIndex(index));

@@ -8,6 +8,7 @@ import com.kavra.search.model.ShardId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Applies changes to a copy of a map, sharing whatever they leave untouched. Used once. */
 final class ClusterMapBuilder {
@@ -15,6 +16,7 @@ final class ClusterMapBuilder {
   int nextShardId;
   long nextOperationId = 1;
   GroupMembership metadataGroup = GroupMembership.create(List.of());
+  List<NodeId> expelledNodes = List.of();
   CopyOnWriteTable<NodeId, NodeInfo> nodes = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexId, IndexMetadata> indices = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexId, IndexRouting> routings = new CopyOnWriteTable<>(Map.of());
@@ -32,6 +34,7 @@ final class ClusterMapBuilder {
     nextShardId = base.nextShardId;
     nextOperationId = base.nextOperationId;
     metadataGroup = base.metadataGroup;
+    expelledNodes = base.expelledNodes;
     nodes = new CopyOnWriteTable<>(base.nodes);
     indices = new CopyOnWriteTable<>(base.indices);
     routings = new CopyOnWriteTable<>(base.routings);
@@ -52,6 +55,7 @@ final class ClusterMapBuilder {
       }
       case MapChange.PutNode(NodeInfo node) -> nodes.edit().put(node.id(), node);
       case MapChange.RemoveNode(NodeId nodeId) -> nodes.edit().remove(nodeId);
+      case MapChange.ExpelNodes(List<NodeId> nodeIds) -> expelNodes(nodeIds);
       case MapChange.PutMetadataGroup(GroupMembership membership) -> metadataGroup = membership;
       case MapChange.PutIndex(IndexMetadata index) -> indices.edit().put(index.id(), index);
       case MapChange.RemoveIndex(IndexId indexId) -> removeIndex(indexId);
@@ -87,6 +91,15 @@ final class ClusterMapBuilder {
 
   ClusterMap build(long version) {
     return new ClusterMap(version, this);
+  }
+
+  private void expelNodes(List<NodeId> nodeIds) {
+    expelledNodes = Stream.concat(expelledNodes.stream(), nodeIds.stream()).distinct().toList();
+    for (NodeId nodeId : nodeIds) {
+      nodes
+          .edit()
+          .computeIfPresent(nodeId, (_, node) -> node.withState(NodeState.SUPERSEDED, false));
+    }
   }
 
   private void removeIndex(IndexId indexId) {

@@ -113,6 +113,26 @@ public record GroupMembership(
         searchReplicas.retainHosts(host -> !newVoters.contains(host)));
   }
 
+  /** Returns how often the group was recovered: the upper half of {@code changeNumber}. */
+  public long getRecoveryCount() {
+    return changeNumber >>> Integer.SIZE;
+  }
+
+  /**
+   * Returns the membership after a recovery. Its change number exceeds any in the survivor's log.
+   */
+  public GroupMembership withSoleVoter(NodeId survivor) {
+    GroupMembership shrunk = withVoters(List.of(survivor));
+    return new GroupMembership(
+        foundingVoters,
+        shrunk.removedFounders,
+        shrunk.voters,
+        shrunk.voters,
+        (getRecoveryCount() + 1) << Integer.SIZE,
+        survivor,
+        SearchReplicas.NONE);
+  }
+
   public GroupMembership withLeader(@Nullable NodeId newLeader) {
     return new GroupMembership(
         foundingVoters,

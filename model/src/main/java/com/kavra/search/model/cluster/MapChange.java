@@ -5,6 +5,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import java.util.List;
 
 /** One edit of the cluster map. {@link ClusterMapBuilder#apply} defines the effect of each. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -15,6 +16,9 @@ public sealed interface MapChange {
   record PutNode(NodeInfo node) implements MapChange {}
 
   record RemoveNode(NodeId nodeId) implements MapChange {}
+
+  /** Bans node ids for good. Those in the map stay, as superseded, until they host nothing. */
+  record ExpelNodes(List<NodeId> nodeIds) implements MapChange {}
 
   record PutMetadataGroup(GroupMembership membership) implements MapChange {}
 

@@ -7,6 +7,7 @@ import com.kavra.search.replication.CheckpointRequiredException;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.replication.RefusedException;
@@ -131,6 +132,19 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   @Override
   public void setLearners(List<NodeId> learners) {
     log.setLearners(learners);
+  }
+
+  @Override
+  public LogPosition getLastLogPosition() {
+    return log.getLastPosition();
+  }
+
+  @Override
+  public CompletableFuture<Void> forceSoleVoter(long changeNumber, List<byte[]> commands) {
+    return callRunning(
+        () ->
+            new ForcedVoterChange(context, log, appliedLog, this::isRunning)
+                .start(changeNumber, commands));
   }
 
   @Override

@@ -1,10 +1,12 @@
 package com.kavra.search.replication.log;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /**
  * One node's member of a consensus group: a sequence of entries, numbered from 1, of which a prefix
@@ -43,6 +45,16 @@ public interface ReplicatedLog {
   CompletableFuture<Void> changeVoters(List<NodeId> voters);
 
   CompletableFuture<Void> transferLeadership(NodeId target);
+
+  LogPosition getLastPosition();
+
+  /**
+   * Starts a term in which this member is the only voter. The payloads are its first entries.
+   *
+   * @param createPayloads receives the index that the first payload gets
+   * @return the index of the last payload
+   */
+  long forceSoleVoter(LongFunction<List<byte[]>> createPayloads);
 
   boolean supportsLearners();
 

@@ -1,15 +1,19 @@
 package com.kavra.search.replication.raft;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.ReplicatedLog;
 import com.kavra.search.replication.raft.storage.LogStore;
+import com.kavra.search.replication.raft.storage.Vote;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * The entry points of a {@link RaftMember}. Each takes the member's lock and does its work on the
@@ -93,6 +97,32 @@ final class RaftLog implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> transferLeadership(NodeId target) {
     return callLeader(leader -> leader.transferLeadership(target));
+  }
+
+  @Override
+  public LogPosition getLastPosition() {
+    synchronized (store) {
+      return new LogPosition(store.getOutline().getLastTerm(), store.getOutline().getLastIndex());
+    }
+  }
+
+  @Override
+  public long forceSoleVoter(LongFunction<List<byte[]>> createPayloads) {
+    synchronized (store) {
+      NodeId localNode = member.getContext().getLocalNode();
+      long term = member.getTerm() + 1;
+      long index = store.getOutline().getLastIndex() + 1;
+      List<LogEntry> entries = new ArrayList<>();
+      entries.add(new LogEntry.Configuration(term, index, List.of(localNode)));
+      for (byte[] payload : createPayloads.apply(index + 1)) {
+        entries.add(new LogEntry.Data(term, ++index, payload));
+      }
+      member.changeRole(new Follower(member, null), null);
+      store.setVote(new Vote(term, localNode, /* isAdmitted= */ true));
+      store.append(entries);
+      member.changeRole(Candidate.forPreVote(member), null);
+      return index;
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package com.kavra.search.replication.ratis;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.RefusedException.Reason;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -247,6 +249,16 @@ final class RatisLog implements ReplicatedLog {
 
   @Override
   public void probeDisk() {}
+
+  @Override
+  public LogPosition getLastPosition() {
+    throw new UnsupportedOperationException("Ratis cannot change voters without a majority");
+  }
+
+  @Override
+  public long forceSoleVoter(LongFunction<List<byte[]>> createPayloads) {
+    throw new UnsupportedOperationException("Ratis cannot change voters without a majority");
+  }
 
   @Override
   public CompletableFuture<Void> close() {

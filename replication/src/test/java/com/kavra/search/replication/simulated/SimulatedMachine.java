@@ -7,7 +7,7 @@ import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.raft.RaftLogFactory;
 import com.kavra.search.replication.raft.RaftSettings;
 import com.kavra.search.replication.raft.storage.StorageSettings;
-import com.kavra.search.transport.Transport;
+import com.kavra.search.transport.FencedTransport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,7 +25,7 @@ public final class SimulatedMachine {
   private static final long DEFAULT_DISK_BYTES = 1L << 30;
 
   /** What a node is built from. Valid until its process crashes. */
-  public record Boot(SimulatedProcess process, Transport transport, LogFactory logFactory) {}
+  public record Boot(SimulatedProcess process, FencedTransport transport, LogFactory logFactory) {}
 
   private final Simulator simulator;
   private final SimulatedNetwork network;
@@ -85,7 +85,7 @@ public final class SimulatedMachine {
   /** Starts a process that listens on {@code SimulatedNetwork.getAddress(getHost())}. */
   public Boot boot(NodeId node) {
     SimulatedProcess process = simulator.startProcess(host);
-    Transport transport = network.startTransport(process, node, host);
+    FencedTransport transport = new FencedTransport(network.startTransport(process, node, host));
     LogFactory logFactory =
         new RaftLogFactory(
             transport,

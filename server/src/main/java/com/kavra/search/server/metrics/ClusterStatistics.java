@@ -4,7 +4,6 @@ import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
-import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.List;
@@ -13,8 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** Collects the statistics of all nodes. It needs no controller. Thread-safe. */
 final class ClusterStatistics {
   private static final MessageType<Boolean, NodeStatistics> GET_STATISTICS =
-      new MessageType<>(
-          "node.statistics", Codec.ofRecord(Boolean.class), Codec.ofRecord(NodeStatistics.class));
+      MessageType.ofRecords("node.statistics", Boolean.class, NodeStatistics.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeEnvironment environment;

@@ -11,6 +11,7 @@ import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.LeafEngineFactory;
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.server.admin.ClusterEndpoints;
+import com.kavra.search.server.admin.RecoveryEndpoints;
 import com.kavra.search.server.console.ConsoleRoutes;
 import com.kavra.search.server.http.HttpServer;
 import com.kavra.search.server.http.HttpServerConfig;
@@ -24,6 +25,7 @@ import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
+import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.NettyTransport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -73,21 +75,19 @@ final class NodeInstance implements Closeable {
     IdleMemoryReleaser.startIfEnabled(executors);
     CoreScheduler scheduler = CoreScheduler.start(config.scheduler());
     closer.register(scheduler::close);
-    NettyTransport transport =
+    NettyTransport sockets =
         NettyTransport.start(
             directory.getNodeId(),
             new InetSocketAddress(config.bindHost(), node.transportPort()),
             InetSocketAddress.createUnresolved(node.host(), node.transportPort()),
-            config.security().findTlsFiles(),
-            scheduler::estimateQueueDelayNanos);
-    closer.register(transport::close);
+config.security().findTlsFiles(), scheduler::estimateQueueDelayNanos); closer.register(sockets::close); FencedTransport transport = new FencedTransport(sockets);
 
     SearchCache cache = SearchCache.createDefault();
     NodeResources resources =
         new NodeResources(
             transport,
             executors,
-            transport.getTimerExecutor(),
+            sockets.getTimerExecutor(),
             fileExecutor,
             scheduler,
             config.logLibrary().createLogFactory(transport, executors, fileExecutor, random),
@@ -181,6 +181,8 @@ final class NodeInstance implements Closeable {
     ClusterEndpoints.register(router, node.getMapSource(), node.getAdmin());
     new RepositoryEndpoints(node.getMapSource(), node.getRepositoryAdmin()).register(router);
     new SnapshotEndpoints(node.getMapSource(), node.getSnapshotAdmin()).register(router);
+    new RecoveryEndpoints(node.getRecoveryAdmin(), config.logLibrary() == LogLibrary.BUILTIN)
+        .register(router);
     MonitoringApi.register(
         router,
         new StatisticsCollector(

@@ -1,12 +1,14 @@
 package com.kavra.search.simulation.cluster;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.ReplicatedLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Forwards to {@code log}, and reports each committed configuration that is read. */
 record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
@@ -60,6 +62,16 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   @Override
   public void setLearners(List<NodeId> learners) {
     log.setLearners(learners);
+  }
+
+  @Override
+  public LogPosition getLastPosition() {
+    return log.getLastPosition();
+  }
+
+  @Override
+  public long forceSoleVoter(LongFunction<List<byte[]>> createPayloads) {
+    return log.forceSoleVoter(createPayloads);
   }
 
   @Override

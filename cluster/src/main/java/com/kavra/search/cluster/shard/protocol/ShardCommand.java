@@ -63,6 +63,15 @@ public sealed interface ShardCommand {
       List<PartitionId> droppedPartitions)
       implements ShardCommand {}
 
+  /**
+   * Makes {@code partitions} the only ones of a shard that has lost the end of its log. Not
+   * idempotent: it is appended once, with the forced change of voters.
+   *
+   * @param moves those in progress; the partition of one that this shard has seen is left as it is
+   */
+  record ResetPartitions(List<AssignedPartition> partitions, List<MoveId> moves)
+      implements ShardCommand {}
+
   /** A step of a move in the source's log. Results in {@link CommandResult.SourceState}. */
   sealed interface SourceCommand extends ShardCommand {
     MoveId move();

@@ -2,11 +2,14 @@ package com.kavra.search.cluster.shard.state;
 
 import com.kavra.search.cluster.shard.ownership.AssignedPartition;
 import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.PartitionId;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -25,6 +28,35 @@ record AssignmentApplier(ShardMetadata metadata, ShardEngine engine, MoveApplier
     metadata.putPartitionState(
         marker.partition(), PartitionState.UNKNOWN.withEpoch(marker.epoch()));
     assignPartitions(restore.partitions());
+  }
+
+  void resetPartitions(ShardCommand.ResetPartitions reset) {
+    PartitionTable table = metadata.getPartitions();
+    Set<PartitionId> moving =
+        reset.moves().stream()
+            .filter(table::hasSeenEpoch)
+            .map(MoveId::partition)
+            .collect(Collectors.toSet());
+    Set<PartitionId> kept =
+        reset.partitions().stream()
+            .filter(partition -> !partition.isRetired())
+            .map(AssignedPartition::id)
+            .collect(Collectors.toSet());
+    table
+        .getStates()
+        .forEach(
+            (partition, state) -> {
+              if (state.phase().hasDocuments() && !moving.contains(partition)) {
+                metadata.removeOutgoingMove(partition);
+                if (!kept.contains(partition)) {
+                  engine.dropPartition(partition);
+                  metadata.putPartitionState(
+                      partition, state.withPhase(PartitionPhase.ABSENT, null));
+                }
+              }
+            });
+    assignPartitions(
+        reset.partitions().stream().filter(partition -> !moving.contains(partition.id())).toList());
   }
 
   private void assignPartitions(List<AssignedPartition> partitions) {

@@ -50,6 +50,8 @@ final class CommandApplier {
           runAction(() -> expireTombstones(expire.limitMillis()));
       case ShardCommand.Restore restore ->
           runAction(() -> assignmentApplier.restorePartitions(restore));
+      case ShardCommand.ResetPartitions reset ->
+          runAction(() -> assignmentApplier.resetPartitions(reset));
       case ShardCommand.SourceCommand step -> moveApplier.applySourceCommand(step);
       case ShardCommand.TargetCommand step -> moveApplier.applyTargetCommand(step);
     };

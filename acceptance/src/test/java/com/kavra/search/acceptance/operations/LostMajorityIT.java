@@ -1,0 +1,77 @@
+package com.kavra.search.acceptance.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.acceptance.faults.ClusterProbe;
+import com.kavra.search.cli.KavraCommand;
+import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.client.RestClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Recovers a shard and the metadata group from the last of three nodes. */
+final class LostMajorityIT {
+  @Test
+  void lastNodeContinuesAndTheOldMajorityCannotServe(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      LocalNode survivor = cluster.getNode(2);
+      RestClient client = survivor.getClient();
+      Documents.writeRange(client, "listings", 0, 1000);
+      await()
+          .until(
+              () ->
+                  client.get("/_kavra/stats").requireSuccess().at("/replicas/0/documents").asInt()
+                      == 1000);
+      assertThat(client.get("/_kavra/recovery").requireSuccess().get("groups")).isEmpty();
+      cluster.getNode(0).kill();
+      cluster.getNode(1).kill();
+      survivor.stop();
+      cluster.getLocalCluster().launchNode(survivor, List.of());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> client.get("/_ready").status() == 503);
+
+      assertThat(runRecoverCommand(survivor, "wrong")).isEqualTo(1);
+      assertThat(client.post("/_kavra/recovery?confirm=wrong", "").status()).isEqualTo(409);
+      JsonNode plan = client.get("/_kavra/recovery").requireSuccess();
+      assertThat(plan.findValuesAsString("group"))
+          .containsExactly("the metadata group", "shard 0 of index [listings]");
+      assertThat(runRecoverCommand(survivor, plan.get("confirmation_code").asString())).isZero();
+      assertThat(Documents.countBelow(client, "listings", Integer.MAX_VALUE)).isEqualTo(1000);
+      Documents.writeRange(client, "listings", 1000, 1100);
+
+      List<LocalNode> oldMajority = List.of(cluster.getNode(0), cluster.getNode(1));
+      for (LocalNode node : oldMajority) {
+        cluster.getLocalCluster().launchNode(node, List.of());
+      }
+      for (LocalNode node : oldMajority) {
+        int firstCount =
+            await()
+                .atMost(Duration.ofMinutes(1))
+                .pollInterval(Duration.ofMillis(10))
+                .ignoreExceptions()
+                .until(
+                    () -> Documents.countBelow(node.getClient(), "listings", Integer.MAX_VALUE),
+                    _ -> true);
+        assertThat(firstCount).isEqualTo(1100);
+        assertThat(node.getLogFile()).content().contains("a recovery has expelled it");
+      }
+      new ClusterProbe(
+              cluster.getLocalCluster().getNodes().stream().map(LocalNode::getClient).toList())
+          .waitUntilRecovered();
+    }
+  }
+
+  private static int runRecoverCommand(LocalNode node, String code) {
+    return KavraCommand.createCommandLine()
+        .execute("recover", "--url", node.getUrl(), "--confirm", code);
+  }
+}

@@ -1,0 +1,97 @@
+package com.kavra.search.cluster.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Plans and runs a recovery from any member. It needs no controller. Thread-safe. */
+public final class RecoveryAdmin {
+  static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(5);
+
+  private final NodeEnvironment environment;
+  private final MapExchange mapSource;
+  private final ClusterAdmin admin;
+  private final ShardClient shardClient;
+  private final AtomicBoolean isRecovering = new AtomicBoolean();
+
+  public RecoveryAdmin(
+      NodeEnvironment environment,
+      MapExchange mapSource,
+      ClusterAdmin admin,
+      ShardClient shardClient) {
+    this.environment = environment;
+    this.mapSource = mapSource;
+    this.admin = admin;
+    this.shardClient = shardClient;
+  }
+
+  /** Returns what {@link #recoverGroups} would do now. Changes nothing. */
+  public CompletableFuture<RecoveryPlan> planRecovery() {
+    return surveyNodes().thenApply(surveys -> RecoveryPlan.create(mapSource.getMap(), surveys));
+  }
+
+  /** Carries out the current plan, or fails with a 409 unless that has {@code confirmationCode}. */
+  public CompletableFuture<RecoveryPlan> recoverGroups(String confirmationCode) {
+    if (!isRecovering.compareAndSet(false, true)) {
+      throw ErrorType.VERSION_CONFLICT.createException("this node is already running a recovery");
+    }
+    return surveyNodes()
+        .thenComposeAsync(
+            surveys -> {
+              RecoveryPlan plan = RecoveryPlan.create(mapSource.getMap(), surveys);
+              if (plan.groups().isEmpty()
+                  || !plan.computeConfirmationCode().equals(confirmationCode)) {
+                throw ErrorType.VERSION_CONFLICT.createException(
+                    "[%s] is not the confirmation code of the current plan; request the plan again",
+                    confirmationCode);
+              }
+              return new RecoveryRun(environment, mapSource, admin, shardClient, plan, surveys)
+                  .start()
+                  .thenApply(_ -> plan);
+            },
+            environment.executor())
+        .whenComplete((_, _) -> isRecovering.set(false));
+  }
+
+  /** Asks every member, and gives this node the newest map that any of them has. */
+  private CompletableFuture<Map<NodeId, Survey>> surveyNodes() {
+    ClusterMap map = mapSource.getMap();
+    if (map.findNode(environment.getLocalNodeId()) == null) {
+      return failedFuture(
+          ErrorType.UNAVAILABLE.createException(
+              "this node has not joined a cluster; send the request to a node that has kept its disk"));
+    }
+    return environment
+        .askNodes(map.getNodes(), RecoveryMessages.SURVEY, true, SURVEY_TIMEOUT)
+        .thenCompose(
+            surveys -> {
+              NodeId newest =
+                  Collections.max(
+                          surveys.entrySet(),
+                          Comparator.comparingLong(entry -> entry.getValue().mapVersion()))
+                      .getKey();
+              return mapSource
+                  .fetchFromPeer(newest)
+                  .thenCompose(
+                      _ ->
+                          mapSource.getMap().getNodes().stream()
+                                  .allMatch(node -> map.findNode(node.id()) != null)
+                              ? completedFuture(surveys)
+                              : surveyNodes());
+            });
+  }
+}

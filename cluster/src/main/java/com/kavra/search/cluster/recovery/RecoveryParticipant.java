@@ -1,0 +1,136 @@
+package com.kavra.search.cluster.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.membership.DataDirectory;
+import com.kavra.search.cluster.membership.MembershipService;
+import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.recovery.RecoveryMessages.ForceRequest;
+import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.transport.FencedTransport;
+import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.RequestHandler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in recoveries: it obeys the node that runs one, keeps the expelled nodes out, and
+ * gives up its identity if it is one of them. Confined to the control executor.
+ *
+ * @param findGroup returns this node's open replica of a group
+ */
+public record RecoveryParticipant(
+    NodeEnvironment environment,
+    DataDirectory directory,
+    LocalClusterMap localMap,
+    MapExchange mapSource,
+    MembershipService membership,
+    Function<GroupId, @Nullable ReplicatedGroup<?>> findGroup) {
+  private static final int GREETED_NODE_COUNT = 8;
+
+  /** Call it before the node opens a replica. */
+  public void start() {
+    FencedTransport transport = environment.transport();
+    transport.expelNodes(directory.getInitiallyExpelledNodes());
+    transport.expelNodes(localMap.getMap().getExpelledNodes());
+    localMap.addListener(map -> transport.expelNodes(map.getExpelledNodes()));
+    transport
+        .getExpulsion()
+        .thenAcceptAsync(
+            informer ->
+                membership.discardIdentity(
+                    "node [%s] says that a recovery has expelled it"
+                        .formatted(localMap.getMap().getNodeName(informer))),
+            environment.executor());
+
+    registerHandler(
+        RecoveryMessages.SURVEY,
+        (_, _) ->
+            completedFuture(
+                new Survey(localMap.getMap().getVersion(), membership.getUnusableReplicas())));
+    registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
+    registerHandler(
+        RecoveryMessages.GET_POSITION,
+        (_, groupId) -> completedFuture(getGroup(groupId).getLastLogPosition()));
+    registerHandler(RecoveryMessages.FORCE_SOLE_VOTER, (_, request) -> forceSoleVoter(request));
+    registerHandler(
+        RecoveryMessages.FOUND_METADATA_GROUP, (_, _) -> completedFuture(foundMetadataGroup()));
+  }
+
+  /** All of this node's own peers may have been expelled with it, so it also contacts others. */
+  public void greetNodes() {
+    List<NodeInfo> nodes = new ArrayList<>(localMap.getMap().getNodes());
+    Collections.shuffle(nodes, environment.random());
+    environment.askNodes(
+        nodes.subList(0, Math.min(GREETED_NODE_COUNT, nodes.size())),
+        RecoveryMessages.SURVEY,
+        true,
+        RecoveryAdmin.SURVEY_TIMEOUT);
+  }
+
+  private CompletableFuture<Boolean> expelNodes(NodeId sender, MapChange.ExpelNodes expulsion) {
+    environment.transport().expelNodes(expulsion.nodeIds());
+    return CompletableFuture.runAsync(
+            () -> directory.writeExpelledNodes(environment.transport().getExpelledNodes()),
+            environment.fileExecutor())
+        .thenCompose(_ -> mapSource.fetchFromPeer(sender))
+        .thenApply(_ -> true);
+  }
+
+  /** A request that arrives after its recovery is in the map would split the regrown group. */
+  private CompletableFuture<Boolean> forceSoleVoter(ForceRequest request) {
+    ClusterMap map = localMap.getMap();
+    GroupId groupId = request.groupId();
+    GroupMembership current =
+        groupId.equals(MetadataReplica.GROUP_ID)
+            ? map.getMetadataGroup()
+            : map.getShard(ShardService.toShardId(groupId)).membership();
+    return current.changeNumber() >= request.changeNumber()
+        ? completedFuture(false)
+        : getGroup(groupId)
+            .forceSoleVoter(request.changeNumber(), request.commands())
+            .thenApply(_ -> true);
+  }
+
+  private boolean foundMetadataGroup() {
+    MapChange founding =
+        new MapChange.PutMetadataGroup(
+            GroupMembership.create(List.of(environment.getLocalNodeId())));
+    localMap.applyUpdates(List.of(localMap.getMap().applyChanges(List.of(founding)).toUpdate()));
+    return true;
+  }
+
+  private ReplicatedGroup<?> getGroup(GroupId groupId) {
+    ReplicatedGroup<?> group = findGroup.apply(groupId);
+    if (group == null) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "the replica of %s does not open; see that node's log", groupId);
+    }
+    return group;
+  }
+
+  private <Q, R> void registerHandler(MessageType<Q, R> type, RequestHandler<Q, R> handler) {
+    environment
+        .transport()
+        .register(
+            type,
+            (sender, request) ->
+                environment.executor().submit(() -> handler.handleRequest(sender, request)));
+  }
+}

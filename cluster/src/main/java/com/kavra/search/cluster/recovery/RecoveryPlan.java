@@ -1,0 +1,109 @@
+package com.kavra.search.cluster.recovery;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.replication.GroupId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a recovery would do.
+ *
+ * @param expelledNodes every member that does not answer; none if no group has lost its majority
+ */
+public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<LostGroup> groups) {
+
+  /**
+   * A group without a majority.
+   *
+   * @param shard null for the metadata group
+   * @param survivors the nodes that answer and have a complete copy
+   * @param candidates those, and the ones that were still copying
+   */
+  public record LostGroup(
+      @Nullable ShardInfo shard,
+      GroupMembership membership,
+      List<NodeId> survivors,
+      List<NodeId> candidates) {
+    GroupId getId() {
+      return getGroupId(shard);
+    }
+  }
+
+  static RecoveryPlan create(ClusterMap map, Map<NodeId, Survey> surveys) {
+    List<NodeId> silentNodes =
+        map.getNodes().stream()
+            .map(NodeInfo::id)
+            .filter(nodeId -> !surveys.containsKey(nodeId))
+            .toList();
+    List<LostGroup> groups = findLostGroups(map, silentNodes, surveys);
+    return new RecoveryPlan(map, groups.isEmpty() ? List.of() : silentNodes, groups);
+  }
+
+  /**
+   * Returns the groups that have no majority without {@code lostNodes}, the metadata group first.
+   */
+  static List<LostGroup> findLostGroups(
+      ClusterMap map, List<NodeId> lostNodes, Map<NodeId, Survey> surveys) {
+    BiPredicate<NodeId, GroupId> isUsable =
+        (nodeId, groupId) -> {
+          Survey survey = surveys.get(nodeId);
+          return !lostNodes.contains(nodeId)
+              && (survey == null || !survey.unusableReplicas().contains(groupId));
+        };
+    List<LostGroup> groups = new ArrayList<>();
+    checkGroup(null, map.getMetadataGroup(), isUsable).ifPresent(groups::add);
+    map.getShards()
+        .forEach(shard -> checkGroup(shard, shard.membership(), isUsable).ifPresent(groups::add));
+    return groups;
+  }
+
+  /** Returns a code that changes with anything that the operator is asked to accept. */
+  public String computeConfirmationCode() {
+    Hasher hasher = Hashing.murmur3_32_fixed().newHasher().putLong(map.getClusterId());
+    expelledNodes.forEach(nodeId -> hasher.putLong(nodeId.value()));
+    groups.forEach(group -> hasher.putString(group.getId().name() + group.survivors(), UTF_8));
+    return hasher.hash().toString();
+  }
+
+  private static Optional<LostGroup> checkGroup(
+      @Nullable ShardInfo shard,
+      GroupMembership membership,
+      BiPredicate<NodeId, GroupId> isUsable) {
+    List<NodeId> candidates =
+        membership.getHosts().stream()
+            .filter(host -> isUsable.test(host, getGroupId(shard)))
+            .toList();
+    if (Stream.of(membership.voters(), membership.nextVoters())
+        .allMatch(
+            voters -> voters.stream().filter(candidates::contains).count() > voters.size() / 2)) {
+      return Optional.empty();
+    }
+    List<NodeId> completeCopies = shard == null ? membership.voters() : shard.getServingReplicas();
+    return Optional.of(
+        new LostGroup(
+            shard,
+            membership,
+            candidates.stream().filter(completeCopies::contains).toList(),
+            candidates));
+  }
+
+  private static GroupId getGroupId(@Nullable ShardInfo shard) {
+    return shard == null ? MetadataReplica.GROUP_ID : ShardService.toGroupId(shard.id());
+  }
+}

@@ -1,0 +1,78 @@
+package com.kavra.search.cluster.recovery;
+
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.shard.ownership.AssignedPartition;
+import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.MovePhase;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.MoveInfo;
+import com.kavra.search.model.cluster.ShardInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Builds the records that bring a shard, whose log may end anywhere, in line with the cluster map.
+ */
+final class ShardRepair {
+  private ShardRepair() {}
+
+  /**
+   * A move out of the shard is fenced and then aborted, because its target may have taken over. The
+   * target's log then decides, as in any abort (I10).
+   */
+  static List<byte[]> createCommands(ClusterMap map, ShardInfo shard) {
+    List<MoveInfo> moves =
+        map.getMoves().stream().filter(move -> move.involvesShard(shard.id())).toList();
+    List<ShardCommand> commands = new ArrayList<>();
+    commands.add(new ShardCommand.ChangeSchema(map.getIndex(shard.indexId()).schema()));
+    commands.add(
+        new ShardCommand.ResetPartitions(
+            AssignedPartition.listForShard(map, shard),
+            moves.stream().map(ShardRepair::getMoveId).toList()));
+    for (MoveInfo move : moves) {
+      if (move.source().equals(shard.id())) {
+        commands.add(
+            new ShardCommand.BeginMove(
+                getMoveId(move), ShardLocation.of(map.getShard(move.target()))));
+        commands.add(new ShardCommand.Fence(getMoveId(move)));
+        commands.add(new ShardCommand.RequestAbort(getMoveId(move)));
+      }
+    }
+    return commands.stream().map(command -> new ShardEntry.Command(command).encode()).toList();
+  }
+
+  /**
+   * Aborts the moves into {@code shard}, and returns {@code map} with those recorded that their
+   * source has completed. The shard may have lost their activation.
+   */
+  static CompletableFuture<ClusterMap> settleIncomingMoves(
+      ClusterMap map, ShardInfo shard, ShardClient shardClient) {
+    return Futures.collectAll(
+            map.getMoves().stream()
+                .filter(move -> move.target().equals(shard.id()))
+                .map(
+                    move ->
+                        shardClient
+                            .abortMove(map.getShard(move.source()), getMoveId(move))
+                            .handle(
+                                (status, failure) ->
+                                    failure == null && status.phase() == MovePhase.COMPLETED
+                                        ? List.<MapChange>of(
+                                            new MapChange.AssignPartition(
+                                                move.indexId(), move.partition(), shard.id()),
+                                            new MapChange.RemoveMove(move.id()))
+                                        : List.<MapChange>of()))
+                .toList())
+        .thenApply(changes -> map.applyChanges(changes.stream().flatMap(List::stream).toList()));
+  }
+
+  private static MoveId getMoveId(MoveInfo move) {
+    return new MoveId(move.partition(), move.id());
+  }
+}

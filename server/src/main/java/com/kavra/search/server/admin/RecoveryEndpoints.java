@@ -1,0 +1,91 @@
+package com.kavra.search.server.admin;
+
+import com.kavra.search.cluster.recovery.RecoveryAdmin;
+import com.kavra.search.cluster.recovery.RecoveryPlan;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Route;
+import com.kavra.search.server.http.Router;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Shows and runs the recovery of groups that have lost their majority.
+ *
+ * @param isSupported false with {@code replication.log=ratis}
+ */
+public record RecoveryEndpoints(RecoveryAdmin admin, boolean isSupported) {
+  private static final String PATH = "/_kavra/recovery";
+
+  public void register(Router router) {
+    router.register(
+        Route.of(Role.SEARCH, "GET", PATH),
+        _ -> getAdmin().planRecovery().thenApply(plan -> RestResponse.ofValue(renderPlan(plan))));
+    router.register(
+        Route.of(Role.ADMIN, "POST", PATH).withParameters("confirm"), this::recoverGroups);
+  }
+
+  private CompletableFuture<RestResponse> recoverGroups(RestRequest request) {
+    String code = request.findParameter("confirm");
+    if (code == null) {
+      throw request.rejectParameter(
+          "confirm", "the confirmation_code that GET " + PATH + " returns");
+    }
+    return getAdmin()
+        .recoverGroups(code)
+        .thenApply(plan -> RestResponse.ofValue(renderPlan(plan).put("acknowledged", true)));
+  }
+
+  private RecoveryAdmin getAdmin() {
+    if (!isSupported) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "recovery from a lost majority needs replication.log=builtin");
+    }
+    return admin;
+  }
+
+  private static ObjectNode renderPlan(RecoveryPlan plan) {
+    ClusterMap map = plan.map();
+    ObjectNode json = Json.MAPPER.createObjectNode();
+    map.getSortedNodeNames(plan.expelledNodes()).forEach(json.putArray("expelled_nodes")::add);
+    ArrayNode groups = json.putArray("groups");
+    for (RecoveryPlan.LostGroup group : plan.groups()) {
+      ShardInfo shard = group.shard();
+      ObjectNode entry =
+          groups
+              .addObject()
+              .put(
+                  "group",
+                  shard == null
+                      ? "the metadata group"
+                      : "shard %s of index [%s]"
+                          .formatted(shard.id(), map.getIndex(shard.indexId()).name()));
+      map.getSortedNodeNames(group.membership().voters()).forEach(entry.putArray("voters")::add);
+      map.getSortedNodeNames(group.survivors()).forEach(entry.putArray("survivors")::add);
+      entry.put("loss", describeLoss(group));
+    }
+    if (!plan.expelledNodes().isEmpty()) {
+      json.put(
+          "warning",
+          "Stop the expelled nodes first: if they are only cut off, they accept writes that will be lost. An expelled node that returns deletes all its data. If they can return with their disks, wait for them instead, and nothing is lost.");
+    }
+    return plan.groups().isEmpty()
+        ? json
+        : json.put("confirmation_code", plan.computeConfirmationCode());
+  }
+
+  private static String describeLoss(RecoveryPlan.LostGroup group) {
+    if (group.shard() == null) {
+      return "Changes to indices, mappings, aliases and partition owners that no remaining node received are lost.";
+    }
+    return group.survivors().isEmpty()
+        ? "No copy is left, so all its documents are lost. Afterwards, delete the index and restore it from a snapshot."
+        : "Acknowledged writes and moved-in partitions that no survivor received are lost, and deleted documents may reappear.";
+  }
+}

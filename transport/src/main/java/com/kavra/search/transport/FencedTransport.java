@@ -1,0 +1,134 @@
+package com.kavra.search.transport;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.collect.ImmutableSet;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.NodeId;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A transport that exchanges no message with expelled nodes, except to tell them that they are.
+ * Thread-safe.
+ */
+public final class FencedTransport implements Transport {
+  private static final MessageType<Boolean, Boolean> EXPULSION_NOTICE =
+      MessageType.ofRecords("fence.expulsion", Boolean.class, Boolean.class);
+  private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Transport delegate;
+  private final Map<NodeId, CompletableFuture<Boolean>> lastNotices = new ConcurrentHashMap<>();
+  private final CompletableFuture<NodeId> expulsion = new CompletableFuture<>();
+  private volatile ImmutableSet<NodeId> expelledNodes = ImmutableSet.of();
+
+  public FencedTransport(Transport delegate) {
+    this.delegate = delegate;
+    delegate.register(
+        EXPULSION_NOTICE,
+        (sender, _) -> completedFuture(!isExpelled(sender) && expulsion.complete(sender)));
+  }
+
+  /** Adds {@code nodeIds} to the expelled nodes. */
+  public synchronized void expelNodes(Collection<NodeId> nodeIds) {
+    expelledNodes = ImmutableSet.<NodeId>builder().addAll(expelledNodes).addAll(nodeIds).build();
+  }
+
+  public List<NodeId> getExpelledNodes() {
+    return expelledNodes.asList();
+  }
+
+  public boolean isExpelled(NodeId nodeId) {
+    return expelledNodes.contains(nodeId);
+  }
+
+  /** Completes, with the node that said so, when this node learns that it was expelled. */
+  public CompletableFuture<NodeId> getExpulsion() {
+    return expulsion;
+  }
+
+  @Override
+  public NodeId getLocalNodeId() {
+    return delegate.getLocalNodeId();
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> send(
+      NodeId node, MessageType<Q, R> type, Q request, Duration timeout) {
+    return isExpelled(node)
+        ? failedFuture(
+            new TransportException(
+                TransportException.Reason.UNREACHABLE, "node " + node + " was expelled"))
+        : delegate.send(node, type, request, timeout);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> sendToAddress(
+      InetSocketAddress address, MessageType<Q, R> type, Q request, Duration timeout) {
+    return delegate.sendToAddress(address, type, request, timeout);
+  }
+
+  @Override
+  public <Q> void sendOneWay(NodeId node, OneWayMessageType<Q> type, Q message) {
+    if (!isExpelled(node)) {
+      delegate.sendOneWay(node, type, message);
+    }
+  }
+
+  /** An expelled sender gets its failure after the notice, so it cannot take it for an outage. */
+  @Override
+  public <Q, R> void register(MessageType<Q, R> type, RequestHandler<Q, R> handler) {
+    delegate.register(
+        type,
+        (sender, request) ->
+            isExpelled(sender)
+                ? sendNotice(sender)
+                    .handle(
+                        (_, _) -> {
+                          throw ErrorType.UNAVAILABLE.createException(
+                              "node %s was expelled", sender);
+                        })
+                : handler.handleRequest(sender, request));
+  }
+
+  @Override
+  public <Q> void registerOneWay(OneWayMessageType<Q> type, OneWayHandler<Q> handler) {
+    delegate.registerOneWay(
+        type,
+        (sender, message) -> {
+          if (isExpelled(sender)) {
+            sendNotice(sender);
+          } else {
+            handler.handleMessage(sender, message);
+          }
+        });
+  }
+
+  @Override
+  public void setAddress(NodeId node, InetSocketAddress address) {
+    delegate.setAddress(node, address);
+  }
+
+  /** Keeps the address of an expelled node, whose open connection would not announce it again. */
+  @Override
+  public void removeAddress(NodeId node) {
+    if (!isExpelled(node)) {
+      delegate.removeAddress(node);
+    }
+  }
+
+  private CompletableFuture<Boolean> sendNotice(NodeId node) {
+    return lastNotices.compute(
+        node,
+        (_, last) ->
+            last == null || last.isDone()
+                ? delegate.send(node, EXPULSION_NOTICE, true, NOTICE_TIMEOUT)
+                : last);
+  }
+}
