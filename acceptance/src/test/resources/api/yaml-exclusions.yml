@@ -70,7 +70,7 @@ excluded:
       - "search/50_multi_match: Query string*"
       - "search/150_rewrite_on_coordinator: *"
       - "search.aggregation/50_filter: *terms lookup*"
-  - reason: "Other search features: collapse, scroll, rescore, explain, profile, named queries, index boosts, and stored, doc value or script fields"
+  - reason: "Other search features: collapse, scroll, rescore, explain, profiles of clauses, named queries, index boosts, and stored, doc value or script fields"
     cases:
       - "*stored_fields*"
       - "*docvalue_fields*"

@@ -1,8 +1,5 @@
 package com.kavra.search.cluster.recovery;
 
-import java.util.Collection;
-import com.kavra.search.model.cluster.NodeState;
-import com.kavra.search.model.cluster.NodeInfo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.ClusterAdmin;
@@ -20,12 +17,15 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -75,13 +75,20 @@ record RecoveryRun(
                 firstGroup.shard() == null
                     ? recoverMetadataGroup(firstGroup)
                     : admin.recordRecovery(plan.expelledNodes(), null))
-        .thenComposeAsync(_ -> recoverShards(), environment.executor()).thenCompose(_ -> cancelDrainsIfNoNodeIsActive()); }
+        .thenComposeAsync(_ -> recoverShards(), environment.executor())
+        .thenCompose(_ -> cancelDrainsIfNoNodeIsActive());
+  }
 
-private CompletableFuture<Void> cancelDrainsIfNoNodeIsActive() {
- Collection<NodeInfo> nodes = mapSource.getMap().getNodes();
- return nodes.stream().anyMatch(node -> node.state() == NodeState.ACTIVE) ? completedFuture(null)
-   : admin.cancelDrain(nodes.stream().filter(node -> node.state() == NodeState.DRAINING).map(NodeInfo::name).toList());
-}
+  private CompletableFuture<Void> cancelDrainsIfNoNodeIsActive() {
+    Collection<NodeInfo> nodes = mapSource.getMap().getNodes();
+    return nodes.stream().anyMatch(node -> node.state() == NodeState.ACTIVE)
+        ? completedFuture(null)
+        : admin.cancelDrain(
+            nodes.stream()
+                .filter(node -> node.state() == NodeState.DRAINING)
+                .map(NodeInfo::name)
+                .toList());
+  }
 
   private CompletableFuture<Void> recoverMetadataGroup(LostGroup group) {
     if (!group.survivors().isEmpty()) {

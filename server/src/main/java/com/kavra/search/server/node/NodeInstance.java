@@ -80,7 +80,10 @@ final class NodeInstance implements Closeable {
             directory.getNodeId(),
             new InetSocketAddress(config.bindHost(), node.transportPort()),
             InetSocketAddress.createUnresolved(node.host(), node.transportPort()),
-config.security().findTlsFiles(), scheduler::estimateQueueDelayNanos); closer.register(sockets::close); FencedTransport transport = new FencedTransport(sockets);
+            config.security().findTlsFiles(),
+            scheduler::estimateQueueDelayNanos);
+    closer.register(sockets::close);
+    FencedTransport transport = new FencedTransport(sockets);
 
     SearchCache cache = SearchCache.createDefault();
     NodeResources resources =

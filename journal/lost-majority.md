@@ -1,0 +1,36 @@
+# Recovery from a lost majority
+
+With two of three disks emptied, the third held every write and nothing could use it.
+
+## Continuing a group
+
+| Option | Verdict |
+|---|---|
+| An offline tool that rewrites each survivor's files | Needs a stop of healthy nodes, and cannot compare the survivors' logs. |
+| A new group id, seeded from a checkpoint | Fences the old members for free, but loses the log after the checkpoint, and other shards' logs name the old id. |
+| Drop the lost voters from every survivor's configuration, and let Raft elect | Unsafe: survivors at different configurations can each become a majority. |
+| Compare last log positions, and append a one-voter configuration to the best log | Chosen. It is a valid continuation of every survivor's log, and needs no new kind of record. |
+
+## Fencing
+
+The old majority can elect a leader with a higher term and overwrite the survivor. So every remaining node stores the
+expelled ids before any log is forced, and its transport drops their messages. All silent nodes are expelled, not only the
+lost voters: a silent node might hold a newer map of the old lineage under the same version numbers.
+
+A restarted node opens a replica only after every other voter has answered or timed out. The survivor answers an expelled
+node only after delivering the notice, so that node never opens one. Nodes that were never stopped cannot be fenced without
+leases; the command says so.
+
+## Repairing a shard
+
+A lagging survivor may lack a schema, a rollover, a seal or a move. Repairing that by ordinary commands leaves a moment in
+which an unsealed partition accepts ids that exist elsewhere. The repair is therefore part of the forced entries.
+
+| Found | By | Fix |
+|---|---|---|
+| Session ids are log indexes, so a lost one can be given out again | Reading | Coordinators drop their sessions with a recovered shard. |
+| The target of a move may have taken over before the source lost its fence | Reading | The source is fenced and asked to abort; the target's log decides. |
+| The only survivor was draining, so no index could be created | Seed 14 of `LostMajorityRun` | Drains are cancelled if no node is active. |
+
+Not handled: a shard that keeps its majority and is ahead of every remaining copy of the map. That needs a map change that
+reached no remaining node, followed by a shard command that did.
