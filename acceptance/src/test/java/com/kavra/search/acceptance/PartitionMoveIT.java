@@ -17,8 +17,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Manual moves and rollovers on node processes, while clients write and count. */
@@ -58,11 +56,9 @@ final class PartitionMoveIT {
     }
   }
 
-  /** One write always fits a log entry. A document that an update has grown further does not. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void moveAbortsOnlyIfAChangedDocumentOutgrowsALogEntry(boolean isGrown, @TempDir Path directory)
-      throws IOException {
+  /** A changed document must fit a log entry, so no update may grow it past the limit. */
+  @Test
+  void largestDocumentCanChangeDuringAMove(@TempDir Path directory) throws IOException {
     try (TestCluster cluster =
         TestCluster.start(directory, 2, Map.of("replication.copy_mb_per_second", "1"))) {
       RestClient client = cluster.getClient(0);
@@ -91,16 +87,15 @@ final class PartitionMoveIT {
                       > 0);
 
       client.put("/listings/_doc/changed", createRandomDocument(15_000_000)).requireSuccess();
-      if (isGrown) {
-        String addition = "{\"doc\":{\"more\":%s}}".formatted(createRandomDocument(2_000_000));
-        client.post("/listings/_update/changed", addition).requireSuccess();
-      }
+
+      String addition = "{\"doc\":{\"more\":%s}}".formatted(createRandomDocument(2_000_000));
+      assertThat(client.post("/listings/_update/changed", addition).status()).isEqualTo(413);
 
       await()
           .atMost(Duration.ofSeconds(60))
           .until(() -> client.get("/_kavra/moves").requireSuccess().get("moves").isEmpty());
       assertThat(client.get("/_kavra/cluster").requireSuccess().at(ownerPath).asInt())
-          .isEqualTo(isGrown ? source : 1 - source);
+          .isEqualTo(1 - source);
       assertThat(client.get("/listings/_count").requireSuccess().get("count").asInt()).isEqualTo(2);
     }
   }

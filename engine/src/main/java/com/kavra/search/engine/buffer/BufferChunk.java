@@ -152,6 +152,12 @@ public final class BufferChunk implements LeafContent {
   }
 
   @Override
+  public long touchDocument(int document) {
+    BytesRef id = documents.getId(document);
+    return id.bytes[id.offset];
+  }
+
+  @Override
   public long touchSourceRecord(int document) {
     BytesRef sourceRecord = documents.getSourceRecord(document);
     int limit = Math.min(sourceRecord.length, Prefetch.RECORD_BYTES);

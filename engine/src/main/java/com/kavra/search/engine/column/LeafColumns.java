@@ -117,6 +117,15 @@ public final class LeafColumns {
     return sum;
   }
 
+  /** Loads what splicing reads after {@link #touchLiteralFormats}. The result has no meaning. */
+  public long touchUpdatedValues(int document) {
+    long sum = 0;
+    for (MutableColumn column : columnsByOrdinal) {
+      sum += column == null ? 0 : column.touchUpdatedValue(document);
+    }
+    return sum;
+  }
+
   /**
    * Returns an undo log position from which no document has changed. Each change has a revision or
    * a status.

@@ -131,6 +131,16 @@ public final class MutableColumn {
     return sparseDocuments != null ? 0 : literalFormats.touch(document / FORMATS_PER_WORD);
   }
 
+  /** Loads a value that was updated into the processor's cache, after its literal format. */
+  long touchUpdatedValue(int document) {
+    if (sparseDocuments != null) {
+      return 0;
+    }
+    // Any other document loads entry 0, so that no branch is mispredicted.
+    int updatedMask = -getLiteralFormat(document, VersionedArray.LATEST) >> (Integer.SIZE - 1);
+    return flatValues.touch(document & updatedMask);
+  }
+
   /** Replaces the flat value of a document that has one. */
   public void update(int document, long value, int literalFormat) {
     widenBounds(document, value);

@@ -20,26 +20,8 @@ public final class VersionedBits {
     return (words.get(document >>> 6, version) >>> document & 1) != 0;
   }
 
-  /**
-   * Copies those of {@code documents} that are members now to {@code members}, and returns their
-   * number. A negative document is no member. No branch or address depends on a bit while they are
-   * loaded, so cache misses overlap.
-   */
-  public int selectLatest(int[] documents, int[] members) {
-    for (int i = 0; i < documents.length; i++) {
-      members[i] = (int) (words.get(documents[i] >>> 6) >>> documents[i]) & 1;
-    }
-    int count = 0;
-    for (int i = 0; i < documents.length; i++) {
-      int bit = members[i];
-      members[count] = documents[i];
-      count += bit;
-    }
-    return count;
-  }
-
   /** Loads a document's bit into the processor's cache. The result has no meaning. */
-  long touch(int document) {
+  public long touch(int document) {
     return words.get(document >>> 6);
   }
 

@@ -97,6 +97,10 @@ public final class LeafSnapshot implements EngineSnapshot {
       sum += leaf.getContent().touchSourceRecord(hit.document());
       sum += leaf.getColumns().touchLiteralFormats(hit.document());
     }
+    for (DocumentAddress hit : hits) {
+      sum +=
+          views.get(hit.leafIndex()).getOpenLeaf().getColumns().touchUpdatedValues(hit.document());
+    }
     Prefetch.consume(sum);
   }
 

@@ -8,14 +8,12 @@ import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
-import com.kavra.search.engine.leaf.IdFilter;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.model.PartitionId;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -38,7 +36,7 @@ public final class OpenLeaf {
   private final LeafContent content;
   private final LeafColumns columns;
   private final ColumnsFile columnsFile;
-  private final @Nullable IdFilter idFilter;
+
   private final ReferenceCount references;
   private final Executor closeExecutor;
   private final CloseableScope cacheScope = new CloseableScope();
@@ -62,7 +60,7 @@ public final class OpenLeaf {
   public OpenLeaf(
       LeafContent content, LeafColumns columns, IntSet partitionOrdinals, Executor closeExecutor) {
     this.content = content;
-    this.idFilter = content instanceof BufferChunk ? null : new IdFilter(content);
+
     this.columns = columns;
     this.columnsFile = new ColumnsFile(columns);
     this.partitionOrdinals = new IntOpenHashSet(partitionOrdinals);
@@ -94,24 +92,12 @@ public final class OpenLeaf {
     return document == LeafContent.NOT_FOUND ? null : new CurrentDocument(this, document);
   }
 
-  /** See {@link IdFilter#selectPossibleIds}. Thread-safe. */
-  public int[] selectPossibleIds(long[] idHashes, int count) {
-    if (idFilter != null) {
-      return idFilter.selectPossibleIds(idHashes, count);
-    }
-    int[] indexes = new int[count];
-    Arrays.setAll(indexes, i -> i);
-    return indexes;
-  }
-
   public boolean isBuffered() {
     return content instanceof BufferChunk;
   }
 
   public long getMemoryBytes() {
-    return content.getMemoryBytes()
-        + columns.getMemoryBytes()
-        + (idFilter == null ? 0 : idFilter.getMemoryBytes());
+    return content.getMemoryBytes() + columns.getMemoryBytes();
   }
 
   /** Returns the number of live documents and tombstones. */

@@ -68,18 +68,22 @@ public record WritePreparer(
     return writes;
   }
 
-  /** Visits the largest leaf first, so that few ids are left to probe the others with. */
+  /**
+   * Visits the newest leaf first, which spares reading the dead documents of an id in older ones.
+   */
   private void locateWrites(PreparedWrite[] writes) {
     PreparedWrite[] pending = writes.clone();
     long[] idHashes = new long[writes.length];
     Arrays.setAll(idHashes, i -> writes[i].key.hash());
     int pendingCount = writes.length;
-    for (int leafIndex = 0; leafIndex < leaves.size() && pendingCount > 0; leafIndex++) {
-      locateInLeaf(leaves.get(leafIndex), pending, idHashes, pendingCount);
-      int previousCount = pendingCount;
+    for (int leafIndex = leaves.size() - 1; leafIndex >= 0 && pendingCount > 0; leafIndex--) {
+      OpenLeaf leaf = leaves.get(leafIndex);
+      int[] candidates = new int[pendingCount];
+      leaf.getContent().guessDocuments(idHashes, candidates);
+      touchCandidates(leaf, candidates);
       pendingCount = 0;
-      for (int i = 0; i < previousCount; i++) {
-        if (pending[i].located == null) {
+      for (int i = 0; i < candidates.length; i++) {
+        if (candidates[i] == LeafContent.NOT_FOUND || !tryLocate(pending[i], leaf, candidates[i])) {
           pending[pendingCount] = pending[i];
           idHashes[pendingCount++] = idHashes[i];
         }
@@ -87,35 +91,19 @@ public record WritePreparer(
     }
   }
 
-  private static void locateInLeaf(
-      OpenLeaf leaf, PreparedWrite[] writes, long[] idHashes, int count) {
-    int[] indexes = leaf.selectPossibleIds(idHashes, count);
-    long[] selectedHashes = new long[indexes.length];
-    for (int i = 0; i < indexes.length; i++) {
-      selectedHashes[i] = idHashes[indexes[i]];
-    }
-    int[] candidates = new int[indexes.length];
-    leaf.getContent().guessDocuments(selectedHashes, candidates);
-    touchCandidates(leaf, candidates);
-    for (int i = 0; i < indexes.length; i++) {
-      if (candidates[i] != LeafContent.NOT_FOUND) {
-        locateWrite(writes[indexes[i]], leaf, candidates[i]);
-      }
-    }
-  }
-
-  /** An id that changes often has a dead document in most leaves, whose row is never read. */
   private static void touchCandidates(OpenLeaf leaf, int[] candidates) {
-    int[] liveCandidates = new int[candidates.length];
-    int liveCount = leaf.getColumns().getLiveDocuments().selectLatest(candidates, liveCandidates);
     long sum = 0;
-    for (int i = 0; i < liveCount; i++) {
-      sum += leaf.getContent().touchDocument(liveCandidates[i]);
+    for (int candidate : candidates) {
+      if (candidate != LeafContent.NOT_FOUND) {
+        sum +=
+            leaf.getContent().touchDocument(candidate)
+                + leaf.getColumns().getLiveDocuments().touch(candidate);
+      }
     }
     Prefetch.consume(sum);
   }
 
-  private static void locateWrite(PreparedWrite write, OpenLeaf leaf, int candidate) {
+  private static boolean tryLocate(PreparedWrite write, OpenLeaf leaf, int candidate) {
     boolean isCandidateRight =
         leaf.getColumns().getLiveDocuments().contains(candidate, LATEST)
             && Arrays.equals(leaf.getContent().getId(candidate), write.key.id());
@@ -127,6 +115,7 @@ public record WritePreparer(
       write.located = found;
       write.locatedPartitionOrdinal = found.getPartitionOrdinal();
     }
+    return found != null;
   }
 
   private static long touchPatchedDocument(PreparedWrite write) {
