@@ -1,0 +1,61 @@
+# Bounding a log entry
+
+## Problem
+
+A committed entry is applied by every replica, and again at each restart. Its size says little about its work: 1,000
+keyword updates of one 1 MB document are 49 KB on the wire and 2 GB in the write buffer. Release 0.1.0 ran out of memory
+on all replicas at once, and could not start again.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The coordinator refuses such requests | It does not have the document that a patch applies to. |
+| The leader looks the documents up before it appends | It would decode every batch, which it now only copies, and entries in flight can still grow a document. |
+| Each replica refuses by its own free memory | Replicas would differ. |
+| The entry carries a budget, and replicas count only what depends on the log | Chosen. |
+
+Work past the budget is deferred, not refused, because a bulk of updates to 100 KB documents is a reasonable request.
+One budget for all writes would let such a bulk starve the small writes behind it in every entry, since the coordinator
+sends both again in the same order. So large documents stop at an eighth of the budget.
+
+Charging every token as a new term would refuse an ordinary 14 MB text on a 1 GB heap. A large document is therefore
+analysed twice: once to count tokens and distinct hashes, and once into arrays of the right size.
+
+## The budget is not enough
+
+The leader's "buffer is full" flag is as old as the entry. A replica that replays or catches up applies entries faster than
+they were admitted, and the entries of release 0.1.0 have no budget at all. Those cannot be refused either: a node with a
+large heap may have acknowledged them. So the writer thread flushes by itself when the buffer is a chunk past its limit.
+
+The first version of that still ran out of memory. Each finished flush had queued a callback for the writer, which was
+busy, and the callback kept the flushed chunks reachable.
+
+No flush helps with one document of 60 million tokens. Refusing it by the local heap size would make versions and sequence
+numbers differ between replicas. It is stored whole and indexed up to half of the heap, which is more than release 0.1.0
+could have acknowledged with that heap.
+
+## Results
+
+One node with a 512 MB heap on a shared machine. Release 0.1.0 took each request and exited with `OutOfMemoryError`. The
+new code then started on its data directory, once each, and had every earlier write.
+
+| Entry in the log | Answers after |
+|---|---|
+| 1,000 updates of a 1 MB document | 48 s, with all applied |
+| One update of each of 3,000 documents of 100 KB | 11 s |
+| A 14 MB text with 30 sub-fields | 11 s, with 4.3 million tokens indexed |
+
+## A failed fsync
+
+Checkpoints synced the segment files that they linked. After an error, Linux marks the pages clean, so the next
+checkpoint's sync of the same inode succeeded without writing anything. Stopping the replica at such an error would have been
+safe. Syncing each file when it is closed is simpler: a file that failed is deleted before anything refers to it, and its
+content is still in memory or in the inputs of the merge. `FailedSyncTest` fails each sync in turn, and then cuts the power.
+
+## Fields that are mapped later
+
+A numeric update in place did not index a value whose field was mapped after the document was written. A mapping epoch
+for each document would cost 4 bytes and a cache miss an update. Rewriting every document at its first update after any new
+field would make price updates 30 times dearer for hours. Each partition now records the `_seq_no` at which a field that
+could have older values was added. An update of an older document parses its source, and rewrites it only if a value is not indexed.
