@@ -35,8 +35,7 @@ final class WriteBatcher {
 
   private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
 
-  private static final WriteBudget BUDGET =
-      WriteBudget.createForHeap(Runtime.getRuntime().maxMemory());
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   private final ReplicatedGroup<EntryResult> group;
   private final BooleanSupplier isLocalBufferFull;
@@ -105,7 +104,7 @@ final class WriteBatcher {
           new ShardEntry.Writes(
               Math.max(0, writerExecutor.getEpochMillis()),
               isBufferFull,
-              isBufferFull ? BUDGET.withFullBuffer() : BUDGET,
+              isBufferFull ? createBudget().withFullBuffer() : createBudget(),
               members.stream().map(QueuedBatch::batch).toList());
       entriesInFlight++;
       lastEntryNanos = writerExecutor.getMonotonicNanos();
@@ -188,5 +187,14 @@ final class WriteBatcher {
       }
     }
     return false;
+  }
+
+  /** Returns a budget that fits the replica with the smallest heap. */
+  private WriteBudget createBudget() {
+    long heapBytes = MAX_HEAP_BYTES;
+    for (FollowerProgress follower : group.getFollowerProgress()) {
+      heapBytes = Math.min(heapBytes, follower.maxHeapBytes());
+    }
+    return WriteBudget.createForHeap(heapBytes);
   }
 }

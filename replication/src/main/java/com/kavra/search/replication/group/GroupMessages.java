@@ -14,7 +14,7 @@ final class GroupMessages {
   static final long NO_INDEX = -1;
 
   /** Sent by a follower to its leader after each run of entries, and once a second. */
-  record ProgressReport(GroupId groupId, long appliedIndex, long backlogBytes) {}
+  record ProgressReport(GroupId groupId, long appliedIndex, long backlogBytes, long maxHeapBytes) {}
 
   record CheckpointRequest(GroupId groupId, long minimumIndex) {}
 
@@ -36,11 +36,17 @@ final class GroupMessages {
           Codec.of(
               (writer, report) -> {
                 GroupId.CODEC.write(writer, report.groupId);
-                writer.writeVarLong(report.appliedIndex).writeVarLong(report.backlogBytes);
+                writer
+                    .writeVarLong(report.appliedIndex)
+                    .writeVarLong(report.backlogBytes)
+                    .writeVarLong(report.maxHeapBytes);
               },
               reader ->
                   new ProgressReport(
-                      GroupId.CODEC.read(reader), reader.readVarLong(), reader.readVarLong())));
+                      GroupId.CODEC.read(reader),
+                      reader.readVarLong(),
+                      reader.readVarLong(),
+                      reader.readVarLong())));
 
   static final MessageType<CheckpointRequest, CheckpointOffer> LEASE_CHECKPOINT =
       new MessageType<>(

@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.Target {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
   /** After this many bytes, the replica publishes and lets other tasks run. */
@@ -201,7 +202,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   /** Called on any thread. */
   void receiveProgress(NodeId follower, ProgressReport report) {
     FollowerProgress progress =
-        new FollowerProgress(follower, report.appliedIndex(), report.backlogBytes());
+        new FollowerProgress(
+            follower, report.appliedIndex(), report.backlogBytes(), report.maxHeapBytes());
     context.executor().execute(() -> recordProgress(progress));
   }
 
@@ -382,7 +384,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     if (leaderNode != null && leader == null) {
       long backlogBytes = isPausedByBacklog() ? 0 : stateMachine.getBacklogBytes();
       ProgressReport report =
-          new ProgressReport(context.groupId(), getAppliedIndex(), backlogBytes);
+          new ProgressReport(context.groupId(), getAppliedIndex(), backlogBytes, MAX_HEAP_BYTES);
       context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
     }
   }

@@ -16,15 +16,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.RateLimitedIndexOutput;
+import org.apache.lucene.store.RateLimiter;
 
 /**
  * A checkpoint or an export while it is written. The columns and the contents of its leaves are
  * added separately, in the same order. Not thread-safe.
  */
 final class CheckpointDirectory {
+  /**
+   * A full shard has a gigabyte of columns. At the disk's own speed, they would delay the log's
+   * syncs.
+   */
+  private static final double COLUMNS_MEBIBYTES_PER_SECOND = 96;
+
   private final WorkingDirectory workingDirectory;
   private final Path path;
   private final List<Manifest.LeafEntry> entries = new ArrayList<>();
+  private final RateLimiter rateLimiter =
+      new RateLimiter.SimpleRateLimiter(COLUMNS_MEBIBYTES_PER_SECOND);
   private int columnsCount;
 
   CheckpointDirectory(WorkingDirectory workingDirectory, Path path) {
@@ -50,7 +60,9 @@ final class CheckpointDirectory {
       ColumnsFile.FORMAT.write(
           directory,
           ColumnsFile.getFileName(Integer.toString(columnsCount++)),
-          output -> columns.writeTo(output, documentCount, version));
+          output ->
+              columns.writeTo(
+                  new RateLimitedIndexOutput(rateLimiter, output), documentCount, version));
     }
   }
 

@@ -71,12 +71,13 @@ public record EngineSettings(
   }
 
   /**
-   * Returns settings with a dead share near this one's. Replicas apply the same log, so with equal
-   * settings they would all start their largest merges at the same moment.
+   * Returns settings with a chunk size and a dead share near this one's. Replicas apply the same
+   * log, so with equal settings they would all start their flushes and largest merges at the same
+   * moment.
    */
   public EngineSettings withMergeJitter(RandomGenerator random) {
     return new EngineSettings(
-        chunkDocumentCount,
+        (int) Math.ceil(chunkDocumentCount * random.nextDouble(1 - MERGE_JITTER, 1)),
         chunkBytes,
         minChunkAge,
         bufferLimitBytes,
