@@ -224,7 +224,7 @@ public final class ListingGenerator {
     while (remainingBytes > 0) {
       int termId = drawTermId(random, category, 25);
       termIds[length++] = termId;
-      remainingBytes -= Vocabulary.getWord(termId).length() + 1;
+      remainingBytes -= Vocabulary.getWordLength(termId) + 1;
     }
     return new Text(Arrays.copyOf(termIds, length));
   }

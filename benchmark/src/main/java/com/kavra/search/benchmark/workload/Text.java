@@ -53,7 +53,7 @@ public final class Text {
       if (position > 0) {
         output.append(' ');
       }
-      output.append(Vocabulary.getWord(termIds[position]));
+      Vocabulary.appendWord(output, termIds[position]);
     }
     return output;
   }

@@ -35,12 +35,25 @@ public final class Vocabulary {
           home office garden kitchen winter summer deluxe magnetic universal"""
               .split("\\s+"));
 
+  private static final int SLOT_LENGTH = 16;
   private static final String CONSONANTS = "bcdfghjklmnprstvwz";
   private static final String VOWELS = "aeiou";
   private static final String[] WORDS = createWords();
   private static final Map<String, Integer> TERM_IDS = indexWords();
 
+  /** Every word in a slot of its own, after its length. Reading one then costs one cache miss. */
+  private static final String SLOTS = packWords();
+
   private Vocabulary() {}
+
+  static int getWordLength(int termId) {
+    return SLOTS.charAt(termId * SLOT_LENGTH);
+  }
+
+  static void appendWord(StringBuilder output, int termId) {
+    int start = termId * SLOT_LENGTH + 1;
+    output.append(SLOTS, start, start + getWordLength(termId));
+  }
 
   public static String getWord(int termId) {
     return WORDS[termId];
@@ -73,6 +86,14 @@ public final class Vocabulary {
     }
     words.addAll(NOUNS);
     return words.toArray(String[]::new);
+  }
+
+  private static String packWords() {
+    StringBuilder slots = new StringBuilder(SIZE * SLOT_LENGTH);
+    for (String word : WORDS) {
+      slots.append((char) word.length()).append(word).repeat(' ', SLOT_LENGTH - 1 - word.length());
+    }
+    return slots.toString();
   }
 
   private static Map<String, Integer> indexWords() {
