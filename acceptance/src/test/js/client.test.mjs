@@ -157,3 +157,10 @@ test('runs several searches, of which one fails', async () => {
   assert.deepEqual(responses.map((response) => response.status), [200, 404]);
   assert.equal(responses[0].hits.total.value, 2);
 });
+
+test('copies an index with the scroll and bulk helpers, and deletes by query', async () => {
+  const datasource = client.helpers.scrollDocuments({ index, size: 2, body: { query: { exists: { field: 'id' } } } });
+  await client.helpers.bulk({ datasource, onDocument: (listing) => ({ index: { _index: 'copy', _id: listing.id } }), refresh: 'wait_for' });
+  assert.equal((await client.deleteByQuery({ index: 'copy', refresh: true, body: { query: acme } })).body.deleted, 2);
+  assert.deepEqual(listIds((await client.search({ index: 'copy' })).body), ['2']);
+});

@@ -96,3 +96,50 @@ sub-aggregations:
     a:
       terms: {field: supplier, order: {b: desc}}
       aggs: {b: {max: {field: price}}, c: {terms: {field: attr_t_product_colour, size: 3}}}
+match, edge n-grams: {query: {match: {title.start: $PREFIX}}}
+match, no norms: {query: {match: {title.flat: $TEXT}}}
+multi_match, bool_prefix:
+  query: {multi_match: {query: $WORD $PREFIX, fields: [title, short_description], type: bool_prefix}}
+simple_query_string:
+  query: {simple_query_string: {query: '$WORD | "usb cable" | $PREFIX*', fields: [title, short_description]}}
+fuzzy: {query: {fuzzy: {title: $TYPO}}}
+boosting: {query: {boosting: {positive: *match, negative: {term: {supplier: HP}}, negative_boost: 0.5}}}
+decay function:
+  query: {function_score: {query: *match, gauss: {date_released: {origin: "2016-01-01", scale: 900d}}}}
+rank_feature: {query: {bool: {must: *match, should: {rank_feature: {field: popularity}}}}}
+min_score: {query: *match, min_score: 2.5}
+explain: {query: *match, explain: true}
+rescore:
+  query: *match
+  rescore: {window_size: 100, query: {rescore_query: {match_phrase: {title: $TEXT}}}}
+collapse: {query: *match, collapse: {field: supplier}}
+collapse, sorted: {query: *match, sort: [{price: desc}, id], collapse: {field: name}}
+collapse, inner_hits:
+  query: *match
+  sort: [price, id]
+  collapse: {field: supplier, inner_hits: {name: newest, sort: [{date_released: desc}, id]}}
+cardinality aggregation: {query: *match, size: 0, aggs: {a: {cardinality: {field: supplier}}}}
+cardinality aggregation, all documents: {size: 0, aggs: {a: {cardinality: {field: supplier}}}}
+top_hits aggregation:
+  query: *match
+  size: 0
+  aggs: {a: {terms: {field: supplier}, aggs: {b: {top_hits: {size: 2, sort: [price, id], _source: title}}}}}
+filters aggregation:
+  query: *match
+  size: 0
+  aggs: {a: {filters: {other_bucket: true, filters: {hp: {term: {supplier: HP}}, cheap: {range: {price: {lt: $PRICE}}}}}}}
+global aggregation: {query: *match, size: 0, aggs: {a: {global: {}, aggs: *brands}}}
+global aggregation, filtered:
+  query: {bool: {must: *match, filter: {term: {supplier: HP}}}}
+  size: 0
+  aggs: {a: {global: {}, aggs: {b: {filter: *match, aggs: *brands}}}}
+date_histogram aggregation:
+  query: *match
+  size: 0
+  aggs: {a: {date_histogram: {field: date_released, calendar_interval: year, time_zone: Europe/Berlin}}}
+date_histogram aggregation, all documents:
+  size: 0
+  aggs: {a: {date_histogram: {field: date_released, calendar_interval: quarter}}}
+terms aggregation, include pattern:
+  size: 0
+  aggs: {a: {terms: {field: supplier, include: ".*$PREFIX.*"}}}

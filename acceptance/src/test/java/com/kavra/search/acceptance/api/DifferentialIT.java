@@ -41,7 +41,12 @@ class DifferentialIT {
 
   /** The features that are scored by another formula, as docs/compatibility.md explains. */
   private static final Set<String> DIFFERENTLY_SCORED =
-      Set.of("match, fuzziness", "match_phrase_prefix", "match_phrase_prefix, short");
+      Set.of(
+          "fuzzy",
+          "match, edge n-grams",
+          "match, fuzziness",
+          "match_phrase_prefix",
+          "match_phrase_prefix, short");
 
   private static final List<String> texts = new ArrayList<>();
   private static ApiTarget target;

@@ -174,6 +174,30 @@ class FeatureTimingIT {
                     .mapToObj(
                         "{\"index\":{\"_id\":\"new-%d\"}}\n{\"title\":\"USB hub\"}\n"::formatted)
                     .collect(joining())));
+    addFeature(
+        "scroll, first page of 1,000",
+        count / 8,
+        _ ->
+            new Request("POST", INDEX + "/_search?scroll=1s", "{\"size\":1000,\"sort\":\"_doc\"}"));
+    addFeature(
+        "_explain",
+        count,
+        _ ->
+            new Request(
+                "POST",
+                INDEX + "/_explain/" + ID,
+                "{\"query\":{\"match\":{\"title\":\"hp toner\"}}}"));
+    addPair(
+        "_bulk of 100, then _delete_by_query",
+        ADMIN_REQUEST_COUNT,
+        new Request(
+            "POST",
+            INDEX + "/_bulk?refresh=true",
+            "{\"index\":{}}\n{\"supplier\":\"banned\"}\n".repeat(100)),
+        new Request(
+            "POST",
+            INDEX + "/_delete_by_query",
+            "{\"query\":{\"term\":{\"supplier\":\"banned\"}}}"));
     addPair(
         "add, then remove an alias",
         ADMIN_REQUEST_COUNT,

@@ -11,14 +11,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The main job on real products, through the JavaScript client, checked against OpenSearch. */
+/** The JavaScript client and Searchkit on real products, checked against OpenSearch. */
 @Tag("long")
 class IcecatClientIT {
-  @Test
-  void agreesWithOpenSearchWhilePricesChange(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"icecat.test.mjs", "searchkit.test.mjs"})
+  void agreesWithOpenSearch(String script, @TempDir Path directory) throws Exception {
     assumeTrue(NodeScripts.isInstalled(), "Node.js and npm are not installed");
     List<String> texts = IcecatSearches.readRatedTexts(IcecatIndex.requireDataDirectory());
     RestClient openSearch = IcecatIndex.requireOpenSearch();
@@ -27,7 +29,7 @@ class IcecatClientIT {
       IcecatIndex.importProducts(cluster.getClient(0));
 
       NodeScripts.runTest(
-          "icecat.test.mjs",
+          script,
           Map.of(
               "KAVRA_URLS",
                   cluster.getLocalCluster().getNodes().stream()

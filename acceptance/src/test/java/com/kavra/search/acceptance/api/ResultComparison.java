@@ -51,7 +51,11 @@ record ResultComparison(RestClient kavra, RestClient openSearch, String index) {
 
   private List<String> listIds(RestClient client, ObjectNode body) {
     ObjectNode page =
-        body.deepCopy().put("size", PAGE_SIZE).put("_source", false).put("sort", "id");
+        body.deepCopy()
+            .remove(List.of("collapse", "rescore", "explain"))
+            .put("size", PAGE_SIZE)
+            .put("_source", false)
+            .put("sort", "id");
     List<String> ids = new ArrayList<>();
     while (true) {
       JsonNode hits = send(client, page).requireSuccess().at("/hits/hits");

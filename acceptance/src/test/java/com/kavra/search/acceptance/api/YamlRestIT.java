@@ -37,7 +37,9 @@ class YamlRestIT {
           "count",
           "search",
           "msearch",
-          "search.aggregation");
+          "search.aggregation",
+          "scroll",
+          "indices.analyze");
 
   record Exclusions(List<String> adapted, List<Group> excluded) {}
 

@@ -1,10 +1,16 @@
 package com.kavra.search.cluster.search;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.search.SearchRequest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardCount the shards of the searched indices
  * @param totalHits null if the request does not track it
  * @param maxScore NaN if there are no hits or the search does not track it
+ * @param aggregatedHits the fetched hits of the {@code top_hits} aggregations
  */
 public record SearchResponse(
     int shardCount,
@@ -20,8 +27,40 @@ public record SearchResponse(
     float maxScore,
     List<Hit> hits,
     List<AggregationResult> aggregations,
+    Map<RankedHit, Hit> aggregatedHits,
     SearchTrace trace) {
 
   /** One hit: its index's name, its score and sort values, and the document of the same version. */
-  public record Hit(String index, RankedHit rank, FetchedDocument document) {}
+  public record Hit(
+      String index, RankedHit rank, FetchedDocument document, Map<String, InnerHits> innerHits) {
+    public Hit(String index, RankedHit rank, FetchedDocument document) {
+      this(index, rank, document, Map.of());
+    }
+  }
+
+  /** The hits of one bucket or collapsed group, as {@code options} select them. */
+  public record InnerHits(SearchRequest options, long hitCount, float maxScore, List<Hit> hits) {}
+
+  /** Returns the fetched hits of one of this response's aggregations. */
+  public InnerHits getTopHits(AggregationResult.TopHitsResult result) {
+    return new InnerHits(
+        result.options(),
+        result.hitCount(),
+        result.maxScore(),
+        Lists.transform(result.hits(), hit -> requireNonNull(aggregatedHits.get(hit))));
+  }
+
+  /** Returns this response with another page. */
+  public SearchResponse withHits(@Nullable TotalHits newTotal, List<Hit> newHits) {
+    return new SearchResponse(
+        shardCount, newTotal, maxScore, newHits, aggregations, aggregatedHits, trace);
+  }
+
+  /** Returns every hit that the response shows, as often as it shows it. */
+  public List<Hit> listAllHits() {
+    List<Hit> allHits = new ArrayList<>(hits);
+    hits.forEach(hit -> hit.innerHits().values().forEach(inner -> allHits.addAll(inner.hits())));
+    AggregationResult.listHits(aggregations).map(aggregatedHits::get).forEach(allHits::add);
+    return allHits;
+  }
 }

@@ -51,7 +51,8 @@ final class CachedRanking {
 
   /** Collects the leaf's hits if the ranking has them all, and returns whether it did. */
   boolean collectHits(Matcher hitFilter, Scratch scratch) {
-    if (matches == null || !hasCurrentScores) {
+    // A collapsed page needs more matches than it has hits, so it takes the ranking as tiers.
+    if (matches == null || !hasCurrentScores || state.search().getCollapseField() != null) {
       return false;
     }
     collector.startLeaf(context);

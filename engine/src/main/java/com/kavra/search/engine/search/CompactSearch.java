@@ -81,7 +81,10 @@ public final class CompactSearch {
         /* seqNoPrimaryTerm= */ false,
         /* aggregations= */ List.of(),
         /* highlight= */ null,
-        reader.readNullable(input -> Duration.ofSeconds(input.readLong(), input.readVarInt())));
+        reader.readNullable(input -> Duration.ofSeconds(input.readLong(), input.readVarInt())),
+        /* collapse= */ null,
+        /* rescore= */ null,
+        /* explain= */ false);
   }
 
   private static void writeSortKey(BinaryWriter writer, SortKey key) {

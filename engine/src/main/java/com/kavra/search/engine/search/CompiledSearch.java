@@ -1,16 +1,18 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.search.aggregation.AggregationPlan;
-import com.kavra.search.engine.search.highlight.Highlighter;
 import com.kavra.search.engine.search.plan.CostEstimator;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.plan.WeightTable;
+import com.kavra.search.engine.search.sort.CollapsingCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
 import com.kavra.search.engine.search.sort.SortPlan;
+import com.kavra.search.engine.search.sort.TopHits;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.mapping.EncodedRange;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.SearchRequest;
@@ -27,7 +29,9 @@ public final class CompiledSearch {
   private final @Nullable EncodedRange sortedRange;
   private final List<AggregationPlan> aggregations;
   private final WeightTable weights;
-  private final @Nullable Highlighter highlighter;
+  private final List<HitContent> contents;
+  private final @Nullable FieldMapping collapseField;
+  private final List<QueryPlan> rescoreQueries;
 
   /** {@code compiledQuery}, which refers to {@code weights}, replaces the query of the request. */
   CompiledSearch(
@@ -46,7 +50,7 @@ public final class CompiledSearch {
     query =
         compiledQuery != null
             ? compiledQuery
-            : sort.needsScores() && request.from() + request.size() > 0
+            : (sort.needsScores() || request.explain()) && request.from() + request.size() > 0
                 ? compiler.compileScoring(request.query())
                 : compiler.compileFilter(request.query());
     postFilter =
@@ -57,9 +61,18 @@ public final class CompiledSearch {
         sort.columns().getFirst() instanceof NumericSortColumn column
             ? query.findRequiredRange(column.getFieldName())
             : null;
-    aggregations = AggregationPlan.compileAll(request.aggregations(), schema.mapping(), compiler);
-    highlighter =
-        request.highlight() == null ? null : new Highlighter(request.highlight(), schema, query);
+    aggregations = AggregationPlan.compileAll(request, indexId, schema.mapping(), compiler);
+    contents = HitContent.compileAll(request, schema, query);
+    collapseField =
+        request.collapse() == null
+            ? null
+            : CollapsingCollector.resolveField(schema.mapping(), request.collapse().field());
+    rescoreQueries =
+        request.rescore() == null
+            ? List.of()
+            : request.rescore().stages().stream()
+                .map(stage -> compiler.compileScoring(stage.query()))
+                .toList();
   }
 
   /**
@@ -136,8 +149,16 @@ public final class CompiledSearch {
     return weights;
   }
 
-  @Nullable Highlighter getHighlighter() {
-    return highlighter;
+  HitContent getContent(long hitAddress) {
+    return contents.get(TopHits.getContentNumber(hitAddress));
+  }
+
+  @Nullable FieldMapping getCollapseField() {
+    return collapseField;
+  }
+
+  List<QueryPlan> getRescoreQueries() {
+    return rescoreQueries;
   }
 
   private static int countAggregations(List<Aggregation> aggregations) {

@@ -34,7 +34,7 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
 
   @Override
   public boolean run(TimeSlice slice) {
-    int documentsPerStep = search.getHighlighter() == null ? 16 : 1;
+    int documentsPerStep = search.getRequest().highlight() == null ? 16 : 1;
     while (documents.size() < hits.size()) {
       if (documents.size() % PREFETCH_COUNT == 0 && search.getRequest().source().fetch()) {
         prefetchSources(documents.size());
@@ -66,8 +66,9 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   }
 
   private FetchedDocument fetchDocument(long address) {
-    SearchRequest request = search.getRequest();
-    Highlighter highlighter = search.getHighlighter();
+    HitContent content = search.getContent(address);
+    SearchRequest request = content.options();
+    Highlighter highlighter = content.highlighter();
     Leaf leaf = leaves.get(TopHits.getLeafIndex(address));
     int document = TopHits.getDocument(address);
     byte[] source =

@@ -2,15 +2,19 @@ package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.plan.FeatureStatistics;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -37,16 +41,17 @@ public final class LeafSearcher implements SnapshotSearcher {
       ObjLongConsumer<StatisticsKey> visitor) {
     StatisticsScan scan = new StatisticsScan(snapshot, partitions);
     for (FieldMapping field : schema.mapping().getFields()) {
-      if (field.type() == FieldType.TEXT) {
+      if (field.type() == FieldType.TEXT || field.options().isRankFeature()) {
+        String name = FeatureStatistics.getFieldName(field);
         List<StatisticsKey> keys =
             List.of(
-                new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field.name(), ""),
-                new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field.name(), ""));
+                new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, name, ""),
+                new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, name, ""));
         long[] values =
             startStatistics(keys, snapshot, partitions).runToCompletion().getValues(keys);
         visitor.accept(keys.get(0), values[0]);
         visitor.accept(keys.get(1), values[1]);
-        scan.visitTerms(field.name(), visitor);
+        scan.visitTerms(name, visitor);
       }
     }
   }
@@ -54,13 +59,43 @@ public final class LeafSearcher implements SnapshotSearcher {
   @Override
   public ResumableTask<QueryResult> startSearch(
       CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
-    return new SearchExecution(
-        SearchState.create(search, statistics, snapshot, scope), cache, snapshot);
+    SearchState state = SearchState.create(search, statistics, snapshot, scope);
+    SearchExecution execution = new SearchExecution(state, cache, snapshot);
+    return search.getRescoreQueries().isEmpty()
+        ? execution
+        : execution.thenRun(
+            result ->
+                new HitScoringTask(
+                        search.getRescoreQueries(), result.hits(), state.weights(), cache, snapshot)
+                    .mapResult(scores -> appendScores(result, scores)));
   }
 
   @Override
   public ResumableTask<List<FetchedDocument>> startFetch(
       CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits) {
     return new FetchTask(search, snapshot, hits);
+  }
+
+  @Override
+  public ResumableTask<List<FetchedDocument>> startExplanation(
+      CompiledSearch search,
+      long[] statistics,
+      EngineSnapshot snapshot,
+      List<RankedHit> hits,
+      List<FetchedDocument> documents) {
+    TermWeight[] weights = search.getWeights().computeWeights(statistics);
+    ScoreExplainer explainer = new ScoreExplainer(search, statistics, weights);
+    return new HitScoringTask(explainer.getPlans(), hits, weights, cache, snapshot)
+        .mapResult(scores -> explainer.explainHits(snapshot.getLeaves(), hits, documents, scores));
+  }
+
+  private static QueryResult appendScores(QueryResult result, float[][] scoresByQuery) {
+    List<RankedHit> hits = new ArrayList<>(result.hits());
+    for (float[] scores : scoresByQuery) {
+      for (int i = 0; i < scores.length; i++) {
+        hits.set(i, hits.get(i).appendSortValue(new SortValue.OfFloat(scores[i])));
+      }
+    }
+    return result.withHits(hits);
   }
 }

@@ -11,10 +11,12 @@ import com.kavra.search.engine.search.plan.QueryParts;
 import com.kavra.search.engine.search.postings.TermResolver;
 import com.kavra.search.engine.search.rank.RankingQuery;
 import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.engine.search.sort.CollapsingCollector;
 import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.engine.search.sort.MaxScoreCollector;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.search.SearchRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +73,12 @@ record SearchState(
       return null;
     }
     SortPlan sort = search.getSort();
+    FieldMapping collapseField = search.getCollapseField();
     HitCollector topHits =
-        new TopHits(sort, limit, scope.threshold(), search.getIndexId(), snapshot.getLeaves());
+        collapseField != null
+            ? new CollapsingCollector(sort, collapseField, limit, search.getIndexId())
+            : new TopHits(
+                sort, limit, scope.threshold(), search.getIndexId(), snapshot.getLeaves());
     return sort.needsAllScores() ? new MaxScoreCollector(topHits) : topHits;
   }
 }

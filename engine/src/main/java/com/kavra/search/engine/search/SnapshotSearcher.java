@@ -43,4 +43,12 @@ public interface SnapshotSearcher {
   /** Reads the documents of {@code hits}, which a search of {@code snapshot} returned. */
   ResumableTask<List<FetchedDocument>> startFetch(
       CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits);
+
+  /** Starts adding the explanations of the scores of {@code hits} to their {@code documents}. */
+  ResumableTask<List<FetchedDocument>> startExplanation(
+      CompiledSearch search,
+      long[] statistics,
+      EngineSnapshot snapshot,
+      List<RankedHit> hits,
+      List<FetchedDocument> documents);
 }

@@ -16,6 +16,7 @@ import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.match.StepCursor;
+import com.kavra.search.engine.search.plan.FeatureStatistics;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
@@ -140,6 +141,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
 
   private boolean isKnownToSnapshot(StatisticsKey key) {
     return partitions == SearchScope.ALL_PARTITIONS
+        && !FeatureStatistics.isFeature(key.field())
         && (key.kind() == StatisticsKey.Kind.DOCUMENT_COUNT
             || key.kind() == StatisticsKey.Kind.TOKEN_COUNT);
   }
@@ -218,7 +220,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
 
   /** Does one step, and returns whether the leaf is finished. */
   private boolean sumLengths(StatisticsKey key, Leaf leaf, Matcher visible, Scratch scratch) {
-    FieldLengths lengths = leaf.getFieldLengths(key.field());
+    FieldLengths lengths = FeatureStatistics.findLengths(leaf, key.field());
     if (lengths == null) {
       return true;
     }

@@ -28,6 +28,7 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -42,6 +43,9 @@ public final class DateFormat {
 
   /** The format of {@link #DEFAULT_PATTERN}, which needs no lookup. */
   static final DateFormat DEFAULT = new DateFormat(DEFAULT_PATTERN);
+
+  /** No language, and a region whose weeks start on Monday. */
+  private static final Locale ISO_WEEK_LOCALE = Locale.forLanguageTag("und-DE");
 
   private final String pattern;
   private final List<Alternative> alternatives;
@@ -104,12 +108,12 @@ public final class DateFormat {
 
   /** Formats an instant in UTC with the first alternative. */
   public String formatMillis(long epochMillis) {
-    return formatMillis(epochMillis, ZoneOffset.UTC);
+    return alternatives.getFirst().formatMillis(epochMillis, ZoneOffset.UTC, Locale.ROOT);
   }
 
-  /** Formats an instant in {@code zone} with the first alternative. */
+  /** Formats an instant in {@code zone}, with ISO 8601 weeks and the first alternative. */
   public String formatMillis(long epochMillis, ZoneId zone) {
-    return alternatives.getFirst().formatMillis(epochMillis, zone);
+    return alternatives.getFirst().formatMillis(epochMillis, zone, ISO_WEEK_LOCALE);
   }
 
   private @Nullable Long tryParseMillis(String text, boolean roundUp, ZoneId defaultZone) {
@@ -145,7 +149,7 @@ public final class DateFormat {
   private interface Alternative {
     @Nullable Long tryParseMillis(String text, boolean roundUp, ZoneId defaultZone);
 
-    String formatMillis(long epochMillis, ZoneId zone);
+    String formatMillis(long epochMillis, ZoneId zone, Locale locale);
   }
 
   private record EpochCount(long millisPerUnit) implements Alternative {
@@ -170,7 +174,7 @@ public final class DateFormat {
     }
 
     @Override
-    public String formatMillis(long epochMillis, ZoneId zone) {
+    public String formatMillis(long epochMillis, ZoneId zone, Locale locale) {
       return Long.toString(Math.floorDiv(epochMillis, millisPerUnit));
     }
   }
@@ -209,8 +213,8 @@ public final class DateFormat {
     }
 
     @Override
-    public String formatMillis(long epochMillis, ZoneId zone) {
-      return printer.format(Instant.ofEpochMilli(epochMillis).atZone(zone));
+    public String formatMillis(long epochMillis, ZoneId zone, Locale locale) {
+      return printer.withLocale(locale).format(Instant.ofEpochMilli(epochMillis).atZone(zone));
     }
 
     /** Strict resolution gives no date for the usual {@code yyyy}, which lacks an era. */

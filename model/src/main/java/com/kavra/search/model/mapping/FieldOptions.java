@@ -15,6 +15,9 @@ public final class FieldOptions {
   public static final int DEFAULT_POSITION_GAP = 100;
   public static final FieldOptions DEFAULTS = new FieldOptions(Json.MAPPER.createObjectNode());
 
+  /** A float field for ranking. Its parameters have this as their {@code type}. */
+  static final String RANK_FEATURE_TYPE = "rank_feature";
+
   /** Stored with the parameters, but neither accepted from clients nor shown to them. */
   private static final String INFERRED = "inferred";
 
@@ -28,6 +31,7 @@ public final class FieldOptions {
   private final List<String> copyTargets;
   private final int positionGap;
   private final boolean coerces;
+  private final boolean isRankFeature;
   private final boolean isInferred;
 
   /** Takes ownership of {@code parameters}, whose values are valid and of their canonical type. */
@@ -39,6 +43,7 @@ public final class FieldOptions {
     normalizer = findParameter("normalizer", JsonNode::asString);
     copyTargets = parameters.path("copy_to").valueStream().map(JsonNode::asString).toList();
     positionGap = parameters.path("position_increment_gap").asInt(DEFAULT_POSITION_GAP);
+    isRankFeature = parameters.has("type");
     coerces = getBoolean("coerce", true);
     isInferred = parameters.has(INFERRED);
   }
@@ -126,6 +131,16 @@ public final class FieldOptions {
   /** For date, the formats separated by {@code ||}. */
   public @Nullable String format() {
     return format;
+  }
+
+  /** Returns whether the field was mapped as {@code rank_feature}, whose values are positive. */
+  public boolean isRankFeature() {
+    return isRankFeature;
+  }
+
+  /** For a rank feature, whether a higher value lowers the score. */
+  public boolean hasNegativeImpact() {
+    return !getBoolean("positive_score_impact", true);
   }
 
   /** Returns whether the type was inferred from a document, and not chosen by a user. */

@@ -1,7 +1,6 @@
 package com.kavra.search.model.mapping;
 
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.search.TimeValues;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

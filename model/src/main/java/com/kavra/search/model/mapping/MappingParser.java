@@ -69,6 +69,18 @@ public final class MappingParser {
   }
 
   private void parseField(String name, JsonNode definition, @Nullable String parentName) {
+    if (definition.path("type").asString("").equals(FieldOptions.RANK_FEATURE_TYPE)) {
+      checkParameters(name, definition, Set.of("type", "positive_score_impact")::contains);
+      parseParameter(name, definition, "positive_score_impact", JsonNode::asBoolean);
+      builder.addField(
+          new FieldMapping(
+              0,
+              name,
+              FieldType.FLOAT,
+              new FieldOptions((ObjectNode) definition.deepCopy()),
+              parentName));
+      return;
+    }
     FieldType type = parseType(name, definition.path("type").asString(""));
     checkParameters(
         name,

@@ -30,6 +30,9 @@ final class NumericEncoding {
             || !field.type().isIntegral()
             || !dropsFraction(FieldType.LONG, text),
         "expected an integer, since [coerce] is false");
+    checkArgument(
+        !field.options().isRankFeature() || parseFiniteFloat(text) >= Float.MIN_NORMAL,
+        "a rank_feature must be positive");
     return encodeRounded(field, text);
   }
 

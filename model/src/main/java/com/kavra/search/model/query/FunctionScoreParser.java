@@ -3,6 +3,7 @@ package com.kavra.search.model.query;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
+import static java.util.Objects.requireNonNullElse;
 
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.query.ScoreFunction.BoostMode;
@@ -10,6 +11,7 @@ import com.kavra.search.model.query.ScoreFunction.FieldValueFactor;
 import com.kavra.search.model.query.ScoreFunction.Modifier;
 import com.kavra.search.model.query.ScoreFunction.ScoreMode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Parses {@code function_score}, and the queries that are special cases of it. */
 final class FunctionScoreParser {
@@ -27,7 +29,7 @@ final class FunctionScoreParser {
     SearchQuery query = SearchQuery.MATCH_ALL;
     List<ScoreFunction> functions = List.of();
     Float weight = null;
-    FieldValueFactor factor = null;
+    ValueFunction factor = null;
     ScoreMode scoreMode = ScoreMode.MULTIPLY;
     BoostMode boostMode = BoostMode.MULTIPLY;
     float maxBoost = Float.MAX_VALUE;
@@ -38,7 +40,8 @@ final class FunctionScoreParser {
         case "query" -> query = queryParser.readQuery();
         case "functions" -> functions = cursor.readArray(this::readFunction);
         case "weight" -> weight = QueryParser.readNonNegativeFloat(cursor);
-        case "field_value_factor" -> factor = readFieldValueFactor();
+        case "field_value_factor", "gauss", "exp", "linear" ->
+            factor = readValueFunction(key, factor);
         case "score_mode" -> scoreMode = cursor.readEnum(ScoreMode.values());
         case "boost_mode" -> boostMode = cursor.readEnum(BoostMode.values());
         case "max_boost" -> maxBoost = QueryParser.readNonNegativeFloat(cursor);
@@ -88,22 +91,61 @@ final class FunctionScoreParser {
         boost);
   }
 
+  SearchQuery readRankFeature() {
+    String field = null;
+    FeatureFunction function = null;
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "field" -> field = cursor.readString();
+        case "saturation", "sigmoid", "log", "linear" -> {
+          if (function != null) {
+            throw createError("[rank_feature] has [%s] and another function", key);
+          }
+          function = FeatureFunction.read(cursor, key);
+        }
+        default -> boost = QueryParser.readBoost(cursor, "rank_feature", key);
+      }
+    }
+    function =
+        requireNonNullElse(function, FeatureFunction.createSaturation())
+            .withField(require(field, "rank_feature", "field"), false);
+    return new SearchQuery.FunctionScore(
+        new SearchQuery.Exists(function.field(), 1),
+        List.of(new ScoreFunction(null, 1, function)),
+        ScoreMode.MULTIPLY,
+        BoostMode.MULTIPLY,
+        Float.MAX_VALUE,
+        null,
+        boost);
+  }
+
   private ScoreFunction readFunction() {
     SearchQuery filter = null;
     Float weight = null;
-    FieldValueFactor factor = null;
+    ValueFunction factor = null;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
         case "filter" -> filter = queryParser.readQuery();
         case "weight" -> weight = QueryParser.readNonNegativeFloat(cursor);
-        case "field_value_factor" -> factor = readFieldValueFactor();
+        case "field_value_factor", "gauss", "exp", "linear" ->
+            factor = readValueFunction(key, factor);
         default -> throw rejectField("functions", key);
       }
     }
     if (weight == null && factor == null) {
-      throw createError("each entry of [functions] requires [weight] or [field_value_factor]");
+      throw createError("each entry of [functions] requires [weight] or a function");
     }
     return new ScoreFunction(filter, weight == null ? 1 : weight, factor);
+  }
+
+  private ValueFunction readValueFunction(String name, @Nullable ValueFunction previous) {
+    if (previous != null) {
+      throw createError("[%s] is beside another function; give each an entry of [functions]", name);
+    }
+    return name.equals("field_value_factor")
+        ? readFieldValueFactor()
+        : DecayFunction.read(cursor, name);
   }
 
   private FieldValueFactor readFieldValueFactor() {

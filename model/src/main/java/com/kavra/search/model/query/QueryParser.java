@@ -66,6 +66,7 @@ public final class QueryParser {
       case "bool" -> readBool();
       case "constant_score" -> readConstantScore();
       case "dis_max" -> readDisMax();
+      case "rank_feature" -> new FunctionScoreParser(cursor, this).readRankFeature();
       case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
       case "function_score" -> new FunctionScoreParser(cursor, this).readFunctionScore();
       default -> throw createError("unknown or unsupported query [%s]", type);

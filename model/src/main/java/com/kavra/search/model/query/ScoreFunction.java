@@ -3,14 +3,18 @@ package com.kavra.search.model.query;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One function of a {@code function_score} query: {@code weight} times the field value factor, or
+ * One function of a {@code function_score} query: {@code weight} times {@code valueFunction}, or
  * {@code weight} alone if there is none.
  *
  * @param filter if not null, the function applies only to documents that match it
  * @param weight 1 by default; also the function's weight in {@link ScoreMode#AVG}
  */
 public record ScoreFunction(
-    @Nullable SearchQuery filter, float weight, @Nullable FieldValueFactor fieldValueFactor) {
+    @Nullable SearchQuery filter, float weight, @Nullable ValueFunction valueFunction) {
+
+  public ScoreFunction withValueFunction(@Nullable ValueFunction function) {
+    return new ScoreFunction(filter, weight, function);
+  }
 
   /**
    * Computes {@code modifier(factor * value)} from the smallest value of a numeric field.
@@ -18,7 +22,18 @@ public record ScoreFunction(
    * @param missing the value of documents without one; if null, such a document fails the search
    */
   public record FieldValueFactor(
-      String field, float factor, Modifier modifier, @Nullable Double missing) {}
+      String field, float factor, Modifier modifier, @Nullable Double missing)
+      implements ValueFunction {
+    @Override
+    public @Nullable Double computeMissingResult() {
+      return missing == null ? null : computeResult(missing);
+    }
+
+    @Override
+    public double computeResult(double value) {
+      return modifier.apply(value * factor);
+    }
+  }
 
   /** The function that {@link FieldValueFactor} applies. */
   public enum Modifier {

@@ -18,6 +18,16 @@ public sealed interface Aggregation {
     return List.of();
   }
 
+  /** Returns whether one of {@code aggregations} or of their descendants is a {@link TopHits}. */
+  static boolean hasTopHits(List<Aggregation> aggregations) {
+    for (Aggregation aggregation : aggregations) {
+      if (aggregation instanceof TopHits || hasTopHits(aggregation.subAggregations())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * One bucket for each distinct value.
    *
@@ -135,6 +145,14 @@ public sealed interface Aggregation {
 
   /** One bucket with every document, whatever the query. It has no parent. */
   record Global(String name, List<Aggregation> subAggregations) implements Aggregation {}
+
+  /**
+   * The first hits of the parent bucket.
+   *
+   * @param options their number, order and content
+   * @param number identifies this among the request's {@code top_hits} aggregations, from 1
+   */
+  record TopHits(String name, SearchRequest options, int number) implements Aggregation {}
 
   /** The number of distinct values, which is exact up to {@code exactLimit}. */
   record Cardinality(String name, String field, int exactLimit, @Nullable Scalar missing)

@@ -40,6 +40,7 @@ final class AggregationParser {
   private final QueryParser queryParser;
   private final IdentityHashMap<Aggregation, byte[]> metadata = new IdentityHashMap<>(0);
   private int aggregationCount;
+  private int topHitsCount;
   private int depth;
 
   AggregationParser(JsonCursor cursor, QueryParser queryParser) {
@@ -110,6 +111,12 @@ final class AggregationParser {
       case "date_histogram" -> {
         DateHistogramParser parser = new DateHistogramParser(cursor);
         yield children -> parser.buildAggregation(name, children);
+      }
+      case "top_hits" -> {
+        Aggregation topHits =
+            new Aggregation.TopHits(
+                name, SearchRequestParser.readHitOptions(cursor, type), ++topHitsCount);
+        yield _ -> topHits;
       }
       case "cardinality" -> readCardinality(name);
       case "min", "max", "sum", "avg", "stats", "value_count" -> readMetric(name, type);

@@ -5,6 +5,7 @@ import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
 
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.mapping.TimeValues;
 import com.kavra.search.model.query.Scalar;
 import java.time.DateTimeException;
 import java.time.ZoneId;

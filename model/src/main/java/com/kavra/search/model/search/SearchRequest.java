@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * count.
  *
  * @param postFilter restricts the hits and their count, but not the aggregations
+ * @param from with {@code size}, the hits to find; with {@code rescore}, all that it needs
  * @param sort empty for descending score; a sort on descending score alone is parsed as empty
  * @param searchAfter empty, or one value for each sort key; an element is null for a missing
  *     keyword
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param trackScores whether hits carry a score although {@code sort} has no score key
  * @param version whether hits carry {@code _version}
  * @param seqNoPrimaryTerm whether hits carry {@code _seq_no} and {@code _primary_term}
+ * @param explain whether hits carry {@code _explanation}
  * @param timeout replaces the default deadline; the search fails when it passes
  */
 public record SearchRequest(
@@ -36,9 +38,12 @@ public record SearchRequest(
     boolean seqNoPrimaryTerm,
     List<Aggregation> aggregations,
     @Nullable Highlight highlight,
-    @Nullable Duration timeout) {
+    @Nullable Duration timeout,
+    @Nullable Collapse collapse,
+    @Nullable Rescore rescore,
+    boolean explain) {
   /** The largest {@code from + size}, whatever {@code index.max_result_window} is. */
-  public static final int MAX_RESULT_WINDOW = 1_000_000;
+  public static final int MAX_RESULT_WINDOW = 250_000;
 
   public static final int DEFAULT_SIZE = 10;
   public static final int DEFAULT_TRACK_TOTAL_HITS = 10_000;
@@ -76,6 +81,9 @@ public record SearchRequest(
         false,
         List.of(),
         null,
-        null);
+        null,
+        null,
+        null,
+        false);
   }
 }

@@ -5,12 +5,14 @@ import static com.kavra.search.model.ErrorType.TOO_LARGE;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.mapping.TimeValues;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the body of a search. A field outside the supported subset is an error that names it. */
@@ -18,6 +20,18 @@ public final class SearchRequestParser {
   /** The largest body of one search, in bytes. */
   public static final int MAX_BODY_BYTES = 4 << 20;
 
+  private static final int DEFAULT_INNER_SIZE = 3;
+  private static final int MAX_INNER_WINDOW = 100;
+  private static final Set<String> HIT_OPTIONS =
+      Set.of(
+          "from",
+          "size",
+          "sort",
+          "track_scores",
+          "_source",
+          "version",
+          "seq_no_primary_term",
+          "highlight");
   private static final List<SortKey> DEFAULT_SORT = List.of(new SortKey.Score(true));
 
   private final JsonCursor cursor;
@@ -39,6 +53,10 @@ public final class SearchRequestParser {
   private Map<Aggregation, byte[]> aggregationMetadata = Map.of();
   private @Nullable Highlight highlight;
   private @Nullable Duration timeout;
+  private @Nullable Float minScore;
+  private @Nullable Collapse collapse;
+  private List<Rescore.Stage> rescoreStages = List.of();
+  private boolean explain;
 
   private SearchRequestParser(JsonCursor cursor) {
     this.cursor = cursor;
@@ -62,6 +80,24 @@ public final class SearchRequestParser {
         });
   }
 
+  /** Reads the options of {@code top_hits} or {@code inner_hits}, as a search without a query. */
+  static SearchRequest readHitOptions(JsonCursor cursor, String context) {
+    SearchRequestParser parser = new SearchRequestParser(cursor);
+    parser.size = DEFAULT_INNER_SIZE;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      if (!HIT_OPTIONS.contains(key)) {
+        throw rejectField(context, key);
+      }
+      parser.readField(key);
+    }
+    if ((long) parser.from + parser.size > MAX_INNER_WINDOW) {
+      throw ILLEGAL_ARGUMENT.createException(
+          "from + size of [%s] must be at most %d, got %d",
+          context, MAX_INNER_WINDOW, (long) parser.from + parser.size);
+    }
+    return parser.buildRequest();
+  }
+
   /** Fails if {@code byteCount} is past {@link #MAX_BODY_BYTES}. */
   public static void checkBodySize(int byteCount) {
     if (byteCount > MAX_BODY_BYTES) {
@@ -74,13 +110,23 @@ public final class SearchRequestParser {
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       readField(key);
     }
+    return buildRequest();
+  }
+
+  private SearchRequest buildRequest() {
     checkPaging();
     boolean isDefaultSort = sort.equals(DEFAULT_SORT) && searchAfter.isEmpty();
+    Rescore rescore = rescoreStages.isEmpty() ? null : new Rescore(rescoreStages, from, size);
+    if (rescore != null && !sort.isEmpty() && !isDefaultSort) {
+      throw ILLEGAL_ARGUMENT.createException(
+          "Cannot use [sort] option in conjunction with [rescore].");
+    }
+    checkCollapse();
     return new SearchRequest(
-        query,
+        minScore == null ? query : SearchQuery.FunctionScore.requireScore(query, minScore),
         postFilter,
-        from,
-        size,
+        rescore == null ? from : 0,
+        rescore == null ? size : rescore.getHitCount(),
         isDefaultSort ? List.of() : sort,
         searchAfter,
         trackTotalHitsUpTo,
@@ -90,7 +136,10 @@ public final class SearchRequestParser {
         seqNoPrimaryTerm,
         aggregations,
         highlight,
-        timeout);
+        timeout,
+        collapse,
+        rescore,
+        explain);
   }
 
   private void readField(String key) {
@@ -113,7 +162,10 @@ public final class SearchRequestParser {
       }
       case "highlight" -> highlight = HighlightParser.readHighlight(cursor);
       case "timeout" -> timeout = TimeValues.parse(key, cursor.readString());
-      case "explain" -> cursor.readConstant("false");
+      case "min_score" -> minScore = cursor.readFloat();
+      case "collapse" -> collapse = Collapse.read(cursor);
+      case "rescore" -> rescoreStages = Rescore.readStages(cursor, queryParser);
+      case "explain" -> explain = cursor.readBoolean();
       case "profile" -> isProfiled = cursor.readBoolean();
       default -> throw rejectField("search", key);
     }
@@ -145,6 +197,24 @@ public final class SearchRequestParser {
         yield limit;
       }
     };
+  }
+
+  private void checkCollapse() {
+    if (collapse == null) {
+      return;
+    }
+    if (!rescoreStages.isEmpty()) {
+      throw ILLEGAL_ARGUMENT.createException("cannot use `collapse` in conjunction with `rescore`");
+    }
+    // In any other order, a later page would repeat the groups of earlier ones.
+    if (!searchAfter.isEmpty()
+        && !(sort.size() == 1
+            && sort.getFirst() instanceof SortKey.Field key
+            && key.field().equals(collapse.field()))) {
+      throw ILLEGAL_ARGUMENT.createException(
+          "cannot use `collapse` in conjunction with `search_after`, unless [%s] is the only sort key",
+          collapse.field());
+    }
   }
 
   private void checkPaging() {

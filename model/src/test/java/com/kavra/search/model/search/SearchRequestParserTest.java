@@ -120,8 +120,8 @@ class SearchRequestParserTest {
           {'size': -1}                                         | [size] parameter cannot be negative
           {'size': 1.5}                                        | [size] must be an integer, got [1.5]
           {'from': 999995}                                     | but was [1000005]
-          {'collapse': {'field': 'a'}}                         | does not support [collapse]
-          {'explain': true}                                    | [explain] must be false
+          {'suggest': {'field': 'a'}}                          | does not support [suggest]
+          {'profile': true}                                    | [profile] must be false
           {'query': {}}                                        | empty clause
           {'query': {'regexp': {'a': 'b'}}}                    | unsupported query [regexp]
           {'query': {'term': {'a': 1, 'b': 2}}}                | found [a] and [b]

@@ -1,7 +1,7 @@
 package com.kavra.search.server.http;
 
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.search.TimeValues;
+import com.kavra.search.model.mapping.TimeValues;
 import com.kavra.search.scheduler.MemoryAccount;
 import java.time.Duration;
 import java.util.List;

@@ -6,7 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.search.TimeValues;
+import com.kavra.search.model.mapping.TimeValues;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.EnumSet;

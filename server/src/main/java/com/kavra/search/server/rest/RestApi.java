@@ -12,6 +12,7 @@ import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.index.AliasEndpoints;
 import com.kavra.search.server.rest.index.AnalyzeEndpoint;
 import com.kavra.search.server.rest.index.IndexEndpoints;
+import com.kavra.search.server.rest.search.DeleteByQueryEndpoint;
 import com.kavra.search.server.rest.search.SearchEndpoints;
 
 /** The supported subset of the OpenSearch API, which docs/api.md describes. */
@@ -34,6 +35,8 @@ public final class RestApi {
     new AnalyzeEndpoint(mapSource).register(router);
     writeEndpoints.register(router);
     new GetEndpoints(searchCoordinator).register(router);
+    new DeleteByQueryEndpoint(mapSource, searchCoordinator, writeEndpoints.getCoordinator())
+        .register(router);
     new SearchEndpoints(mapSource, searchCoordinator).register(router);
   }
 }

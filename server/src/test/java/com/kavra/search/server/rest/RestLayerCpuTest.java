@@ -148,6 +148,7 @@ class RestLayerCpuTest {
             9.87f,
             IntStream.range(0, HIT_COUNT).mapToObj(FixedSearchCoordinator::createHit).toList(),
             List.of(),
+            Map.of(),
             SearchTrace.EMPTY);
 
     private static SearchResponse.Hit createHit(int rank) {

@@ -154,4 +154,14 @@ public final class MemorySearcher implements SnapshotSearcher {
       }
     };
   }
+
+  @Override
+  public ResumableTask<List<FetchedDocument>> startExplanation(
+      CompiledSearch search,
+      long[] statistics,
+      EngineSnapshot snapshot,
+      List<RankedHit> hits,
+      List<FetchedDocument> documents) {
+    throw new UnsupportedOperationException("the simulated workload does not use [explain]");
+  }
 }

@@ -21,6 +21,7 @@ import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.scheduler.SearchClass;
@@ -174,7 +175,15 @@ final class NodeSearch {
   }
 
   private ResumableTask<List<FetchedDocument>> startFetch(ShardView view, List<RankedHit> hits) {
-    return searcher.startFetch(getCompiledSearch(), view.snapshot().engine(), hits);
+    CompiledSearch search = getCompiledSearch();
+    ResumableTask<List<FetchedDocument>> fetch =
+        searcher.startFetch(search, view.snapshot().engine(), hits);
+    return search.getRequest().explain()
+        ? fetch.thenRun(
+            documents ->
+                searcher.startExplanation(
+                    search, request.statistics(), view.snapshot().engine(), hits, documents))
+        : fetch;
   }
 
   private boolean isOnlyShard() {
@@ -209,7 +218,10 @@ final class NodeSearch {
                 merged.merge(
                     search,
                     new PartialResult(
-                        next.result().mapSourceOrdinals(_ -> viewIndex), next.cutoff()));
+                        next.result()
+                            .mapSourceOrdinals(_ -> viewIndex)
+                            .mapAggregatedOrdinals(search, _ -> viewIndex),
+                        next.cutoff()));
           }
           return merged;
         };
@@ -241,14 +253,16 @@ final class NodeSearch {
   private boolean isAnswer(PartialResult merged) {
     SearchRequest search = getCompiledSearch().getRequest();
     return isFinalResult
+        && search.rescore() == null
         && !merged.mayLackHits(search, merged.result())
         && !merged.mayLackCount(search, merged.result())
-        && hasAllBuckets(merged);
+        && hasFinalAggregations(merged);
   }
 
-  private boolean hasAllBuckets(PartialResult merged) {
-    return TermsResolver.isComplete(
-        getCompiledSearch().getRequest().aggregations(), merged.result().aggregations());
+  private boolean hasFinalAggregations(PartialResult merged) {
+    List<Aggregation> aggregations = getCompiledSearch().getRequest().aggregations();
+    return !Aggregation.hasTopHits(aggregations)
+        && TermsResolver.isComplete(aggregations, merged.result().aggregations());
   }
 
   private QueryReply createReply(PartialResult merged, List<FetchedDocument> documents) {
@@ -261,7 +275,7 @@ final class NodeSearch {
       read.releaseMemoryBeyond(estimateRetainedBytes() + QueryReply.sumMemoryBytes(documents));
     }
     if (!isAnswer
-        && (!hasAllBuckets(merged)
+        && (!hasFinalAggregations(merged)
             || merged.cutoff() != null
             || !isCountFinal
             || documents.size() < merged.result().hits().size())) {

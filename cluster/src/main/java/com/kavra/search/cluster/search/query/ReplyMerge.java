@@ -17,14 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplyMerge implements ResumableTask<QueryResult> {
   /** Enough for {@link SearchRequest#MAX_RESULT_WINDOW} hits. */
-  private static final int HIT_INDEX_BITS = 16;
+  private static final int HIT_INDEX_BITS = 18;
 
+  private final SearchRequest request;
   private final ResultMerger merger;
   private final List<QueryResult> results;
   private @Nullable QueryResult merged;
   private int mergedCount;
 
   ReplyMerge(SearchRequest request, List<NodeResult> nodeResults) {
+    this.request = request;
     merger = new ResultMerger(request);
     results =
         new ArrayList<>(Lists.transform(nodeResults, result -> result.getPartialResult().result()));
@@ -38,11 +40,24 @@ final class ReplyMerge implements ResumableTask<QueryResult> {
     return mergedHit.sourceOrdinal() & ((1 << HIT_INDEX_BITS) - 1);
   }
 
+  /**
+   * Adds {@code resultIndex} to the hits in aggregations, whose hit index is their ordinal on the
+   * node.
+   */
+  static QueryResult labelAggregatedHits(
+      SearchRequest request, QueryResult result, int resultIndex) {
+    return result.mapAggregatedOrdinals(
+        request, ordinal -> resultIndex << HIT_INDEX_BITS | ordinal);
+  }
+
   @Override
   public boolean run(TimeSlice slice) {
     while (mergedCount < results.size()) {
       int[] nextOrdinal = {mergedCount << HIT_INDEX_BITS};
-      QueryResult next = results.get(mergedCount++).mapSourceOrdinals(_ -> nextOrdinal[0]++);
+      QueryResult next =
+          labelAggregatedHits(request, results.get(mergedCount), mergedCount)
+              .mapSourceOrdinals(_ -> nextOrdinal[0]++);
+      mergedCount++;
       merged = merged == null ? next : merger.merge(merged, next);
       if (slice.isExpired()) {
         break;

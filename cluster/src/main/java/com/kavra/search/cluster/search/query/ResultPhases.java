@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.serving.Futures;
@@ -14,12 +15,15 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TermsResolver;
 import com.kavra.search.engine.search.result.TermsSelection;
+import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.SearchRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * The phases that turn the nodes' results into a response. Confined to the search's scope.
@@ -27,7 +31,8 @@ import java.util.concurrent.CompletableFuture;
  * <pre>
  * merge -- a result ends too early --&gt; extend it --&gt; merge
  * merge -- the page and the total are certain --&gt; fetch
- * fetch -- the page has all its documents --&gt; resolve terms aggregations --&gt; response
+ * fetch -- the page has all its documents --&gt; resolve terms aggregations
+ * resolve --&gt; fetch the hits of top_hits aggregations --&gt; response
  * fetch, resolve -- a result was replaced --&gt; merge
  * </pre>
  */
@@ -131,7 +136,7 @@ final class ResultPhases {
   private CompletableFuture<SearchResponse> reduceAggregations(
       List<NodeResult> results, QueryResult merged) {
     if (request.aggregations().isEmpty()) {
-      return completedFuture(assembleResponse(results, merged, List.of()));
+      return completedFuture(assembleResponse(results, merged, List.of(), Map.of()));
     }
     context.trace().enterPhase(SearchTrace.Phase.MERGE);
     TermsResolver resolver =
@@ -152,12 +157,53 @@ final class ResultPhases {
                                 () ->
                                     merger.reduceAggregations(
                                         merged.withAggregations(resolver.getAggregations()))))
-                        .thenApply(aggregations -> assembleResponse(results, merged, aggregations))
+                        .thenCompose(
+                            aggregations -> fetchAggregatedHits(results, merged, aggregations))
                     : createResponse());
   }
 
-  private SearchResponse assembleResponse(
+  private CompletableFuture<SearchResponse> fetchAggregatedHits(
       List<NodeResult> results, QueryResult merged, List<AggregationResult> aggregations) {
+    if (!Aggregation.hasTopHits(request.aggregations())) {
+      return completedFuture(assembleResponse(results, merged, aggregations, Map.of()));
+    }
+    context.trace().enterPhase(SearchTrace.Phase.FETCH);
+    Map<RankedHit, SearchResponse.Hit> fetched = new HashMap<>();
+    List<CompletableFuture<Boolean>> fetches = new ArrayList<>();
+    AggregationResult.listHits(aggregations)
+        .distinct()
+        .collect(Collectors.groupingBy(ReplyMerge::getResultIndex))
+        .forEach(
+            (resultIndex, hits) -> fetches.add(fetchHits(results.get(resultIndex), hits, fetched)));
+    return Futures.collectUntilFailure(fetches)
+        .thenCompose(
+            answered ->
+                answered.contains(false)
+                    ? createResponse()
+                    : completedFuture(assembleResponse(results, merged, aggregations, fetched)));
+  }
+
+  private CompletableFuture<Boolean> fetchHits(
+      NodeResult result, List<RankedHit> hits, Map<RankedHit, SearchResponse.Hit> fetched) {
+    String indexName = result.getIndex().plan().index().name();
+    return nodes.sendFollowUp(
+        result,
+        QueryMessages.FETCH,
+        hits.stream().map(hit -> hit.withSourceOrdinal(ReplyMerge.getHitIndex(hit))).toList(),
+        QueryReply::sumMemoryBytes,
+        documents ->
+            Streams.forEachPair(
+                hits.stream(),
+                documents.stream(),
+                (hit, document) ->
+                    fetched.put(hit, new SearchResponse.Hit(indexName, hit, document))));
+  }
+
+  private SearchResponse assembleResponse(
+      List<NodeResult> results,
+      QueryResult merged,
+      List<AggregationResult> aggregations,
+      Map<RankedHit, SearchResponse.Hit> aggregatedHits) {
     List<RankedHit> page = merger.getPage(merged);
     List<SearchResponse.Hit> hits = new ArrayList<>(page.size());
     for (RankedHit hit : page) {
@@ -174,9 +220,10 @@ final class ResultPhases {
     return new SearchResponse(
         shardCount,
         merger.getTotalHits(merged),
-        merged.maxScore(),
+        merger.getMaxScore(merged),
         hits,
         aggregations,
+        aggregatedHits,
         context.trace().createTrace(context.scope().getRequestCount()));
   }
 }

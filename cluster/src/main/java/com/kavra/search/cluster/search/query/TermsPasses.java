@@ -36,13 +36,16 @@ record TermsPasses(SearchContext context, NodeResults nodes, TermsResolver resol
     List<QueryResult> results = new ArrayList<>();
     List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
     for (NodeResult node : nodes.getResults()) {
+      int resultIndex = outcomes.size();
       outcomes.add(
           nodes.sendFollowUp(
               node,
               QueryMessages.AGGREGATE,
               selection,
               QueryResult::estimateMemoryBytes,
-              results::add));
+              result ->
+                  results.add(
+                      ReplyMerge.labelAggregatedHits(context.getRequest(), result, resultIndex))));
     }
     return Futures.collectUntilFailure(outcomes)
         .thenCompose(

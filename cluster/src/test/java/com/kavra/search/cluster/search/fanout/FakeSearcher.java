@@ -120,4 +120,14 @@ final class FakeSearcher implements SnapshotSearcher {
       ObjLongConsumer<StatisticsKey> visitor) {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public ResumableTask<List<FetchedDocument>> startExplanation(
+      CompiledSearch search,
+      long[] statistics,
+      EngineSnapshot snapshot,
+      List<RankedHit> hits,
+      List<FetchedDocument> documents) {
+    throw new UnsupportedOperationException("no test uses [explain]");
+  }
 }

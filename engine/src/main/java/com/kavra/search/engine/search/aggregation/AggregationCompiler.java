@@ -2,15 +2,23 @@ package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.search.Aggregation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** Resolves the aggregations of one request against a mapping, or throws a 400. */
-record AggregationCompiler(Mapping mapping, QueryCompiler queries) {
+/**
+ * Resolves the aggregations of one request against a mapping, or throws a 400.
+ *
+ * @param scoredQuery gives the scores of the aggregated documents
+ */
+record AggregationCompiler(
+    IndexId indexId, Mapping mapping, QueryCompiler queries, Supplier<QueryPlan> scoredQuery) {
   /**
    * @param hasFixedParents whether the buckets of the ancestors exist whatever the documents are
    */
@@ -29,12 +37,18 @@ record AggregationCompiler(Mapping mapping, QueryCompiler queries) {
               || aggregation instanceof Aggregation.Histogram
               || aggregation instanceof Aggregation.DateHistogram;
       FieldValues values = resolveValues(aggregation);
+      AggregationCompiler childCompiler =
+          aggregation instanceof Aggregation.Global
+              ? new AggregationCompiler(
+                  indexId, mapping, queries, () -> queries.compileScoring(SearchQuery.MATCH_ALL))
+              : this;
       plans.add(
           new AggregationPlan(
               aggregation,
               values,
               compileFactory(aggregation, values),
-              compileAll(aggregation.subAggregations(), hasFixedParents && !hasDerivedBuckets)));
+              childCompiler.compileAll(
+                  aggregation.subAggregations(), hasFixedParents && !hasDerivedBuckets)));
     }
     return plans;
   }
@@ -53,6 +67,11 @@ record AggregationCompiler(Mapping mapping, QueryCompiler queries) {
       case Aggregation.Filter filter -> compileFilters(List.of(filter.filter()), 1);
       case Aggregation.Filters filters ->
           compileFilters(filters.filters(), filters.getBucketCount());
+      case Aggregation.TopHits topHits -> {
+        SortPlan sort = SortPlan.compile(topHits.options(), mapping);
+        QueryPlan query = sort.needsScores() ? scoredQuery.get() : new QueryPlan.All();
+        yield (plan, budget, _) -> new TopHitsAggregator(plan, sort, query, indexId, budget);
+      }
       case Aggregation.Terms terms -> {
         IncludedValues selector = IncludedValues.compile(terms, values);
         yield (plan, budget, selection) ->
@@ -94,7 +113,10 @@ record AggregationCompiler(Mapping mapping, QueryCompiler queries) {
               FieldValues.resolve(mapping, cardinality.field(), cardinality.missing());
           case Aggregation.DateHistogram histogram ->
               DateHistogramAggregator.resolveValues(histogram, mapping, queries.getNowMillis());
-          case Aggregation.Filter _, Aggregation.Filters _, Aggregation.Global _ ->
+          case Aggregation.Filter _,
+              Aggregation.Filters _,
+              Aggregation.Global _,
+              Aggregation.TopHits _ ->
               FieldValues.resolve(mapping, "", null);
         };
     boolean acceptsKeywords =

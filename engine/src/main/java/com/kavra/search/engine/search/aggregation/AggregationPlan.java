@@ -1,9 +1,12 @@
 package com.kavra.search.engine.search.aggregation;
 
+import com.google.common.base.Suppliers;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.result.TermsSelection;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.model.search.SearchRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +24,17 @@ public record AggregationPlan(
         AggregationPlan plan, BucketBudget budget, @Nullable TermsSelection selection);
   }
 
-  /** Resolves {@code aggregations}, or throws a 400. */
+  /** Resolves the aggregations of {@code request}, or throws a 400. */
   public static List<AggregationPlan> compileAll(
-      List<Aggregation> aggregations, Mapping mapping, QueryCompiler compiler) {
-    return aggregations.isEmpty()
+      SearchRequest request, IndexId indexId, Mapping mapping, QueryCompiler compiler) {
+    return request.aggregations().isEmpty()
         ? List.of()
-        : new AggregationCompiler(mapping, compiler)
-            .compileAll(aggregations, /* hasFixedParents= */ true);
+        : new AggregationCompiler(
+                indexId,
+                mapping,
+                compiler,
+                Suppliers.memoize(() -> compiler.compileScoring(request.query())))
+            .compileAll(request.aggregations(), /* hasFixedParents= */ true);
   }
 
   /** Returns whether one of {@code plans} reads documents that do not match the query. */

@@ -1,7 +1,6 @@
 package com.kavra.search.engine.search.aggregation;
 
 import com.google.common.primitives.Doubles;
-import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.engine.search.result.ValueFormat;
@@ -108,9 +107,9 @@ public record FieldValues(
           missing != null,
           missing == null ? 0 : encodeValue(missing));
     }
-    TermIds storedIds = context.getLeaf().findTermIds(field.name());
+
     return new ValueReader.OfKeywords(
-        storedIds != null ? storedIds : context.getValue(new KeywordOrdinals.Key(field.name())),
+        KeywordOrdinals.loadTermIds(context, field.name()),
         missing == null ? null : new BytesRef(missing.asText()));
   }
 }

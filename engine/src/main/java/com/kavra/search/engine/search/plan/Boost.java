@@ -7,7 +7,7 @@ package com.kavra.search.engine.search.plan;
  */
 record Boost(boolean isScoring, float factor) {
   static final Boost ONE = new Boost(true, 1);
-  static final Boost FILTER = new Boost(false, 0);
+  static final Boost FILTER = new Boost(false, 1);
 
   /** Keeps sums of constant scores finite. */
   private static final float MAX_FACTOR = 1e30f;

@@ -184,7 +184,7 @@ public final class LeafBinder {
       FieldMapping field = function.field();
       functions.add(
           new LeafFunction(
-              function.definition(),
+              function.completeDefinition(weights),
               bindMatcher(function.filter()),
               field,
               field == null ? null : context.getLeaf().getColumn(field.name())));

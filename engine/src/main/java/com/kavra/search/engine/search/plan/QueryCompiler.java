@@ -5,15 +5,18 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.query.DecayFunction;
+import com.kavra.search.model.query.FeatureFunction;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.model.query.ValueFunction;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Compiles the queries of one request. Not thread-safe. */
 public final class QueryCompiler {
   private final Mapping mapping;
+  private final WeightTable weights;
   private final long nowMillis;
   private final ValueQueryCompiler values;
   private final TextQueryCompiler texts;
@@ -21,6 +24,7 @@ public final class QueryCompiler {
   public QueryCompiler(IndexSchema schema, WeightTable weights, long nowMillis) {
     ClauseCounter clauses = new ClauseCounter();
     mapping = schema.mapping();
+    this.weights = weights;
     this.nowMillis = nowMillis;
     values = new ValueQueryCompiler(schema, weights, clauses, nowMillis);
     texts = new TextQueryCompiler(schema, values, weights, clauses);
@@ -118,13 +122,13 @@ public final class QueryCompiler {
     for (ScoreFunction function : query.functions()) {
       QueryPlan filter =
           function.filter() == null ? new QueryPlan.All() : compileFilter(function.filter());
-      functions.add(new QueryPlan.FunctionPlan(function, filter, findFactorField(function)));
+      functions.add(compileFunction(function, filter));
     }
     if (!boost.isScoring() && query.minScore() == null) {
       return compileFilter(query.query());
     }
     // As in OpenSearch, the boost applies to the inner query, before the functions.
-    Boost innerBoost = boost.isScoring() ? boost : Boost.ONE;
+    Boost innerBoost = new Boost(/* isScoring= */ true, boost.factor());
     QueryPlan inner = compile(query.query(), innerBoost);
     if (!functions.isEmpty()) {
       return new QueryPlan.Rescored(inner, functions, query);
@@ -138,17 +142,31 @@ public final class QueryCompiler {
             SearchQuery.FunctionScore.requireScore(query.query(), query.minScore()));
   }
 
-  private @Nullable FieldMapping findFactorField(ScoreFunction function) {
-    ScoreFunction.FieldValueFactor factor = function.fieldValueFactor();
-    if (factor == null) {
-      return null;
+  private QueryPlan.FunctionPlan compileFunction(ScoreFunction function, QueryPlan filter) {
+    ValueFunction input = function.valueFunction();
+    if (input == null) {
+      return new QueryPlan.FunctionPlan(function, filter, null, -1);
     }
-    FieldMapping field = mapping.findField(factor.field());
-    if (field == null ? factor.missing() == null : !field.type().isNumeric()) {
+    FieldMapping field = mapping.findField(input.field());
+    boolean isFeature = input instanceof FeatureFunction;
+    boolean isSupported =
+        field == null
+            ? input.computeMissingResult() != null && !(input instanceof DecayFunction)
+            : field.type().isNumeric() && (!isFeature || field.options().isRankFeature());
+    if (!isSupported) {
       throw ErrorType.INVALID_QUERY.createException(
-          "field_value_factor needs a numeric field, but [%s] is %s",
-          factor.field(), field == null ? "not mapped, and [missing] is not set" : field.type());
+          "the score function needs a %s field, but [%s] is %s",
+          isFeature ? "rank_feature" : "numeric",
+          input.field(),
+          field == null ? "not mapped" : field.type());
     }
-    return field;
+    int meanIndex = -1;
+    if (field != null && input instanceof DecayFunction decay) {
+      input = decay.resolve(field, nowMillis);
+    } else if (field != null && input instanceof FeatureFunction feature) {
+      input = feature.withField(field.name(), field.options().hasNegativeImpact());
+      meanIndex = feature.needsDefaultPivot() ? weights.addFeatureMean(field) : -1;
+    }
+    return new QueryPlan.FunctionPlan(function.withValueFunction(input), filter, field, meanIndex);
   }
 }

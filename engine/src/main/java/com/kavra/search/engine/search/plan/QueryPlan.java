@@ -4,6 +4,7 @@ import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.query.FeatureFunction;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
 import java.util.List;
@@ -61,9 +62,20 @@ public sealed interface QueryPlan {
   /**
    * One function of a {@link Rescored} node.
    *
-   * @param field the field of its field value factor, if it has one and the field is mapped
+   * @param field the field of its value function, if it has one and the field is mapped
+   * @param meanIndex for a rank feature with the default pivot, the weight that has its mean; else
+   *     -1
    */
-  record FunctionPlan(ScoreFunction definition, QueryPlan filter, @Nullable FieldMapping field) {}
+  record FunctionPlan(
+      ScoreFunction definition, QueryPlan filter, @Nullable FieldMapping field, int meanIndex) {
+    /** Returns the definition, completed with what it needs from the statistics. */
+    ScoreFunction completeDefinition(TermWeight[] weights) {
+      return meanIndex >= 0 && definition.valueFunction() instanceof FeatureFunction feature
+          ? definition.withValueFunction(
+              feature.withDefaultPivot(weights[meanIndex].bm25().getAverageLength()))
+          : definition;
+    }
+  }
 
   /** Returns a score that no document of any leaf exceeds, which may be infinite. */
   default float computeScoreLimit(TermWeight[] weights) {

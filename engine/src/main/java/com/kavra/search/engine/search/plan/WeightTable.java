@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -100,12 +101,26 @@ public final class WeightTable {
   }
 
   /** Returns the document frequency of the rarest term of a weight. */
-  long getLowestFrequency(int weightIndex, long[] statistics) {
+  public long getLowestFrequency(int weightIndex, long[] statistics) {
     long lowestFrequency = Long.MAX_VALUE;
     for (int[] group : entries.get(weightIndex).frequencyGroups) {
       lowestFrequency = Math.min(lowestFrequency, getHighestFrequency(group, statistics));
     }
     return lowestFrequency;
+  }
+
+  public float getBoost(int weightIndex) {
+    return entries.get(weightIndex).boost;
+  }
+
+  /** Returns the number of documents that have the field of a weight. */
+  public long getDocumentCount(int weightIndex, long[] statistics) {
+    return statistics[entries.get(weightIndex).fieldIndex];
+  }
+
+  /** Adds a weight whose average length is the mean encoded value of a rank feature. */
+  int addFeatureMean(FieldMapping field) {
+    return addEntry(FeatureStatistics.getFieldName(field), /* hasNorms= */ true, new int[0][], 0);
   }
 
   /** Adds the weight of a phrase, which sums over its terms, and returns its index. */
@@ -143,14 +158,17 @@ public final class WeightTable {
   }
 
   private int addEntry(String field, int[][] frequencyGroups, float boost) {
+    return addEntry(
+        field,
+        requireNonNull(mapping.findField(field)).options().hasNorms(),
+        frequencyGroups,
+        boost);
+  }
+
+  private int addEntry(String field, boolean hasNorms, int[][] frequencyGroups, float boost) {
     int fieldIndex = addKey(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field, ""));
     addKey(new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field, ""));
-    entries.add(
-        new Entry(
-            fieldIndex,
-            requireNonNull(mapping.findField(field)).options().hasNorms(),
-            frequencyGroups,
-            boost));
+    entries.add(new Entry(fieldIndex, hasNorms, frequencyGroups, boost));
     return entries.size() - 1;
   }
 

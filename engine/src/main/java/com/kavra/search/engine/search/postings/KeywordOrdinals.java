@@ -79,6 +79,15 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
     return listNodes.length > 0;
   }
 
+  /**
+   * Returns the ids that a leaf stores for {@code field}, or else its ordinals, which may suspend
+   * {@code context}.
+   */
+  public static TermIds loadTermIds(LeafContext context, String field) {
+    TermIds storedIds = context.getLeaf().findTermIds(field);
+    return storedIds != null ? storedIds : context.getValue(new Key(field));
+  }
+
   @Override
   public int getTermCount() {
     return termStarts.length - 1;

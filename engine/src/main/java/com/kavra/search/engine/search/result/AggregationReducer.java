@@ -14,6 +14,7 @@ import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.BucketOrder;
 import com.kavra.search.model.search.DateRounding;
+import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +42,7 @@ final class AggregationReducer {
                 new PartialAggregation.Metric(ValueFormat.UNMAPPED, ValueSummary.EMPTY);
             case Aggregation.Cardinality cardinality ->
                 new PartialAggregation.Distinct(new DistinctCounter(cardinality.exactLimit()));
+            case Aggregation.TopHits topHits -> BucketHits.createEmpty(topHits.options());
             default -> new Buckets(ValueFormat.UNMAPPED, 0, List.of());
           });
     }
@@ -69,6 +71,15 @@ final class AggregationReducer {
               aggregation.name(), ((PartialAggregation.Distinct) partial).counter().getCount());
       case Aggregation.Filter _, Aggregation.Global _ ->
           reduceFilters(aggregation, (Buckets) partial, List.of(aggregation.name())).getFirst();
+      case Aggregation.TopHits(String name, SearchRequest options, _) -> {
+        BucketHits state = (BucketHits) partial;
+        yield new AggregationResult.TopHitsResult(
+            name,
+            options,
+            state.hitCount(),
+            state.maxScore(),
+            state.hits().stream().skip(options.from()).toList());
+      }
       case Aggregation.Filters filters -> {
         boolean isKeyed = !filters.keys().isEmpty();
         List<String> names =

@@ -1,8 +1,11 @@
 package com.kavra.search.engine.search.result;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.model.search.Aggregation.MetricType;
+import com.kavra.search.model.search.SearchRequest;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A finished aggregation, with its buckets in the order and number that the response shows. */
@@ -12,6 +15,30 @@ public sealed interface AggregationResult {
 
   /** Returns the prefix that {@code typed_keys} adds to the name, such as {@code sterms}. */
   String getTypeName();
+
+  /** Returns the sub-aggregations of each bucket. */
+  default List<List<AggregationResult>> listBucketContents() {
+    return switch (this) {
+      case TermsResult terms -> Lists.transform(terms.buckets(), Bucket::subAggregations);
+      case HistogramResult histogram ->
+          Lists.transform(histogram.buckets(), Bucket::subAggregations);
+      case RangeResult range -> Lists.transform(range.buckets(), RangeBucket::subAggregations);
+      case FiltersResult filters ->
+          Lists.transform(filters.buckets(), FilterResult::subAggregations);
+      case FilterResult filter -> List.of(filter.subAggregations());
+      case MetricResult _, CardinalityResult _, TopHitsResult _ -> List.of();
+    };
+  }
+
+  /** Returns the hits of all {@code top_hits} aggregations in and below {@code results}. */
+  static Stream<RankedHit> listHits(List<AggregationResult> results) {
+    return results.stream()
+        .flatMap(
+            result ->
+                result instanceof TopHitsResult top
+                    ? top.hits().stream()
+                    : result.listBucketContents().stream().flatMap(AggregationResult::listHits));
+  }
 
   /**
    * A {@code terms} aggregation. Counts are exact, so {@code doc_count_error_upper_bound} is 0.
@@ -64,6 +91,16 @@ public sealed interface AggregationResult {
     @Override
     public String getTypeName() {
       return "filters";
+    }
+  }
+
+  /** A {@code top_hits} aggregation, before the documents of its hits are fetched. */
+  record TopHitsResult(
+      String name, SearchRequest options, long hitCount, float maxScore, List<RankedHit> hits)
+      implements AggregationResult {
+    @Override
+    public String getTypeName() {
+      return "top_hits";
     }
   }
 

@@ -14,17 +14,32 @@ import org.jspecify.annotations.Nullable;
  * @param version 0 unless the request asks for it; likewise {@code seqNo}
  * @param source the filtered {@code _source}; null if the request does not fetch it
  * @param highlights fragments by field name, in the order of the request; empty if there are none
+ * @param explanations if the request asks for them, those of the query and of each rescore query
  */
 public record FetchedDocument(
     String id,
     long version,
     long seqNo,
     byte @Nullable [] source,
-    Map<String, List<String>> highlights) {
+    Map<String, List<String>> highlights,
+    List<Explanation> explanations) {
   private static final long OBJECT_BYTES = 96;
 
   public static final Codec<FetchedDocument> CODEC =
       Codec.of(FetchedDocument::write, FetchedDocument::read);
+
+  public FetchedDocument(
+      String id,
+      long version,
+      long seqNo,
+      byte @Nullable [] source,
+      Map<String, List<String>> highlights) {
+    this(id, version, seqNo, source, highlights, List.of());
+  }
+
+  public FetchedDocument withExplanations(List<Explanation> newExplanations) {
+    return new FetchedDocument(id, version, seqNo, source, highlights, newExplanations);
+  }
 
   /** Returns about how much memory the document holds, and adds to a response. */
   public long estimateMemoryBytes() {
@@ -36,6 +51,9 @@ public record FetchedDocument(
           byteCount += OBJECT_BYTES + fragment.length();
         }
       }
+    }
+    for (int i = 0; i < explanations.size(); i++) {
+      byteCount += explanations.get(i).estimateMemoryBytes();
     }
     return byteCount;
   }
@@ -50,6 +68,7 @@ public record FetchedDocument(
     document.highlights.forEach(
         (field, fragments) ->
             writer.writeString(field).writeList(fragments, BinaryWriter::writeString));
+    writer.writeList(document.explanations, Explanation::write);
   }
 
   private static FetchedDocument read(BinaryReader reader) {
@@ -62,6 +81,7 @@ public record FetchedDocument(
     for (int i = 0; i < fieldCount; i++) {
       highlights.put(reader.readString(), reader.readList(BinaryReader::readString));
     }
-    return new FetchedDocument(id, version, seqNo, source, highlights);
+    return new FetchedDocument(
+        id, version, seqNo, source, highlights, reader.readList(Explanation::read));
   }
 }

@@ -11,7 +11,11 @@ import java.util.List;
  * An aggregation over some partitions. It has every non-empty bucket, or describes the missing ones
  * for a {@link TermsResolver}, so that final counts are exact (I7).
  */
-public sealed interface PartialAggregation {
+public sealed interface PartialAggregation
+    permits PartialAggregation.Metric,
+        PartialAggregation.Distinct,
+        PartialAggregation.Buckets,
+        BucketHits {
   Codec<PartialAggregation> CODEC = Codec.of(PartialAggregation::write, PartialAggregation::read);
 
   /** Returns how the values of the aggregated field are shown. */
@@ -23,7 +27,8 @@ public sealed interface PartialAggregation {
   enum Tag {
     BUCKETS,
     METRIC,
-    DISTINCT
+    DISTINCT,
+    HITS
   }
 
   /** The state of a metric aggregation. */
@@ -89,6 +94,7 @@ public sealed interface PartialAggregation {
           new Metric(mergedFormat, metric.summary().merge(((Metric) other).summary()));
       case Distinct distinct ->
           new Distinct(distinct.counter().merge(((Distinct) other).counter()));
+      case BucketHits hits -> hits.mergeHits((BucketHits) other);
       case Buckets left -> {
         Buckets right = (Buckets) other;
         yield new Buckets(
@@ -106,6 +112,8 @@ public sealed interface PartialAggregation {
     for (PartialAggregation aggregation : aggregations) {
       if (aggregation instanceof Distinct(DistinctCounter counter)) {
         byteCount += counter.getMemoryBytes();
+      } else if (aggregation instanceof BucketHits state) {
+        byteCount += state.hits().stream().mapToLong(RankedHit::estimateMemoryBytes).sum();
       } else if (aggregation instanceof Buckets parent) {
         for (PartialBucket bucket : parent.buckets()) {
           byteCount +=
@@ -178,6 +186,7 @@ public sealed interface PartialAggregation {
               .writeDouble(summary.sumError())
               .writeDouble(summary.minimum())
               .writeDouble(summary.maximum());
+      case BucketHits hits -> BucketHits.CODEC.write(writer.writeEnum(Tag.HITS), hits);
       case Distinct(DistinctCounter counter) ->
           DistinctCounter.CODEC.write(writer.writeEnum(Tag.DISTINCT), counter);
       case Buckets(_, long omittedDocCount, List<PartialBucket> buckets, MissingBuckets missing) ->
@@ -207,6 +216,7 @@ public sealed interface PartialAggregation {
               reader.readVarLong(),
               reader.readList(PartialAggregation::readBucket),
               new MissingBuckets(reader.readVarLong(), reader.readVarLong()));
+      case HITS -> BucketHits.CODEC.read(reader);
       case DISTINCT -> new Distinct(DistinctCounter.CODEC.read(reader));
       case METRIC ->
           new Metric(

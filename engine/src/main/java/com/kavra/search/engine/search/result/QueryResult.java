@@ -1,6 +1,8 @@
 package com.kavra.search.engine.search.result;
 
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.model.search.SearchRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -20,7 +22,6 @@ public record QueryResult(
     float maxScore,
     List<RankedHit> hits,
     List<PartialAggregation> aggregations) {
-  private static final long HIT_BYTES = 80;
 
   public static final Codec<QueryResult> CODEC =
       Codec.of(
@@ -41,11 +42,9 @@ public record QueryResult(
 
   /** Returns about how much memory the result holds. */
   public long estimateMemoryBytes() {
-    long byteCount = hits.size() * HIT_BYTES + PartialAggregation.estimateMemoryBytes(aggregations);
+    long byteCount = PartialAggregation.estimateMemoryBytes(aggregations);
     for (RankedHit hit : hits) {
-      for (SortValue value : hit.sortValues()) {
-        byteCount += value.estimateMemoryBytes();
-      }
+      byteCount += hit.estimateMemoryBytes();
     }
     return byteCount;
   }
@@ -72,5 +71,12 @@ public record QueryResult(
   /** Returns this result with other aggregations. */
   public QueryResult withAggregations(List<PartialAggregation> newAggregations) {
     return new QueryResult(hitCount, isHitCountExact, maxScore, hits, newAggregations);
+  }
+
+  /** Like {@link #mapSourceOrdinals}, for the hits in the aggregations of {@code request}. */
+  public QueryResult mapAggregatedOrdinals(SearchRequest request, IntUnaryOperator mapping) {
+    return Aggregation.hasTopHits(request.aggregations())
+        ? withAggregations(BucketHits.mapSourceOrdinals(aggregations, mapping))
+        : this;
   }
 }

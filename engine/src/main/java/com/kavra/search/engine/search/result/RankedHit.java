@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.result;
 
+import com.google.common.collect.ImmutableList;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.codec.Codec;
 import java.util.List;
@@ -12,7 +13,8 @@ import java.util.List;
  * @param score NaN if the search does not compute scores
  * @param tieKey the hash of {@code _id}; of two otherwise equal hits the smaller key is first (I7)
  * @param indexId breaks the tie between documents with one id in several indices
- * @param sortValues one for each sort key of the request
+ * @param sortValues one for each sort key of the request, followed by the key of a collapsed group
+ *     or by the score of each rescore query
  */
 public record RankedHit(
     int sourceOrdinal,
@@ -21,6 +23,8 @@ public record RankedHit(
     long tieKey,
     IndexId indexId,
     List<SortValue> sortValues) {
+  private static final long HIT_BYTES = 80;
+
   public static final Codec<RankedHit> CODEC =
       Codec.of(
           (writer, hit) ->
@@ -40,8 +44,30 @@ public record RankedHit(
                   new IndexId(reader.readLong()),
                   reader.readList(SortValue.CODEC::read)));
 
+  /** Returns about how much memory the hit holds. */
+  public long estimateMemoryBytes() {
+    long byteCount = HIT_BYTES;
+    for (SortValue value : sortValues) {
+      byteCount += value.estimateMemoryBytes();
+    }
+    return byteCount;
+  }
+
   /** Returns this hit with another source ordinal. */
   public RankedHit withSourceOrdinal(int ordinal) {
     return new RankedHit(ordinal, address, score, tieKey, indexId, sortValues);
+  }
+
+  /** Returns this hit with {@code value} after its other sort values. */
+  public RankedHit appendSortValue(SortValue value) {
+    return withSortValues(ImmutableList.<SortValue>builder().addAll(sortValues).add(value).build());
+  }
+
+  RankedHit withScore(float newScore) {
+    return new RankedHit(sourceOrdinal, address, newScore, tieKey, indexId, sortValues);
+  }
+
+  public RankedHit withSortValues(List<SortValue> values) {
+    return new RankedHit(sourceOrdinal, address, score, tieKey, indexId, values);
   }
 }

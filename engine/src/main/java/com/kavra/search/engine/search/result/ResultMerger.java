@@ -1,9 +1,12 @@
 package com.kavra.search.engine.search.result;
 
+import com.kavra.search.model.search.Rescore;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +45,53 @@ public final class ResultMerger {
         left.hitCount() + right.hitCount(),
         left.isHitCountExact() && right.isHitCountExact(),
         isRightHigher ? right.maxScore() : left.maxScore(),
-        mergeHits(left.hits(), right.hits()),
+        mergeHits(
+            request.sort(),
+            request.from() + request.size(),
+            request.collapse() != null,
+            left.hits(),
+            right.hits()),
         PartialAggregation.mergeAll(left.aggregations(), right.aggregations()));
   }
 
   /** Returns the hits from {@code from} on, which are the ones to fetch. */
   public List<RankedHit> getPage(QueryResult result) {
     List<RankedHit> hits = result.hits();
+    Rescore rescore = request.rescore();
+    if (rescore != null) {
+      return rescoreHits(rescore, hits).stream()
+          .skip(rescore.from())
+          .limit(rescore.size())
+          .toList();
+    }
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
+  }
+
+  /** Returns {@code hits.max_score}, which is NaN if there are no hits or it is not tracked. */
+  public float getMaxScore(QueryResult result) {
+    return request.rescore() == null || result.hits().isEmpty()
+        ? result.maxScore()
+        : rescoreHits(request.rescore(), result.hits()).getFirst().score();
+  }
+
+  /** Windows are cut from the merged hits, so that they do not depend on placement (I7). */
+  private static List<RankedHit> rescoreHits(Rescore rescore, List<RankedHit> hits) {
+    List<RankedHit> rescored = new ArrayList<>(hits);
+    for (int stageIndex = 0; stageIndex < rescore.stages().size(); stageIndex++) {
+      Rescore.Stage stage = rescore.stages().get(stageIndex);
+      for (int rank = 0; rank < rescored.size(); rank++) {
+        RankedHit hit = rescored.get(rank);
+        List<SortValue> queryScores = new ArrayList<>(hit.sortValues());
+        if (rank >= stage.windowSize()) {
+          queryScores.set(stageIndex, new SortValue.Missing());
+        }
+        float score =
+            stage.combineScores(hit.score(), (float) queryScores.get(stageIndex).toDouble());
+        rescored.set(rank, hit.withSortValues(queryScores).withScore(score));
+      }
+      rescored.sort((left, right) -> compareHits(List.of(), left, right));
+    }
+    return rescored;
   }
 
   /**
@@ -100,17 +142,30 @@ public final class ResultMerger {
     return order != 0 ? order : left.indexId().compareTo(right.indexId());
   }
 
-  private List<RankedHit> mergeHits(List<RankedHit> left, List<RankedHit> right) {
-    int mergedSize = Math.min(request.from() + request.size(), left.size() + right.size());
-    List<RankedHit> merged = new ArrayList<>(mergedSize);
+  /**
+   * Returns the first {@code limit} hits of two sorted lists, or the first hits of that many
+   * groups.
+   */
+  static List<RankedHit> mergeHits(
+      List<SortKey> keys,
+      int limit,
+      boolean isCollapsed,
+      List<RankedHit> left,
+      List<RankedHit> right) {
+    int hitCount = left.size() + right.size();
+    List<RankedHit> merged = new ArrayList<>(Math.min(limit, hitCount));
+    Set<SortValue> groupKeys = isCollapsed ? new TreeSet<>() : null;
     int leftIndex = 0;
     int rightIndex = 0;
-    while (merged.size() < mergedSize) {
+    while (merged.size() < limit && leftIndex + rightIndex < hitCount) {
       boolean isLeftFirst =
           rightIndex == right.size()
               || (leftIndex < left.size()
-                  && compareHits(request.sort(), left.get(leftIndex), right.get(rightIndex)) <= 0);
-      merged.add(isLeftFirst ? left.get(leftIndex++) : right.get(rightIndex++));
+                  && compareHits(keys, left.get(leftIndex), right.get(rightIndex)) <= 0);
+      RankedHit hit = isLeftFirst ? left.get(leftIndex++) : right.get(rightIndex++);
+      if (groupKeys == null || groupKeys.add(hit.sortValues().getLast())) {
+        merged.add(hit);
+      }
     }
     return merged;
   }

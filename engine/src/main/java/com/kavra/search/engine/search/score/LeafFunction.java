@@ -1,16 +1,21 @@
 package com.kavra.search.engine.search.score;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.query.DecayFunction;
 import com.kavra.search.model.query.ScoreFunction;
+import com.kavra.search.model.query.ValueFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One function of a {@code function_score} query in one leaf.
  *
- * @param field null if the function has no field value factor, or its field is not mapped
+ * @param field null if the function has no value function, or its field is not mapped
  * @param column null if no document of the leaf has the field
  */
 public record LeafFunction(
@@ -27,31 +32,25 @@ public record LeafFunction(
 
   /** Returns the value for a document, or throws a 400. */
   double computeValue(int document, long gatheredInput) {
-    ScoreFunction.FieldValueFactor factor = definition.fieldValueFactor();
-    if (factor == null) {
+    ValueFunction function = definition.valueFunction();
+    if (function == null) {
       return definition.weight();
     }
-    double input;
+    double result;
     if (field != null
         && column != null
-        && (gatheredInput != NumericColumn.ABSENT || column.hasValue(document))) {
-      input =
-          field.decodeValue(
-              gatheredInput != NumericColumn.ABSENT ? gatheredInput : column.getValue(document, 0));
-    } else if (factor.missing() != null) {
-      input = factor.missing();
+        && gatheredInput != NumericColumn.ABSENT
+        && !column.isMultiValued()) {
+      result = function.computeResult(field.decodeValue(gatheredInput));
     } else {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "a matching document has no value for field [%s]; set [missing] in field_value_factor",
-          factor.field());
+      result = computeIrregularResult(function, document);
     }
-    double value = applyFactor(factor, input);
-    if (!(value >= 0)) {
+    if (!(result >= 0)) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "field_value_factor must not produce a negative score, got [%s] for value [%s] of field [%s]",
-          value, input, factor.field());
+          "field_value_factor must not produce a negative score, got [%s] for a value of field [%s]",
+          result, function.field());
     }
-    return value * definition.weight();
+    return result * definition.weight();
   }
 
   /**
@@ -59,36 +58,45 @@ public record LeafFunction(
    * or infinity if one of them may fail the search.
    */
   double computeMaxValue(long maxInput) {
-    ScoreFunction.FieldValueFactor factor = definition.fieldValueFactor();
-    if (factor == null) {
+    ValueFunction function = definition.valueFunction();
+    if (function == null) {
       return definition.weight();
     }
-    double maxValue = 0;
+    double maxResult = 0;
     if (column == null || !column.isDense()) {
-      maxValue =
-          factor.missing() == null
-              ? Double.POSITIVE_INFINITY
-              : boundInput(factor, factor.missing());
+      Double missingResult = function.computeMissingResult();
+      maxResult =
+          missingResult != null && missingResult >= 0 ? missingResult : Double.POSITIVE_INFINITY;
     }
     if (field != null
         && column != null
         && column.getMinimum() <= Math.min(maxInput, column.getMaximum())) {
-      // Every modifier is valid on an interval, and there it is monotonic or convex.
-      maxValue = Math.max(maxValue, boundInput(factor, field.decodeValue(column.getMinimum())));
-      maxValue =
+      double maxValue = field.decodeValue(Math.min(maxInput, column.getMaximum()));
+      maxResult =
           Math.max(
-              maxValue,
-              boundInput(factor, field.decodeValue(Math.min(maxInput, column.getMaximum()))));
+              maxResult,
+              function.computeMaxResult(field.decodeValue(column.getMinimum()), maxValue));
     }
-    return Double.isInfinite(maxValue) ? maxValue : maxValue * definition.weight();
+    return Double.isInfinite(maxResult) ? maxResult : maxResult * definition.weight();
   }
 
-  private static double boundInput(ScoreFunction.FieldValueFactor factor, double input) {
-    double value = applyFactor(factor, input);
-    return value >= 0 ? value : Double.POSITIVE_INFINITY;
-  }
-
-  private static double applyFactor(ScoreFunction.FieldValueFactor factor, double input) {
-    return factor.modifier().apply(input * factor.factor());
+  /** Returns the result for a document that may have no value, or several. */
+  private double computeIrregularResult(ValueFunction function, int document) {
+    if (field != null && column != null && column.hasValue(document)) {
+      int valueCount = column.getValueCount(document);
+      return valueCount > 1 && function instanceof DecayFunction decay
+          ? decay.combineValues(
+              IntStream.range(0, valueCount)
+                  .mapToLong(index -> requireNonNull(column).getValue(document, index))
+                  .mapToDouble(field::decodeValue))
+          : function.computeResult(field.decodeValue(column.getValue(document, 0)));
+    }
+    Double missingResult = function.computeMissingResult();
+    if (missingResult == null) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "a matching document has no value for field [%s]; set [missing] in field_value_factor",
+          function.field());
+    }
+    return missingResult;
   }
 }

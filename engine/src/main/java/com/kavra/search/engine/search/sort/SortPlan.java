@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.sort;
 
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -55,6 +57,11 @@ public record SortPlan(
     }
     return new SortPlan(
         keys, columns, searchAfter, !request.sort().isEmpty(), needsScores, request.trackScores());
+  }
+
+  /** Compares two hits; the result is negative if {@code left} is first. */
+  public int compareHits(RankedHit left, RankedHit right) {
+    return ResultMerger.compareHits(showsValues ? keys : List.of(), left, right);
   }
 
   /** Returns whether descending score is the only key, and the page starts at the first hit. */

@@ -6,7 +6,6 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.IndexId;
-import com.kavra.search.model.search.SortKey;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class TopHits implements HitCollector {
   /** Two candidates, an element of the heap, and a resolved hit. */
   private static final int HIT_BYTES = 144;
+
+  private static final int CONTENT_SHIFT = 54;
 
   private final SortPlan plan;
   private final IndexId indexId;
@@ -86,9 +87,21 @@ public final class TopHits implements HitCollector {
     }
   }
 
+  static long createAddress(int contentNumber, int leafIndex, int document) {
+    return (long) contentNumber << CONTENT_SHIFT | (long) leafIndex << Integer.SIZE | document;
+  }
+
+  /**
+   * Returns 0, or the number of the {@code top_hits} aggregation that has the hit at {@code
+   * address}.
+   */
+  public static int getContentNumber(long address) {
+    return (int) (address >>> CONTENT_SHIFT);
+  }
+
   /** Returns the leaf index in the address of a hit. */
   public static int getLeafIndex(long address) {
-    return (int) (address >>> Integer.SIZE);
+    return (int) ((address & ~(-1L << CONTENT_SHIFT)) >>> Integer.SIZE);
   }
 
   /** Returns the document number in the address of a hit. */
@@ -159,7 +172,7 @@ public final class TopHits implements HitCollector {
       return;
     }
     candidateKeys[candidateCount] = key;
-    candidateAddresses[candidateCount] = (long) leafIndex << Integer.SIZE | document;
+    candidateAddresses[candidateCount] = createAddress(0, leafIndex, document);
     candidateScores[candidateCount++] = score;
     heap.offer(key);
     threshold = Math.min(threshold, heap.getHighest());
@@ -233,8 +246,7 @@ public final class TopHits implements HitCollector {
     }
     candidateCount = 0;
     tieKeyCount = 0;
-    List<SortKey> keys = plan.showsValues() ? plan.keys() : List.of();
-    hits.sort((left, right) -> ResultMerger.compareHits(keys, left, right));
+    hits.sort(plan::compareHits);
     while (hits.size() > limit) {
       CurrentTask.releaseMemory(estimateValueBytes(hits.removeLast()));
     }

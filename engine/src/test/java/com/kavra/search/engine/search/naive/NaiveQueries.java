@@ -339,7 +339,8 @@ final class NaiveQueries {
   }
 
   private double evaluateFunction(ScoreFunction function, NaiveDocument document) {
-    ScoreFunction.FieldValueFactor factor = function.fieldValueFactor();
+    ScoreFunction.FieldValueFactor factor =
+        (ScoreFunction.FieldValueFactor) function.valueFunction();
     if (factor == null) {
       return function.weight();
     }

@@ -62,6 +62,11 @@ public final class WriteEndpoints {
     this.coordinator = coordinator;
   }
 
+  /** Returns where these endpoints send writes, for another endpoint that writes. */
+  public Coordinator getCoordinator() {
+    return coordinator;
+  }
+
   public void register(Router router) {
     router.register(
         createSingleRoute("PUT POST", "/{index}/_doc/{id}").withParameters("op_type").withBody(),

@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.search;
 
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.AggregationResult.Bucket;
 import com.kavra.search.engine.search.result.AggregationResult.FilterResult;
@@ -26,33 +27,17 @@ import tools.jackson.core.JsonGenerator;
  */
 record AggregationWriter(
     JsonGenerator json,
-    boolean typedKeys,
+    ResponseFormat format,
     Map<Aggregation, byte[]> metadata,
+    SearchResponse response,
     List<Aggregation> requests) {
   /** Returns the buckets at all levels. */
   static int countBuckets(List<AggregationResult> results) {
     int count = 0;
     for (AggregationResult result : results) {
-      count +=
-          switch (result) {
-            case TermsResult terms -> countBuckets(terms.buckets(), Bucket::subAggregations);
-            case HistogramResult histogram ->
-                countBuckets(histogram.buckets(), Bucket::subAggregations);
-            case RangeResult range -> countBuckets(range.buckets(), RangeBucket::subAggregations);
-            case FilterResult filter -> countBuckets(filter.subAggregations());
-            case AggregationResult.FiltersResult filters ->
-                countBuckets(filters.buckets(), FilterResult::subAggregations);
-            case MetricResult _, AggregationResult.CardinalityResult _ -> 0;
-          };
-    }
-    return count;
-  }
-
-  private static <B> int countBuckets(
-      List<B> buckets, Function<B, List<AggregationResult>> children) {
-    int count = buckets.size();
-    for (B bucket : buckets) {
-      count += countBuckets(children.apply(bucket));
+      for (List<AggregationResult> content : result.listBucketContents()) {
+        count += 1 + countBuckets(content);
+      }
     }
     return count;
   }
@@ -63,12 +48,12 @@ record AggregationWriter(
       AggregationResult result = results.get(index);
       Aggregation request = requests.get(index);
       json.writeObjectPropertyStart(
-          typedKeys ? result.getTypeName() + "#" + result.name() : result.name());
+          format.typedKeys() ? result.getTypeName() + "#" + result.name() : result.name());
       byte[] meta = metadata.get(request);
       if (meta != null) {
         RawJson.writeValue(json.writeName("meta"), meta);
       }
-      new AggregationWriter(json, typedKeys, metadata, request.subAggregations())
+      new AggregationWriter(json, format, metadata, response, request.subAggregations())
           .writeFields(result);
       json.writeEndObject();
     }
@@ -98,6 +83,8 @@ record AggregationWriter(
               filters.buckets(), filters.keyed() ? FilterResult::name : null, this::writeFields);
       case AggregationResult.CardinalityResult cardinality ->
           json.writeNumberProperty("value", cardinality.value());
+      case AggregationResult.TopHitsResult top ->
+          HitsWriter.writeInnerHits(json, format, response.getTopHits(top));
       case MetricResult metric -> writeMetric(metric);
     }
   }

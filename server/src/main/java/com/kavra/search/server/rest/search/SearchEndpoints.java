@@ -34,10 +34,12 @@ public final class SearchEndpoints {
 
   private final ClusterMapSource mapSource;
   private final SearchCoordinator coordinator;
+  private final ScrollEndpoints scrolls;
 
   public SearchEndpoints(ClusterMapSource mapSource, SearchCoordinator coordinator) {
     this.mapSource = mapSource;
     this.coordinator = coordinator;
+    this.scrolls = new ScrollEndpoints(mapSource, coordinator);
   }
 
   public void register(Router router) {
@@ -47,8 +49,10 @@ public final class SearchEndpoints {
             .withParameters(Parameters.SOURCE_FILTER)
             .withParameters(ResponseFormat.PARAMETERS)
             .withParameters(TUNING_PARAMETERS)
-            .withParameters("sort"),
+            .withParameters("sort", "scroll"),
         this::search);
+    scrolls.register(router);
+    new ExplainEndpoint(coordinator).register(router);
     router.register(createRoute("_count"), this::count);
     router.register(
         createRoute("_msearch")
@@ -70,6 +74,9 @@ public final class SearchEndpoints {
     admitRequest(request);
     ResponseFormat format = ResponseFormat.read(request);
     ParsedSearch search = SearchBodies.parseSearch(request.getBody(), request, format);
+    if (request.findParameter("scroll") != null) {
+      return scrolls.startScroll(request, search);
+    }
     return startSearch(request, IndexSelector.of(request), search)
         .thenApply(
             response -> {
@@ -129,7 +136,10 @@ public final class SearchEndpoints {
         .fetchExpression(mapSource)
         .thenCompose(
             expression ->
-                request.cancelOnDisconnect(
-                    coordinator.search(expression, search, request.getMemoryAccount())));
+                GroupExpansion.searchAndExpand(
+                    search,
+                    part ->
+                        request.cancelOnDisconnect(
+                            coordinator.search(expression, part, request.getMemoryAccount()))));
   }
 }

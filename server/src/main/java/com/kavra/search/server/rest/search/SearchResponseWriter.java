@@ -2,18 +2,14 @@ package com.kavra.search.server.rest.search;
 
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.TraceRenderer;
-import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.SortValue;
-import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.cluster.ClusterMap;
-import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.search.ParsedSearch;
-import com.kavra.search.model.search.SearchRequest;
-import com.kavra.search.server.http.RawJson;
 import com.kavra.search.server.rest.common.Responses;
-import java.util.List;
-import java.util.Map;
+import java.io.StringWriter;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
 
 /** Writes the result of one search in OpenSearch's shape. {@code _source} is copied as bytes. */
 record SearchResponseWriter(
@@ -33,7 +29,10 @@ record SearchResponseWriter(
         EXPECTED_FRAME_BYTES
             + (long) EXPECTED_BUCKET_BYTES
                 * AggregationWriter.countBuckets(response.aggregations());
-    for (SearchResponse.Hit hit : response.hits()) {
+    for (SearchResponse.Hit hit :
+        response.aggregatedHits().isEmpty() && search.request().collapse() == null
+            ? response.hits()
+            : response.listAllHits()) {
       byte[] source = hit.document().source();
       byteCount += EXPECTED_HIT_METADATA_BYTES + (source == null ? 0 : source.length);
     }
@@ -44,87 +43,17 @@ record SearchResponseWriter(
   void writeFields(JsonGenerator json) {
     json.writeNumberProperty("took", tookMillis).writeBooleanProperty("timed_out", false);
     Responses.writeShards(json, response.shardCount());
-    json.writeObjectPropertyStart("hits");
-    writeTotal(json);
-    writeScore(json.writeName("max_score"), response.maxScore());
-    json.writeArrayPropertyStart("hits");
-    for (SearchResponse.Hit hit : response.hits()) {
-      writeHit(json, hit);
-    }
-    json.writeEndArray().writeEndObject();
+    new HitsWriter(json, format, search.request())
+        .writeHits(response.totalHits(), response.maxScore(), response.hits());
     if (!response.aggregations().isEmpty()) {
       json.writeObjectPropertyStart("aggregations");
       new AggregationWriter(
-              json,
-              format.typedKeys(),
-              search.aggregationMetadata(),
-              search.request().aggregations())
+              json, format, search.aggregationMetadata(), response, search.request().aggregations())
           .writeAll(response.aggregations());
       json.writeEndObject();
     }
     if (search.isProfiled()) {
       json.writeName("profile").writeTree(TraceRenderer.renderProfile(response.trace(), map));
-    }
-  }
-
-  private void writeTotal(JsonGenerator json) {
-    TotalHits total = response.totalHits();
-    if (format.totalHitsAsInt()) {
-      json.writeNumberProperty("total", total == null ? -1 : total.value());
-    } else if (total != null) {
-      json.writeObjectPropertyStart("total")
-          .writeNumberProperty("value", total.value())
-          .writeStringProperty("relation", total.isExact() ? "eq" : "gte")
-          .writeEndObject();
-    }
-  }
-
-  private void writeHit(JsonGenerator json, SearchResponse.Hit hit) {
-    SearchRequest request = search.request();
-    FetchedDocument document = hit.document();
-    json.writeStartObject()
-        .writeStringProperty("_index", hit.index())
-        .writeStringProperty("_id", document.id());
-    if (request.version()) {
-      json.writeNumberProperty("_version", document.version());
-    }
-    if (request.seqNoPrimaryTerm()) {
-      json.writeNumberProperty("_seq_no", document.seqNo())
-          .writeNumberProperty("_primary_term", WriteCondition.PRIMARY_TERM);
-    }
-    writeScore(json.writeName("_score"), hit.rank().score());
-    if (document.source() != null) {
-      RawJson.writeValue(json.writeName("_source"), document.source());
-    }
-    if (!document.highlights().isEmpty()) {
-      writeHighlights(json, document.highlights());
-    }
-    if (!request.sort().isEmpty()) {
-      json.writeArrayPropertyStart("sort");
-      for (SortValue value : hit.rank().sortValues()) {
-        writeSortValue(json, value);
-      }
-      json.writeEndArray();
-    }
-    json.writeEndObject();
-  }
-
-  private static void writeHighlights(JsonGenerator json, Map<String, List<String>> highlights) {
-    json.writeObjectPropertyStart("highlight");
-    highlights.forEach(
-        (field, fragments) -> {
-          json.writeArrayPropertyStart(field);
-          fragments.forEach(json::writeString);
-          json.writeEndArray();
-        });
-    json.writeEndObject();
-  }
-
-  private static void writeScore(JsonGenerator json, float score) {
-    if (Float.isNaN(score)) {
-      json.writeNull();
-    } else {
-      json.writeNumber(score);
     }
   }
 
@@ -137,5 +66,14 @@ record SearchResponseWriter(
       case SortValue.OfString(String value) -> json.writeString(value);
       case SortValue.Missing _ -> json.writeNull();
     }
+  }
+
+  /** Returns {@code value} as a request would have it. */
+  static JsonNode toJson(SortValue value) {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
+      writeSortValue(json, value);
+    }
+    return Json.MAPPER.readTree(text.toString());
   }
 }

@@ -1,4 +1,4 @@
-package com.kavra.search.model.search;
+package com.kavra.search.model.mapping;
 
 import com.google.common.collect.Comparators;
 import com.kavra.search.model.ErrorType;

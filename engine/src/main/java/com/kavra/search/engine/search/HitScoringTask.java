@@ -1,0 +1,123 @@
+package com.kavra.search.engine.search;
+
+import com.google.common.collect.Lists;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.search.cache.CacheSession;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.plan.IdResolver;
+import com.kavra.search.engine.search.plan.LeafBinder;
+import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.postings.TermResolver;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.score.Scorer;
+import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.scheduler.CurrentTask;
+import com.kavra.search.scheduler.TimeSlice;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scores known hits by some plans. The result has a row for each plan, with NaN where a hit does
+ * not match.
+ */
+final class HitScoringTask implements ResumableTask<float[][]> {
+  private final List<QueryPlan> plans;
+  private final List<RankedHit> hits;
+  private final TermWeight[] weights;
+  private final CacheSession session;
+  private final TermResolver terms;
+  private final IdResolver ids;
+  private final float[][] scores;
+
+  /** For each leaf that is still to be scored, the indexes of its hits. */
+  private final Deque<List<Integer>> pendingLeaves;
+
+  private @Nullable LeafContext context;
+  private int planIndex;
+
+  HitScoringTask(
+      List<QueryPlan> plans,
+      List<RankedHit> hits,
+      TermWeight[] weights,
+      SearchCache cache,
+      EngineSnapshot snapshot) {
+    this.plans = plans;
+    this.hits = hits;
+    this.weights = weights;
+    session = new CacheSession(cache, snapshot);
+    terms = new TermResolver(snapshot, /* defersPhrases= */ true);
+    ids = new IdResolver(snapshot, SearchScope.ALL_PARTITIONS);
+    CurrentTask.reserveMemory((long) plans.size() * hits.size() * Float.BYTES);
+    scores = new float[plans.size()][hits.size()];
+    pendingLeaves =
+        new ArrayDeque<>(
+            IntStream.range(0, hits.size())
+                .boxed()
+                .collect(
+                    Collectors.groupingBy(index -> TopHits.getLeafIndex(hits.get(index).address())))
+                .values());
+  }
+
+  @Override
+  public boolean run(TimeSlice slice) {
+    Scratch scratch = Scratch.acquireForThread();
+    while (!pendingLeaves.isEmpty()) {
+      if (scoreLeaf(pendingLeaves.getFirst(), slice, scratch) && ++planIndex == plans.size()) {
+        pendingLeaves.removeFirst();
+        context = null;
+        planIndex = 0;
+      }
+      if (slice.isExpired()) {
+        break;
+      }
+    }
+    return pendingLeaves.isEmpty();
+  }
+
+  @Override
+  public float[][] getResult() {
+    return scores;
+  }
+
+  /**
+   * Scores the hits of one leaf by the current plan. Returns false if a load must be resumed first.
+   */
+  private boolean scoreLeaf(List<Integer> hitIndexes, TimeSlice slice, Scratch scratch) {
+    if (context == null) {
+      context = session.openLeaf(TopHits.getLeafIndex(hits.get(hitIndexes.getFirst()).address()));
+    }
+    if (!context.resumeLoading(slice, scratch)) {
+      return false;
+    }
+    Scorer scorer =
+        new LeafBinder(context, weights, terms, ids, Matcher.ALL)
+            .bindScorer(plans.get(planIndex), Matcher.ALL);
+    if (context.isSuspended()) {
+      return false;
+    }
+    int[] documents = scratch.borrowInts();
+    float[] batchScores = scratch.borrowFloats();
+    for (List<Integer> batch : Lists.partition(hitIndexes, Scratch.BATCH_SIZE)) {
+      CurrentTask.pollPreemption();
+      for (int i = 0; i < batch.size(); i++) {
+        documents[i] = TopHits.getDocument(hits.get(batch.get(i)).address());
+      }
+      scorer.score(documents, batch.size(), batchScores, scratch);
+      for (int i = 0; i < batch.size(); i++) {
+        scores[planIndex][batch.get(i)] =
+            batchScores[i] == Scorer.NO_MATCH ? Float.NaN : batchScores[i];
+      }
+    }
+    scratch.release(batchScores);
+    scratch.release(documents);
+    return true;
+  }
+}

@@ -1,0 +1,194 @@
+package com.kavra.search.engine.search;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.plan.WeightTable;
+import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermPattern;
+import com.kavra.search.engine.search.result.Explanation;
+import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.model.query.ScoreFunction;
+import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.model.query.ValueFunction;
+import com.kavra.search.scheduler.CurrentTask;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
+import org.apache.lucene.util.BytesRef;
+
+/** Explains scores from those that each node of a plan gives, so that it repeats no formula. */
+final class ScoreExplainer {
+  private final WeightTable weightTable;
+  private final long[] statistics;
+  private final TermWeight[] weights;
+  private final List<QueryPlan> plans = new ArrayList<>();
+  private final List<Node> roots = new ArrayList<>();
+
+  /** {@code scoredPlan} is the plan at {@code planIndex} without the filters around it. */
+  private record Node(
+      int planIndex, QueryPlan scoredPlan, String description, List<Node> children) {}
+
+  ScoreExplainer(CompiledSearch search, long[] statistics, TermWeight[] weights) {
+    this.weightTable = search.getWeights();
+    this.statistics = statistics;
+    this.weights = weights;
+    roots.add(addPlan(search.getQuery()));
+    search.getRescoreQueries().forEach(query -> roots.add(addPlan(query)));
+  }
+
+  /** Returns the plans whose scores are needed. */
+  List<QueryPlan> getPlans() {
+    return plans;
+  }
+
+  /**
+   * Returns {@code documents} with their explanations, given the score of each plan for each hit.
+   */
+  List<FetchedDocument> explainHits(
+      List<Leaf> leaves, List<RankedHit> hits, List<FetchedDocument> documents, float[][] scores) {
+    List<FetchedDocument> explained = new ArrayList<>(hits.size());
+    for (RankedHit hit : hits) {
+      int hitIndex = explained.size();
+      Leaf leaf = leaves.get(TopHits.getLeafIndex(hit.address()));
+      List<Explanation> explanations =
+          roots.stream()
+              .map(
+                  root ->
+                      explainNode(
+                          root,
+                          leaf,
+                          TopHits.getDocument(hit.address()),
+                          planIndex -> scores[planIndex][hitIndex]))
+              .toList();
+      CurrentTask.reserveMemory(
+          explanations.stream().mapToLong(Explanation::estimateMemoryBytes).sum());
+      CurrentTask.pollPreemption();
+      explained.add(documents.get(hitIndex).withExplanations(explanations));
+    }
+    return explained;
+  }
+
+  private Node addPlan(QueryPlan plan) {
+    return switch (plan) {
+      case QueryPlan.Filtered filtered -> {
+        Node inner = addPlan(filtered.query());
+        plans.set(inner.planIndex(), plan);
+        yield inner;
+      }
+      case QueryPlan.Sum _ -> addNode(plan, "sum of:", addPlans(plan.listPositiveClauses()));
+      case QueryPlan.Max(List<QueryPlan> clauses, float tieBreaker) ->
+          addNode(
+              plan,
+              tieBreaker == 0 ? "max of:" : "max plus " + tieBreaker + " times others of:",
+              addPlans(clauses));
+      case QueryPlan.Weighted weighted ->
+          addNode(plan, "weight(" + describePostings(weighted.key()) + "), product of:", List.of());
+      case QueryPlan.Rescored rescored -> addFunctions(rescored);
+      case QueryPlan.Constant(QueryPlan.InPostings(PostingsKey key), _) ->
+          addNode(plan, "ConstantScore(" + describePostings(key) + ")", List.of());
+      default -> addNode(plan, "ConstantScore", List.of());
+    };
+  }
+
+  private List<Node> addPlans(List<QueryPlan> clauses) {
+    return clauses.stream().map(this::addPlan).toList();
+  }
+
+  /** The value of a function is the score of a query that has only that function. */
+  private Node addFunctions(QueryPlan.Rescored plan) {
+    SearchQuery.FunctionScore definition = plan.definition();
+    List<Node> children = new ArrayList<>(List.of(addPlan(plan.query())));
+    List<QueryPlan> exclusions = new ArrayList<>();
+    for (QueryPlan.FunctionPlan function : plan.functions()) {
+      QueryPlan affected =
+          new QueryPlan.Filtered(plan.query(), List.of(function.filter()), List.copyOf(exclusions));
+      ValueFunction input = function.definition().valueFunction();
+      children.add(
+          addNode(
+              new QueryPlan.Rescored(
+                  new QueryPlan.Constant(affected, 1),
+                  List.of(function),
+                  SearchQuery.FunctionScore.requireScore(SearchQuery.MATCH_ALL, 0)),
+              input == null ? "weight" : "weight times function of field " + input.field(),
+              List.of()));
+      if (definition.scoreMode() == ScoreFunction.ScoreMode.FIRST) {
+        exclusions.add(function.filter());
+      }
+    }
+    String description =
+        "function score, with score_mode [%s] and boost_mode [%s], of:"
+            .formatted(definition.scoreMode(), definition.boostMode());
+    return addNode(plan, description.toLowerCase(Locale.ROOT), children);
+  }
+
+  private Node addNode(QueryPlan plan, String description, List<Node> children) {
+    plans.add(plan);
+    return new Node(plans.size() - 1, plan, description, children);
+  }
+
+  private Explanation explainNode(Node node, Leaf leaf, int document, IntToDoubleFunction scores) {
+    float score = (float) scores.applyAsDouble(node.planIndex());
+    if (Float.isNaN(score)) {
+      return Explanation.NO_MATCH;
+    }
+    List<Explanation> details =
+        node.scoredPlan() instanceof QueryPlan.Weighted weighted
+            ? explainTerm(
+                weighted,
+                score,
+                requireNonNull(leaf.getFieldLengths(weighted.key().field())).get(document))
+            : node.children().stream()
+                .filter(child -> !Double.isNaN(scores.applyAsDouble(child.planIndex())))
+                .map(child -> explainNode(child, leaf, document, scores))
+                .toList();
+    return new Explanation(score, node.description(), details);
+  }
+
+  private List<Explanation> explainTerm(QueryPlan.Weighted plan, float score, int fieldLength) {
+    TermWeight weight = weights[plan.weightIndex()];
+    float boost = weightTable.getBoost(plan.weightIndex());
+    if (weight.weight() == 0) {
+      return List.of(Explanation.of(boost, "boost"));
+    }
+    return List.of(
+        Explanation.of(boost, "boost"),
+        Explanation.of(
+            weight.weight() / boost,
+            "idf, computed as the sum over the terms of log(1 + (N - n + 0.5) / (n + 0.5)) from:",
+            Explanation.of(
+                (double) weightTable.getLowestFrequency(plan.weightIndex(), statistics),
+                "n, number of documents containing the rarest term"),
+            Explanation.of(
+                (double) weightTable.getDocumentCount(plan.weightIndex(), statistics),
+                "N, total number of documents with field")),
+        Explanation.of(
+            score / weight.weight(),
+            "tf, computed as freq / (freq + 1.2 * (0.25 + 0.75 * dl / avgdl)) from:",
+            Explanation.of(fieldLength, "dl, length of field"),
+            Explanation.of(weight.bm25().getAverageLength(), "avgdl, average length of field")));
+  }
+
+  private static String describePostings(PostingsKey key) {
+    String terms =
+        switch (key) {
+          case PostingsKey.SingleTerm single -> single.term();
+          case PostingsKey.Phrase phrase ->
+              phrase.slots().stream()
+                  .map(slot -> String.join("|", slot.terms()))
+                  .collect(Collectors.joining(" ", "\"", "\""));
+          case PostingsKey.TermSum(_, TermPattern.Fuzzy fuzzy) ->
+              fuzzy.text() + "~" + fuzzy.maxEdits();
+          case PostingsKey.TermSum(_, TermPattern.Listed(List<BytesRef> synonyms)) ->
+              synonyms.stream().map(BytesRef::utf8ToString).collect(Collectors.joining("|"));
+          default -> "*";
+        };
+    return key.field() + ":" + terms;
+  }
+}

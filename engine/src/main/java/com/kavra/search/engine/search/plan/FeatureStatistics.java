@@ -1,0 +1,50 @@
+package com.kavra.search.engine.search.plan;
+
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.postings.FieldLengths;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.query.FeatureFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Presents a rank feature to the statistics as a text field whose lengths are its encoded values,
+ * so that their cluster-wide mean gives the default pivot. No mapped name starts with a dot.
+ */
+public final class FeatureStatistics {
+  private static final String PREFIX = ".+";
+  private static final String INVERSE_PREFIX = ".-";
+
+  private FeatureStatistics() {}
+
+  /** Returns the name under which the statistics have a text field or a rank feature. */
+  public static String getFieldName(FieldMapping field) {
+    if (!field.options().isRankFeature()) {
+      return field.name();
+    }
+    return (field.options().hasNegativeImpact() ? INVERSE_PREFIX : PREFIX) + field.name();
+  }
+
+  public static boolean isFeature(String fieldName) {
+    return fieldName.startsWith(".");
+  }
+
+  /**
+   * Returns the lengths for a name from {@link #getFieldName}, or null if the leaf lacks the field.
+   */
+  public static @Nullable FieldLengths findLengths(Leaf leaf, String fieldName) {
+    if (!isFeature(fieldName)) {
+      return leaf.getFieldLengths(fieldName);
+    }
+    NumericColumn column = leaf.getColumn(fieldName.substring(PREFIX.length()));
+    boolean isInverse = fieldName.startsWith(INVERSE_PREFIX);
+    // A positive float is encoded as its bits.
+    return column == null
+        ? null
+        : document ->
+            column.hasValue(document)
+                ? FeatureFunction.encodeValue(
+                    Float.intBitsToFloat((int) column.getValue(document, 0)), isInverse)
+                : FieldLengths.MISSING;
+  }
+}

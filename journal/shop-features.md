@@ -1,0 +1,73 @@
+# The features that shops send
+
+The index definitions of common shop systems, and the default search of Searchkit, got 400. These are the decisions
+that were not a plain translation of OpenSearch's behaviour.
+
+## Inferred numbers
+
+A price of 5 in one document and 5.99 in the next was stored as 5.
+
+| Option | Cost |
+|---|---|
+| Infer `double` for every number | Ids above 2^53 collide, and every inferred mapping differs from OpenSearch's |
+| Widen the field later | Every column of every segment is encoded again, on each replica at the same log entry |
+| **Widen within one request, and refuse afterwards** | A 400 that names the fix |
+
+The mark `inferred` is stored with the field and never shown. Fields from stored format version 1 lack it and keep
+truncating, which also keeps their logs replayable.
+
+Date patterns are checked by their letters, only when a request brings them. A round trip of sample instants was
+considered first and does not work: `yyyy-mm-dd` prints and parses consistently, with the month in the minutes. The
+printers did not change, because a source is rebuilt from a column with them.
+
+## Analysis
+
+Components come from Lucene's factories by name. Only translated parameters reach a factory, and lists are served
+from memory, since the factories would otherwise read files and load classes for whoever may call `_analyze`.
+
+Lucene's pattern components use `java.util.regex`, where `(a|b)*` overflows the stack on a long value. On a replica
+that would be a committed entry that cannot be applied, so they are written over RE2/J. Users lose lookaround.
+
+Thirty `keyword_repeat` filters followed by `unique` return one token after 2^30 steps. A limit on the result does not
+see that, so a chain from a request is limited after each stage.
+
+`norms: false` is applied when scoring. Storing a length of 1 would keep pruning as strong as with norms, but makes
+the average length 1 too, and scores then differ from Lucene's.
+
+## Hits beyond the plain page
+
+| Feature | Choice | Rejected |
+|---|---|---|
+| `collapse` | A collector whose threshold is the first hit of its last group, so pruning, hit limits and the first wave's threshold all still apply | A `terms` aggregation with `top_hits`, which visits every match |
+| `inner_hits` | One more search, with a bucket for each group of the page | One search for each group, as OpenSearch does |
+| `top_hits` | Shards return addresses, and the coordinator fetches those of the final buckets | Fetching on the shard. Counts are exact here, so a shard returns thousands of buckets, not 25 |
+| `rescore` | Shards attach the second score to their best hits, and the coordinator cuts the window | A window on each shard, which makes the answer depend on placement |
+| `explain` | Scores each node of the plan with the real scorer | A second implementation of the formulas |
+
+The first `collapse` returned 8 groups instead of 10 for a repeated text: the cached ranking passed exactly `size`
+matches to the collector. Neither comparison with OpenSearch found it, since one has small leaves and the other does
+not repeat a search often enough. `ResultPagesTest` did.
+
+The default pivot of `rank_feature` is a cluster-wide mean. The 16 significant bits of a value fit a field length, so
+the statistics treat the feature as a text field, and nothing new crosses the network.
+
+`cardinality` keeps 64-bit hashes up to its threshold and HyperLogLog registers beyond. Both depend only on the union
+of the values, so the count is the same under any placement.
+
+## Scroll without a snapshot
+
+OpenSearch pins a reader on each shard for the life of a scroll. Here a pinned snapshot also retains the undo log of
+every column update, so one forgotten scroll would grow the heap of every node at the update rate. It would also
+end when any of 48 nodes restarts, and tie the client to one coordinator.
+
+The scroll id is instead the search with its `search_after`. The default order is the hash of the id, which no
+update, merge or move changes. The order by score was rejected as the default: statistics drift between pages, which
+would skip documents without any write to them. What is lost is the point in time, and YAML cases that expect it are
+excluded.
+
+## Not built: `nested`
+
+A leaf has no child documents, and a multi-valued column is sorted, so it does not know which element a value came
+from. The options were child documents in every storage path (updates in place, merges, topic order, moves), or a
+hidden element column with a second evaluator for queries and aggregations. Reading the sources of candidates is
+simple but far slower than OpenSearch. None was started.

@@ -1,0 +1,50 @@
+package com.kavra.search.model.search;
+
+import static com.kavra.search.model.codec.JsonCursor.createError;
+import static com.kavra.search.model.codec.JsonCursor.rejectField;
+import static com.kavra.search.model.codec.JsonCursor.require;
+
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Keeps only the first hit for each value of {@code field}. Documents without a value are one
+ * group.
+ *
+ * @param innerHits by name, the options of a {@code top_hits} aggregation over each group
+ */
+public record Collapse(String field, Map<String, ObjectNode> innerHits) {
+  private static final int MAX_INNER_HITS_COUNT = 16;
+
+  static Collapse read(JsonCursor cursor) {
+    String field = null;
+    List<byte[]> definitions = List.of();
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "field" -> field = cursor.readString();
+        case "inner_hits" -> definitions = cursor.readList(cursor::readRawObject);
+        case "max_concurrent_group_searches" -> cursor.skipValue();
+        default -> throw rejectField("collapse", key);
+      }
+    }
+    field = require(field, "collapse", "field");
+    Map<String, ObjectNode> innerHits = new LinkedHashMap<>();
+    for (byte[] definition : definitions) {
+      ObjectNode options = (ObjectNode) Json.MAPPER.readTree(definition);
+      String name = options.has("name") ? options.remove("name").asString("") : field;
+      JsonCursor.parse(
+          Json.MAPPER.writeValueAsBytes(options),
+          inner -> SearchRequestParser.readHitOptions(inner, "inner_hits"));
+      if (innerHits.put(name, options) != null || innerHits.size() > MAX_INNER_HITS_COUNT) {
+        throw createError(
+            "[inner_hits] may have at most %d entries, with distinct names, got [%s]",
+            MAX_INNER_HITS_COUNT, name);
+      }
+    }
+    return new Collapse(field, innerHits);
+  }
+}

@@ -1,0 +1,60 @@
+package com.kavra.search.server.rest.search;
+
+import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.engine.search.result.Explanation;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Route;
+import com.kavra.search.server.http.Router;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code _explain}: whether one document matches a query, and how its score is computed. */
+record ExplainEndpoint(SearchCoordinator coordinator) {
+  void register(Router router) {
+    router.register(
+        Route.of(Role.SEARCH, "GET POST", "/{index}/_explain/{id}").withBody(),
+        this::explainDocument);
+  }
+
+  private CompletableFuture<RestResponse> explainDocument(RestRequest request) {
+    coordinator.checkAdmission();
+    ObjectNode body = Json.MAPPER.createObjectNode().put("explain", true).put("_source", false);
+    // As an optional clause, the query is explained for a document that it does not match too.
+    body.withObject("/query/bool")
+        .set(
+            "should",
+            Json.MAPPER
+                .readTree(SearchBodies.parseCount(request.getRequiredBody()).json())
+                .get("query"));
+    body.withArray("/query/bool/filter/ids/values").add(request.getPathVariable("id"));
+    ParsedSearch search = ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body));
+    return request
+        .cancelOnDisconnect(
+            coordinator.search(
+                request.getPathVariable("index"), search, request.getMemoryAccount()))
+        .thenApply(response -> renderResult(request, response.hits()));
+  }
+
+  private static RestResponse renderResult(RestRequest request, List<SearchResponse.Hit> hits) {
+    List<Explanation> matches =
+        hits.isEmpty() ? List.of() : hits.getFirst().document().explanations().getFirst().details();
+    ObjectNode result =
+        Json.MAPPER
+            .createObjectNode()
+            .put(
+                "_index",
+                hits.isEmpty() ? request.getPathVariable("index") : hits.getFirst().index())
+            .put("_id", request.getPathVariable("id"))
+            .put("matched", !matches.isEmpty());
+    if (!hits.isEmpty()) {
+      result.putPOJO("explanation", matches.isEmpty() ? Explanation.NO_MATCH : matches.getFirst());
+    }
+    return RestResponse.ofJson(hits.isEmpty() ? 404 : 200, json -> json.writeTree(result));
+  }
+}

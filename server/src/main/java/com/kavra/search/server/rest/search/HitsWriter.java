@@ -1,0 +1,125 @@
+package com.kavra.search.server.rest.search;
+
+import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.engine.search.result.Explanation;
+import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.search.Collapse;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.server.http.RawJson;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * Writes the {@code hits} of a search, of a {@code top_hits} aggregation or of a collapsed group.
+ */
+record HitsWriter(JsonGenerator json, ResponseFormat format, SearchRequest request) {
+  /** Writes the field {@code hits} into an open object. */
+  void writeHits(@Nullable TotalHits total, float maxScore, List<SearchResponse.Hit> hits) {
+    json.writeObjectPropertyStart("hits");
+    writeTotal(total);
+    writeScore(json.writeName("max_score"), maxScore);
+    json.writeArrayPropertyStart("hits");
+    for (SearchResponse.Hit hit : hits) {
+      writeHit(hit);
+    }
+    json.writeEndArray().writeEndObject();
+  }
+
+  static void writeInnerHits(
+      JsonGenerator json, ResponseFormat format, SearchResponse.InnerHits inner) {
+    new HitsWriter(json, format, inner.options())
+        .writeHits(new TotalHits(inner.hitCount(), true), inner.maxScore(), inner.hits());
+  }
+
+  private void writeTotal(@Nullable TotalHits total) {
+    if (format.totalHitsAsInt()) {
+      json.writeNumberProperty("total", total == null ? -1 : total.value());
+    } else if (total != null) {
+      json.writeObjectPropertyStart("total")
+          .writeNumberProperty("value", total.value())
+          .writeStringProperty("relation", total.isExact() ? "eq" : "gte")
+          .writeEndObject();
+    }
+  }
+
+  private void writeHit(SearchResponse.Hit hit) {
+    FetchedDocument document = hit.document();
+    json.writeStartObject()
+        .writeStringProperty("_index", hit.index())
+        .writeStringProperty("_id", document.id());
+    if (request.version()) {
+      json.writeNumberProperty("_version", document.version());
+    }
+    if (request.seqNoPrimaryTerm()) {
+      json.writeNumberProperty("_seq_no", document.seqNo())
+          .writeNumberProperty("_primary_term", WriteCondition.PRIMARY_TERM);
+    }
+    writeScore(json.writeName("_score"), hit.rank().score());
+    if (document.source() != null) {
+      RawJson.writeValue(json.writeName("_source"), document.source());
+    }
+    if (!document.highlights().isEmpty()) {
+      writeHighlights(json, document.highlights());
+    }
+    int sortValueCount = Math.min(request.sort().size(), hit.rank().sortValues().size());
+    if (sortValueCount > 0) {
+      json.writeArrayPropertyStart("sort");
+      for (int i = 0; i < sortValueCount; i++) {
+        SearchResponseWriter.writeSortValue(json, hit.rank().sortValues().get(i));
+      }
+      json.writeEndArray();
+    }
+    if (request.collapse() != null) {
+      writeGroup(request.collapse(), hit);
+    }
+    if (request.explain()) {
+      json.writePOJOProperty(
+          "_explanation",
+          Explanation.explainHit(request.rescore(), hit.rank(), document.explanations()));
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeHighlights(JsonGenerator json, Map<String, List<String>> highlights) {
+    json.writeObjectPropertyStart("highlight");
+    highlights.forEach(
+        (field, fragments) -> {
+          json.writeArrayPropertyStart(field);
+          fragments.forEach(json::writeString);
+          json.writeEndArray();
+        });
+    json.writeEndObject();
+  }
+
+  private static void writeScore(JsonGenerator json, float score) {
+    if (Float.isNaN(score)) {
+      json.writeNull();
+    } else {
+      json.writeNumber(score);
+    }
+  }
+
+  private void writeGroup(Collapse collapse, SearchResponse.Hit hit) {
+    SortValue key = hit.rank().sortValues().getLast();
+    if (!(key instanceof SortValue.Missing)) {
+      json.writeObjectPropertyStart("fields").writeArrayPropertyStart(collapse.field());
+      SearchResponseWriter.writeSortValue(json, key);
+      json.writeEndArray().writeEndObject();
+    }
+    if (!hit.innerHits().isEmpty()) {
+      json.writeObjectPropertyStart("inner_hits");
+      hit.innerHits()
+          .forEach(
+              (name, inner) -> {
+                writeInnerHits(json.writeObjectPropertyStart(name), format, inner);
+                json.writeEndObject();
+              });
+      json.writeEndObject();
+    }
+  }
+}

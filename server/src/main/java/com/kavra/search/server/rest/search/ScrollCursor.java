@@ -1,0 +1,152 @@
+package com.kavra.search.server.rest.search;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.SortKey;
+import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.server.rest.common.IndexSelector;
+import java.util.Base64;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A position in the hits of a search. It is the whole state of a scroll, so any node can continue
+ * one and none keeps anything. See journal/shop-features.md.
+ *
+ * @param indexIds the searched indices by name, so that a later change of an alias has no effect
+ * @param body the search for the next page. Its last sort key is {@code _doc}.
+ * @param shownKeyCount the sort keys that the client asked for
+ * @param totalHitCount the count at the first page, or -1 before that
+ */
+record ScrollCursor(
+    SortedMap<String, Long> indexIds, ObjectNode body, int shownKeyCount, long totalHitCount) {
+  ScrollCursor {
+    indexIds = ImmutableSortedMap.copyOf(indexIds);
+    checkArgument(body.has("sort") && shownKeyCount >= 0, "the cursor has no order");
+  }
+
+  /** The hits at a cursor, and the cursor after them. */
+  record Page(ParsedSearch search, SearchResponse response, ScrollCursor next) {}
+
+  /** Returns the cursor before the first hit of {@code search}, or throws a 400. */
+  static ScrollCursor create(List<IndexMetadata> indices, ParsedSearch search) {
+    ObjectNode body = (ObjectNode) Json.MAPPER.readTree(search.json());
+    SearchRequest request = search.request();
+    if (request.size() == 0) {
+      throw ErrorType.VALIDATION.createException("[size] cannot be [0] in a scroll context");
+    }
+    for (String key : List.of("from", "search_after", "collapse", "rescore")) {
+      if (key.equals("from") ? request.from() > 0 : body.has(key)) {
+        throw ErrorType.VALIDATION.createException("cannot use `%s` in a scroll context", key);
+      }
+    }
+    JsonNode sort = body.path("sort");
+    ArrayNode keys = body.putArray("sort");
+    if (!request.sort().isEmpty()) {
+      keys.addAll(sort.isArray() ? sort.values() : List.of(sort));
+    }
+    if (request.sort().isEmpty() || !(request.sort().getLast() instanceof SortKey.Doc)) {
+      keys.add("_doc");
+    }
+    body.put(
+        "size", indices.size() > 1 ? Math.max(request.size(), indices.size() + 1) : request.size());
+    body.put("track_total_hits", true)
+        .put("track_scores", request.trackScores() || request.sort().isEmpty());
+    SortedMap<String, Long> indexIds = new TreeMap<>();
+    indices.forEach(index -> indexIds.put(index.name(), index.id().value()));
+    return new ScrollCursor(indexIds, body, request.sort().size(), -1);
+  }
+
+  /** Inverts {@link #encode}. A client may have changed the id, but can only describe a search. */
+  static ScrollCursor decode(String scrollId) {
+    try {
+      return Json.MAPPER.readValue(
+          JsonCursor.parse(Base64.getUrlDecoder().decode(scrollId), JsonCursor::readRawObject),
+          ScrollCursor.class);
+
+    } catch (IllegalArgumentException | JacksonException | KavraException e) {
+      throw ErrorType.NOT_FOUND.createException(
+          "No search context found for id [%.100s]", scrollId);
+    }
+  }
+
+  String encode() {
+    return Base64.getUrlEncoder()
+        .withoutPadding()
+        .encodeToString(Json.MAPPER.writeValueAsBytes(this));
+  }
+
+  /** Throws a 404 if one of the indices has been deleted, even if another has its name now. */
+  void checkIndices(ClusterMap map) {
+    indexIds.forEach(
+        (name, id) -> {
+          if (map.findIndex(new IndexId(id)) == null) {
+            throw IndexNameResolver.createNotFoundException(name);
+          }
+        });
+  }
+
+  CompletableFuture<Page> fetchPage(SearchCoordinator coordinator, MemoryAccount account) {
+    ParsedSearch search = ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body));
+    String expression =
+        indexIds.isEmpty() ? IndexSelector.NO_INDICES : String.join(",", indexIds.keySet());
+    return coordinator
+        .search(expression, search, account)
+        .thenApply(response -> createPage(search, response));
+  }
+
+  private Page createPage(ParsedSearch search, SearchResponse response) {
+    List<SearchResponse.Hit> hits = response.hits();
+    if (indexIds.size() > 1 && hits.size() == search.request().size()) {
+      // Documents with one id in several indices tie, so a page must not end between them.
+      List<SortValue> lastValues = hits.getLast().rank().sortValues();
+      hits = hits.stream().filter(hit -> !hit.rank().sortValues().equals(lastValues)).toList();
+    }
+    ObjectNode nextBody =
+        body.deepCopy().put("track_total_hits", false).without(List.of("aggs", "aggregations"));
+    if (!hits.isEmpty()) {
+      ArrayNode after = nextBody.putArray("search_after");
+      hits.getLast()
+          .rank()
+          .sortValues()
+          .forEach(value -> after.add(SearchResponseWriter.toJson(value)));
+    }
+    long count = response.totalHits() == null ? totalHitCount : response.totalHits().value();
+    List<SearchResponse.Hit> shownHits =
+        hits.stream()
+            .map(
+                hit ->
+                    new SearchResponse.Hit(
+                        hit.index(),
+                        hit.rank()
+                            .withSortValues(
+                                hit.rank().sortValues().stream().limit(shownKeyCount).toList()),
+                        hit.document()))
+            .toList();
+    return new Page(
+        search,
+        response.withHits(new TotalHits(count, true), shownHits),
+        new ScrollCursor(indexIds, nextBody, shownKeyCount, count));
+  }
+}
