@@ -42,7 +42,7 @@ public final class Compaction {
 
   /**
    * Copies the flagged of the first {@code count} of {@code values} to the start of {@code target},
-   * which may be {@code values}, and returns their number. The rest of the first {@code count}
+   * which may be either input, and returns their number. The rest of the first {@code count}
    * elements of {@code target} become arbitrary.
    */
   public static int copyFlagged(int[] values, int[] flags, int count, int[] target) {
@@ -57,6 +57,14 @@ public final class Compaction {
   /** Lists the indexes of the flags that are not 0, and returns their number. */
   public static int listFlagged(int[] flags, int count, int[] indexes) {
     return kernel.compact(INDEXES, flags, count, indexes);
+  }
+
+  /** Lists the indexes of the words that are not 0, and returns their number. */
+  public static int listNonZero(long[] words, int count, int[] indexes) {
+    for (int i = 0; i < count; i++) {
+      indexes[i] = Long.bitCount(words[i]);
+    }
+    return listFlagged(indexes, count, indexes);
   }
 
   static int compactOneByOne(int[] values, int[] flags, int count, int[] target) {

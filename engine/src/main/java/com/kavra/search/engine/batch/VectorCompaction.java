@@ -12,14 +12,29 @@ final class VectorCompaction {
   private VectorCompaction() {}
 
   static int compact(int[] values, int[] flags, int count, int[] target) {
-    int vectorEnd = SPECIES.loopBound(count);
+    int length = SPECIES.length();
     int keptCount = 0;
-    for (int i = 0; i < vectorEnd; i += SPECIES.length()) {
-      VectorMask<Integer> isFlagged =
+    int i = 0;
+    // Two vectors at a time, since a load may have to wait for the address of each earlier store.
+    for (; i + 2 * length <= count; i += 2 * length) {
+      VectorMask<Integer> firstMask =
           IntVector.fromArray(SPECIES, flags, i).compare(VectorOperators.NE, 0);
-      IntVector.fromArray(SPECIES, values, i).compress(isFlagged).intoArray(target, keptCount);
-      keptCount += isFlagged.trueCount();
+      VectorMask<Integer> secondMask =
+          IntVector.fromArray(SPECIES, flags, i + length).compare(VectorOperators.NE, 0);
+      IntVector first = IntVector.fromArray(SPECIES, values, i).compress(firstMask);
+      IntVector second = IntVector.fromArray(SPECIES, values, i + length).compress(secondMask);
+      first.intoArray(target, keptCount);
+      keptCount += firstMask.trueCount();
+      second.intoArray(target, keptCount);
+      keptCount += secondMask.trueCount();
     }
-    return Compaction.compactRange(values, flags, vectorEnd, count, target, keptCount);
+    if (i + length <= count) {
+      VectorMask<Integer> mask =
+          IntVector.fromArray(SPECIES, flags, i).compare(VectorOperators.NE, 0);
+      IntVector.fromArray(SPECIES, values, i).compress(mask).intoArray(target, keptCount);
+      keptCount += mask.trueCount();
+      i += length;
+    }
+    return Compaction.compactRange(values, flags, i, count, target, keptCount);
   }
 }

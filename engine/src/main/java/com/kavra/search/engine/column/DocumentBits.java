@@ -22,9 +22,9 @@ public final class DocumentBits implements Bits {
     words.gather(wordIndexes, count, values);
   }
 
-  /** Copies {@code count} words from {@code firstWord} to the start of {@code values}. */
-  public void readWords(int firstWord, int count, long[] values) {
-    words.readRange(firstWord, count, values);
+  /** Copies {@code count} words from {@code firstWord} to {@code values} at {@code offset}. */
+  public void readWords(int firstWord, int count, long[] values, int offset) {
+    words.readRange(firstWord, count, values, offset);
   }
 
   @Override

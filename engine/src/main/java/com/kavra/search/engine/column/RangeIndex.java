@@ -1,6 +1,7 @@
 package com.kavra.search.engine.column;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.set.Window;
 import java.util.Arrays;
 
 /**
@@ -135,26 +136,32 @@ public final class RangeIndex extends ColumnIndex {
       return (computeShare(outerStart, outerEnd) + computeShare(innerStart, innerEnd)) / 2;
     }
 
-    /** Returns an estimate of the share of all documents that are uncertain. */
-    public float estimateUncertainShare() {
-      float changedShare = 0.5f / INVERSE_MAX_CHANGED_SHARE;
-      return computeShare(outerStart, outerEnd) - computeShare(innerStart, innerEnd) + changedShare;
+    /** Returns an estimate of the share of all documents that are certainly in the range. */
+    public float estimateCertainDensity() {
+      return computeShare(innerStart, innerEnd) * (1 - 1f / INVERSE_MAX_CHANGED_SHARE);
+    }
+
+    /** Keeps, in the bitmap of {@code window}, the documents that are certainly in the range. */
+    public void retainCertainWords(Window window, long[] words, Scratch scratch) {
+      long[] other = scratch.borrowLongs();
+      intersectBuckets(innerStart, innerEnd, window, words, other);
+      intersectBitmap(changed, -1L, window, words, other);
+      scratch.release(other);
     }
 
     /**
-     * Clears the bits of the documents that are certainly outside the range in {@code count} words,
-     * and sets {@code uncertain} to the remaining bits that may be.
-     *
-     * @param words the words of a bitmap from {@code firstWord} on
+     * Clears the documents that are certainly outside the range in the bitmap of {@code window},
+     * and sets {@code uncertain} to the remaining ones that may be.
      */
-    public void intersectWords(
-        int firstWord, int count, long[] words, long[] uncertain, Scratch scratch) {
-      // The JIT vectorizes a loop over several arrays only if it uses one index for all.
+    public void intersectWords(Window window, long[] words, long[] uncertain, Scratch scratch) {
+      int count = window.getWordCount();
       long[] outer = scratch.borrowLongs();
       long[] other = scratch.borrowLongs();
-      readBuckets(outerStart, outerEnd, firstWord, count, outer, other);
-      readBuckets(innerStart, innerEnd, firstWord, count, uncertain, other);
-      System.arraycopy(changed, firstWord, other, 0, count);
+      Arrays.fill(outer, 0, count, -1L);
+      Arrays.fill(uncertain, 0, count, -1L);
+      intersectBuckets(outerStart, outerEnd, window, outer, other);
+      intersectBuckets(innerStart, innerEnd, window, uncertain, other);
+      window.copyWords(changed, other);
       for (int i = 0; i < count; i++) {
         long kept = words[i] & (outer[i] | other[i]);
         words[i] = kept;
@@ -164,18 +171,25 @@ public final class RangeIndex extends ColumnIndex {
       scratch.release(outer);
     }
 
-    private void readBuckets(
-        int start, int end, int firstWord, int count, long[] target, long[] excluded) {
-      if (start == 0 || start >= end) {
-        Arrays.fill(target, 0, count, start < end ? -1L : 0);
-      } else {
-        System.arraycopy(bitmaps[start], firstWord, target, 0, count);
+    private void intersectBuckets(int start, int end, Window window, long[] target, long[] copy) {
+      if (start >= end) {
+        Arrays.fill(target, 0, window.getWordCount(), 0);
+        return;
       }
-      if (start < end && end < bitmaps.length) {
-        System.arraycopy(bitmaps[end], firstWord, excluded, 0, count);
-        for (int i = 0; i < count; i++) {
-          target[i] &= ~excluded[i];
-        }
+      if (start > 0) {
+        intersectBitmap(bitmaps[start], 0, window, target, copy);
+      }
+      if (end < bitmaps.length) {
+        intersectBitmap(bitmaps[end], -1L, window, target, copy);
+      }
+    }
+
+    private static void intersectBitmap(
+        long[] bitmap, long inversion, Window window, long[] target, long[] copy) {
+      // The JIT vectorizes a loop over several arrays only if it uses one index for all.
+      window.copyWords(bitmap, copy);
+      for (int i = 0, count = window.getWordCount(); i < count; i++) {
+        target[i] &= copy[i] ^ inversion;
       }
     }
 

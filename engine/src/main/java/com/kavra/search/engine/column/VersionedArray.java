@@ -237,13 +237,13 @@ public final class VersionedArray {
       }
     }
 
-    /** Copies {@code count} entries from {@code start} to the start of {@code values}. */
-    public void readRange(int start, int count, long[] values) {
+    /** Copies {@code count} entries from {@code start} to {@code values} at {@code offset}. */
+    public void readRange(int start, int count, long[] values, int offset) {
       if (isWide && start + count <= capacity) {
-        System.arraycopy(wide, start, values, 0, count);
+        System.arraycopy(wide, start, values, offset, count);
       } else {
         for (int i = 0; i < count; i++) {
-          values[i] = loadLatest(start + i);
+          values[offset + i] = loadLatest(start + i);
         }
       }
       if (array.getSettledVersion() <= version) {
@@ -254,7 +254,7 @@ public final class VersionedArray {
         if (heads[block] >= version) {
           int blockEnd = Math.min(end, (block + 1) << blockShift);
           for (int index = Math.max(start, block << blockShift); index < blockEnd; index++) {
-            values[index - start] = getReverted(index);
+            values[offset + index - start] = getReverted(index);
           }
         }
       }

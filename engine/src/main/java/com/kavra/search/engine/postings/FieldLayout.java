@@ -26,7 +26,7 @@ record FieldLayout(boolean hasPositions, float averageLength, SetLayout sets) {
             ? new SetLayout(
                 maxDocument, Math.max(1024, blockCount / 2), BlockSet.BLOCK_DOCUMENTS / 16)
             : new SetLayout(
-                maxDocument, Math.max(96, blockCount / 16), BlockSet.BLOCK_DOCUMENTS / 96);
+                maxDocument, Math.max(256, blockCount / 4), BlockSet.BLOCK_DOCUMENTS / 64);
     return new FieldLayout(hasPositions, averageLength, sets);
   }
 
@@ -46,7 +46,7 @@ record FieldLayout(boolean hasPositions, float averageLength, SetLayout sets) {
     output.writeVarLong(Float.floatToIntBits(averageLength));
     output.writeVarLong(sets.maxDocument());
     output.writeVarLong(sets.maxRecordSize());
-    output.writeVarLong(sets.minDenseBlockSize());
+    output.writeVarLong(sets.minBitmapBlockSize());
   }
 
   /** Returns the bits of a document number. */

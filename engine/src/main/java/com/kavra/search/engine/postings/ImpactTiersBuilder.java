@@ -10,10 +10,10 @@ public final class ImpactTiersBuilder {
   static final int MIN_TIERED_SIZE = 256;
 
   /** At most one document in this many is in a tier. */
-  static final int INVERSE_TIERED_SHARE = 4;
+  static final int INVERSE_TIERED_SHARE = 8;
 
   /** Past this many scattered documents, scanning the blocks of the shortest ones is cheaper. */
-  private static final int MAX_TIERED_COUNT = 8192;
+  private static final int MAX_TIERED_COUNT = 4096;
 
   /** A level is a saturation's exponent and 5 bits of its mantissa, from 2^-4 to 2^4. */
   private static final int LEVEL_SHIFT = 18;

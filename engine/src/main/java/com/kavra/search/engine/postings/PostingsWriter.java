@@ -123,11 +123,18 @@ public final class PostingsWriter implements Closeable {
   void addTerm(BytesRef term, PostingsBuffer buffer) throws IOException {
     OpenField field = requireNonNull(openField);
 
-    ImpactTiers tiers =
-        field.layout.hasPositions()
-            ? buffer.buildTiers(field.normByDocument, field.bm25)
-            : ImpactTiers.UNBOUNDED;
-    field.postings.writeTerm(buffer, tiers, field.dictionary.startTerm(term));
+    RecordWriter record = field.dictionary.startTerm(term);
+    if (InlinePostings.canStore(buffer)) {
+      record.writeByte(buffer.size);
+      InlinePostings.write(buffer, field.layout, record);
+    } else {
+      record.writeByte(0);
+      ImpactTiers tiers =
+          field.layout.hasPositions()
+              ? buffer.buildTiers(field.normByDocument, field.bm25)
+              : ImpactTiers.UNBOUNDED;
+      field.postings.writeTerm(buffer, tiers, record);
+    }
     field.dictionary.finishTerm();
   }
 

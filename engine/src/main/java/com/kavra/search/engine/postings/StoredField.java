@@ -114,9 +114,15 @@ public final class StoredField implements FieldTerms, FieldLengths {
     return dictionary;
   }
 
-  /** Returns the postings of the term whose record is read up to its {@code header}. */
-  StoredPostings openPostings(RecordReader header) {
-    return new StoredPostings(postingsFile, header, layout);
+  /** Returns the postings of the term whose {@code record} is read up to the end of its bytes. */
+  TermPostings openPostings(RecordReader record) {
+    int inlineSize = record.readByte();
+    if (inlineSize == 0) {
+      return new StoredPostings(postingsFile, record, layout);
+    }
+    PostingsBuffer buffer = new PostingsBuffer(layout.hasPositions());
+    InlinePostings.read(record, inlineSize, layout, buffer);
+    return buffer.createView(layout.sets().maxDocument(), this);
   }
 
   private static void decrementAll(int[] values, int count) {
@@ -127,37 +133,39 @@ public final class StoredField implements FieldTerms, FieldLengths {
 
   private final class StoredTermIterator implements TermIterator {
     private final TermDictionary.Cursor cursor = dictionary.openCursor();
-    private @Nullable TermPostings postings;
 
     @Override
     public boolean seekExact(BytesRef target) {
-      postings = null;
+
       return cursor.seekExact(target, dictionary.computeHash(target));
     }
 
     @Override
     public @Nullable BytesRef seekCeiling(BytesRef target) {
-      postings = null;
+
       return cursor.seekCeiling(target);
     }
 
     @Override
     public @Nullable BytesRef nextTerm() {
-      postings = null;
+
       return cursor.nextTerm();
     }
 
     @Override
     public TermPostings openPostings() {
-      if (postings == null) {
-        postings = StoredField.this.openPostings(cursor.getRecord());
-      }
-      return postings;
+      return StoredField.this.openPostings(cursor.getRecord());
     }
 
     @Override
     public void readPostings(PostingsBuffer target) {
-      target.appendPostings(openPostings());
+      RecordReader record = cursor.getRecord();
+      int inlineSize = record.readByte();
+      if (inlineSize == 0) {
+        target.appendPostings(new StoredPostings(postingsFile, record, layout));
+      } else {
+        InlinePostings.read(record, inlineSize, layout, target);
+      }
     }
   }
 }

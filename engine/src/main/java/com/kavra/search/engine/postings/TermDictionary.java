@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The terms of one field in a mapped file. Thread-safe.
  *
- * <p>Each term has a record, in order, with its bytes and the header of its postings. Then follow
- * the offset of every 16th record, for ordered seeks, and a hash table with linear probing, for
- * exact ones. A slot is 0, or a record's offset plus 1 above 8 bits of its term's hash.
+ * <p>Each term has a record, in order, with its bytes, the number of its {@link InlinePostings} and
+ * those, or else 0 and the header of its {@link StoredPostings}. Then follow the offset of every
+ * 16th record, for ordered seeks, and a hash table with linear probing, for exact ones. A slot is
+ * 0, or a record's offset plus 1 above 8 bits of its term's hash.
  */
 final class TermDictionary {
   static final int GROUP_TERM_COUNT = 16;
@@ -47,7 +48,7 @@ final class TermDictionary {
     }
 
     int getSlotCount() {
-      return 2 * termCount + 1;
+      return termCount + termCount / 2 + 1;
     }
   }
 
@@ -113,8 +114,9 @@ final class TermDictionary {
     /** The group that the last ordered seek found. */
     private int lastGroup;
 
-    /** Returns the record of the current term, which is read up to the header of its postings. */
+    /** Returns the record of the current term, positioned after its bytes. */
     RecordReader getRecord() {
+      record.seekOffset(term.offset + term.length);
       return record;
     }
 

@@ -12,6 +12,7 @@ import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.pass.AggregationPass;
 import com.kavra.search.engine.search.pass.CountingPass;
 import com.kavra.search.engine.search.pass.HitCounter;
+import com.kavra.search.engine.search.pass.LeafPass;
 import com.kavra.search.engine.search.pass.LeafPlan;
 import com.kavra.search.engine.search.pass.RankingPass;
 import com.kavra.search.engine.search.plan.LeafBinder;
@@ -203,6 +204,10 @@ final class LeafPlanner {
               visibleMatches, postFilter, maxDocument, aggregations, state.counter(), ranker));
     } else if (needsCount() && !(postFilter == Matcher.ALL && countBySize(matches))) {
       Matcher hits = Conjunction.intersect(matches, visibleDocuments, postFilter);
+      LeafPass subsetPass = CountingPass.countSubset(hits, maxDocument, state.counter());
+      if (subsetPass != null) {
+        plan.addPass(subsetPass);
+      }
       plan.addPass(new CountingPass(hits, maxDocument, state.counter(), ranker));
     }
     if (ranker != null) {

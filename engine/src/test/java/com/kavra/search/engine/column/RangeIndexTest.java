@@ -3,6 +3,8 @@ package com.kavra.search.engine.column;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -10,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -63,9 +66,16 @@ class RangeIndexTest {
     long[] words = new long[WORD_COUNT];
     long[] uncertain = new long[WORD_COUNT];
     Arrays.fill(words, -1L);
-    index
-        .selectRange(minimum, maximum, snapshot.isDense())
-        .intersectWords(0, WORD_COUNT, words, uncertain, Scratch.acquireForThread());
+    Window window = new Window(BlockSet.coverLeaf(DOCUMENT_COUNT));
+    window.moveToNext();
+    window.clearExcessBits(words);
+    long[] certain = words.clone();
+    RangeIndex.Selection selection = index.selectRange(minimum, maximum, snapshot.isDense());
+    selection.intersectWords(window, words, uncertain, Scratch.acquireForThread());
+    selection.retainCertainWords(window, certain, Scratch.acquireForThread());
+    assertThat(certain)
+        .isEqualTo(
+            IntStream.range(0, WORD_COUNT).mapToLong(i -> words[i] & ~uncertain[i]).toArray());
     BitSet expected = new BitSet();
     for (int document = 0; document < DOCUMENT_COUNT; document++) {
       expected.set(

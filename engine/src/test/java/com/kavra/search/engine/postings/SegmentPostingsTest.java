@@ -2,20 +2,19 @@ package com.kavra.search.engine.postings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.batch.WordExtractor;
 import com.kavra.search.engine.io.DamageRecorder;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.postings.PostingsMerger.FieldInput;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
-import com.kavra.search.engine.postings.set.WindowCursor;
+import com.kavra.search.engine.postings.set.Window;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -227,19 +226,24 @@ class SegmentPostingsTest {
     BlockSet blocks = BlockSet.coverLeaf(maxDocument).intersect(BlockSet.fromWords(selected));
     Scratch scratch = Scratch.acquireForThread();
     IntArrayList actual = new IntArrayList();
-    BatchConsumer consumer =
-        (documents, count) -> actual.addElements(actual.size(), documents, 0, count);
-    set.scanBlocks(blocks.intersect(set.getBlocks()), scratch, consumer);
-    assertThat(actual.toIntArray()).isEqualTo(expected);
+    BlockSet sparse = blocks.intersect(set.getBlocks()).subtract(set.getDenseBlocks());
+    set.scanBlocks(
+        sparse,
+        scratch,
+        (documents, count) -> actual.addElements(actual.size(), documents, 0, count));
+    addWordMembers(set, blocks.intersect(set.getDenseBlocks()), actual);
+    assertThat(actual.intStream().sorted().toArray()).isEqualTo(expected);
     actual.clear();
-    WordExtractor extractor = new WordExtractor(scratch, consumer);
-    for (WindowCursor window = new WindowCursor(blocks); window.moveToNext(); ) {
-      long[] words = new long[Scratch.BATCH_SIZE];
-      set.orWords(window.getFrom(), window.getTo(), words, scratch);
-      extractor.addWords(words, window.getWordCount(), window.getFrom());
-    }
-    extractor.finish();
+    addWordMembers(set, blocks, actual);
     assertThat(actual.toIntArray()).isEqualTo(expected);
+  }
+
+  private static void addWordMembers(DocumentSet set, BlockSet blocks, IntArrayList members) {
+    for (Window window = new Window(blocks); window.moveToNext(); ) {
+      long[] words = new long[Scratch.BATCH_SIZE];
+      set.orWords(window, words, Scratch.acquireForThread());
+      BitSet.valueOf(words).stream().map(window::getDocument).forEach(members::add);
+    }
   }
 
   /** Each bound must hold for all documents in no earlier tier, under another average length. */

@@ -92,16 +92,17 @@ public record CheckedFile(
 
   /** Copies the line at {@code offset} to {@code target}, from index {@code start} on. */
   public void readLine(long offset, long[] target, int start) {
+    MemorySegment line = bytes.asSlice(offset, LINE_BYTES);
     long state = Checksums.createState(seed, offset);
-    // The JIT does not unroll a loop of segment reads, and then spends more on it than in it.
-    state = copyWord(offset, 0, target, start, state);
-    state = copyWord(offset, 1, target, start, state);
-    state = copyWord(offset, 2, target, start, state);
-    state = copyWord(offset, 3, target, start, state);
-    state = copyWord(offset, 4, target, start, state);
-    state = copyWord(offset, 5, target, start, state);
-    state = copyWord(offset, 6, target, start, state);
-    long lastWord = bytes.get(LONG, offset + LINE_BYTES - Long.BYTES);
+    // Constant offsets in a slice of constant length need no further bounds checks.
+    state = copyWord(line, 0, target, start, state);
+    state = copyWord(line, 1, target, start, state);
+    state = copyWord(line, 2, target, start, state);
+    state = copyWord(line, 3, target, start, state);
+    state = copyWord(line, 4, target, start, state);
+    state = copyWord(line, 5, target, start, state);
+    state = copyWord(line, 6, target, start, state);
+    long lastWord = line.get(LONG, LINE_BYTES - Long.BYTES);
     target[start + LINE_WORDS - 1] = lastWord;
     if (Checksums.finishChecksum(state, (int) lastWord) != (int) (lastWord >>> Integer.SIZE)) {
       throw recordDamage(offset);
@@ -170,8 +171,9 @@ public record CheckedFile(
     }
   }
 
-  private long copyWord(long lineOffset, int index, long[] target, int start, long state) {
-    long word = bytes.get(LONG, lineOffset + (long) index * Long.BYTES);
+  private static long copyWord(
+      MemorySegment line, int index, long[] target, int start, long state) {
+    long word = line.get(LONG, (long) index * Long.BYTES);
     target[start + index] = word;
     return Checksums.addWord(state, word);
   }

@@ -8,6 +8,10 @@ public final class RecordReader {
   private byte[] bytes = BytesRef.EMPTY_BYTES;
   private int offset;
 
+  public void seekOffset(int newOffset) {
+    offset = newOffset;
+  }
+
   public int readByte() {
     return Byte.toUnsignedInt(bytes[offset++]);
   }

@@ -6,8 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * Encodes and reads <em>containers</em>. A container is one line of a file, with the members of a
- * set in a range of <em>cells</em> of 384 documents. Methods take the array that holds the line,
- * and the index of its first word.
+ * set in a range of <em>cells</em> of 384 documents.
  *
  * <pre>
  * word     bitmap, of one cell     list, of any number of cells
@@ -75,47 +74,48 @@ final class Containers {
     DocumentSet.setBits(members, startRank, endRank, cell * CELL_DOCUMENTS, words);
   }
 
-  static int getFirstCell(long[] words, int start) {
-    return (int) words[start + RANGE_WORD] & CELL_MASK;
+  static int getFirstCell(long[] words) {
+    return (int) words[RANGE_WORD] & CELL_MASK;
   }
 
-  static int getEndCell(long[] words, int start) {
-    return (int) (words[start + RANGE_WORD] >>> CELL_BITS) & CELL_MASK;
+  static int getEndCell(long[] words) {
+    return (int) (words[RANGE_WORD] >>> CELL_BITS) & CELL_MASK;
   }
 
-  static boolean coversCell(long[] words, int start, int cell) {
-    return cell >= getFirstCell(words, start) && cell < getEndCell(words, start);
+  static boolean coversCell(long[] words, int cell) {
+    return cell >= getFirstCell(words) && cell < getEndCell(words);
   }
 
-  static boolean isBitmap(long[] words, int start) {
-    return getLowWidth(words, start) == 0;
+  static boolean isBitmap(long[] words) {
+    return getLowWidth(words) == 0;
   }
 
-  /** Returns 1 if {@code document}, which the container covers, is a member, else 0. */
-  static int testMember(long[] words, int start, int document) {
-    int distance = document - getFirstCell(words, start) * CELL_DOCUMENTS;
-    return isBitmap(words, start)
-        ? (int) (words[start + (distance >>> 6)] >>> distance) & 1
-        : ~findInList(words, start, distance) >>> 31;
+  /** Unites {@code target}, from index {@code offset} on, with a bitmap. */
+  static void orBitmap(long[] words, long[] target, int offset) {
+    for (int i = 0; i < CELL_WORDS; i++) {
+      target[offset + i] |= words[i];
+    }
   }
 
-  /** Returns the rank of {@code document}, which the container covers, or -1 if it is no member. */
-  static int findRank(long[] words, int start, int document) {
-    int distance = document - getFirstCell(words, start) * CELL_DOCUMENTS;
-    int index =
-        isBitmap(words, start)
-            ? findInBitmap(words, start, distance)
-            : findInList(words, start, distance);
-    return ((int) words[start + RANK_WORD] + index) | index >> 31;
+  /** Returns 1 if the document at {@code distance} from the first cell is a member, else 0. */
+  static int testMember(long[] words, int distance) {
+    return isBitmap(words)
+        ? (int) (words[distance >>> 6] >>> distance) & 1
+        : ~findInList(words, distance) >>> 31;
+  }
+
+  /** Returns the rank of the document at {@code distance} from the first cell, or -1. */
+  static int findRank(long[] words, int distance) {
+    int index = isBitmap(words) ? findInBitmap(words, distance) : findInList(words, distance);
+    return ((int) words[RANK_WORD] + index) | index >> 31;
   }
 
   /**
    * Appends the members to the first {@code count} of {@code target}, and returns the new count.
-   * The container is at the start of {@code words}.
    */
   static int decodeMembers(long[] words, int[] target, int count) {
-    int firstDocument = getFirstCell(words, 0) * CELL_DOCUMENTS;
-    int width = getLowWidth(words, 0);
+    int firstDocument = getFirstCell(words) * CELL_DOCUMENTS;
+    int width = getLowWidth(words);
     int end = count;
     if (width == 0) {
       for (int i = 0; i < CELL_WORDS; i++) {
@@ -136,8 +136,8 @@ final class Containers {
     return end;
   }
 
-  private static int getLowWidth(long[] words, int start) {
-    return (int) (words[start + RANGE_WORD] >>> 2 * CELL_BITS);
+  private static int getLowWidth(long[] words) {
+    return (int) (words[RANGE_WORD] >>> 2 * CELL_BITS);
   }
 
   private static void encodeHeader(
@@ -148,21 +148,21 @@ final class Containers {
   }
 
   /** Returns the index among the container's members, or -1. */
-  private static int findInBitmap(long[] words, int start, int distance) {
+  private static int findInBitmap(long[] words, int distance) {
     int wordIndex = distance >>> 6;
-    long word = words[start + wordIndex] << ~distance;
+    long word = words[wordIndex] << ~distance;
     int index = Long.bitCount(word) - 1;
     // Masks in place of a loop whose length could not be predicted.
     for (int i = 0; i < CELL_WORDS - 1; i++) {
-      index += Long.bitCount(words[start + i]) & (i - wordIndex) >> 31;
+      index += Long.bitCount(words[i]) & (i - wordIndex) >> 31;
     }
     return index | (int) (~word >> 63);
   }
 
   /** Returns the index among the container's members, or -1. */
-  private static int findInList(long[] words, int start, int distance) {
-    int width = getLowWidth(words, start);
-    long highBits = words[start];
+  private static int findInList(long[] words, int distance) {
+    int width = getLowWidth(words);
+    long highBits = words[0];
     // The members with equal high bits are a run of ones, after as many zeros as those bits say.
     long runStart = Long.expand(1L << Math.min(distance >>> width, 63), ~highBits << 1 | 1);
     int index = Long.bitCount(highBits & (runStart - 1));
@@ -172,7 +172,7 @@ final class Containers {
     long pattern = (distance & ((1L << width) - 1)) * ones;
     while (true) {
       // Compares a word of members at once. The lowest set bit marks the first equal lane.
-      long difference = CheckedFile.extractBits(words, start, Long.SIZE + index * width) ^ pattern;
+      long difference = CheckedFile.extractBits(words, 0, Long.SIZE + index * width) ^ pattern;
       long equalLanes = (difference - ones) & ~difference & signs;
       int found = index + Long.bitCount(signs & (equalLanes - 1) & ~equalLanes);
       index += Long.bitCount(ones);

@@ -14,6 +14,11 @@ public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet {
   /** A set on the heap with at least one document in this many is a bitmap. */
   private static final int BITMAP_INVERSE_DENSITY = 64;
 
+  /**
+   * From this many members on, combining the words of a block is cheaper than probing with them.
+   */
+  static final int MIN_DENSE_BLOCK_SIZE = 8;
+
   private final int size;
 
   DocumentSet(int size) {
@@ -73,7 +78,7 @@ public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet {
   /** Returns at least the blocks that have a member. */
   public abstract BlockSet getBlocks();
 
-  /** Returns the blocks that are stored as bitmaps. */
+  /** Returns the blocks with so many members that they are best read as words. */
   public abstract BlockSet getDenseBlocks();
 
   /**
@@ -93,14 +98,16 @@ public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet {
   public abstract int findRanks(
       int[] documents, int count, int[] batchIndexes, int[] ranks, Scratch scratch);
 
-  /** Passes the members in {@code blocks} to {@code consumer}, in ascending order. */
+  /**
+   * Passes the members in {@code blocks}, none of which is dense, to {@code consumer}, in ascending
+   * order.
+   */
   public abstract void scanBlocks(BlockSet blocks, Scratch scratch, BatchConsumer consumer);
 
   /**
-   * Unites {@code words} with the bitmap of the documents from {@code from} to {@code to - 1}, each
-   * of which is the start of a block or the end of the leaf. Bits past the leaf become arbitrary.
+   * Unites {@code words} with the bitmap of {@code window}. Bits past the leaf become arbitrary.
    */
-  public abstract void orWords(int from, int to, long[] words, Scratch scratch);
+  public abstract void orWords(Window window, long[] words, Scratch scratch);
 
   /**
    * Copies the first {@code count} members from {@code fromDocument} on to {@code target} at {@code

@@ -1,9 +1,10 @@
 package com.kavra.search.engine.postings.set;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.batch.WordExtractor;
 
 /** A set with one bit for each document of the leaf, and the rank of each word. */
 final class HeapBitmap extends DocumentSet {
@@ -64,23 +65,17 @@ final class HeapBitmap extends DocumentSet {
 
   @Override
   public void scanBlocks(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
-    long[] windowWords = scratch.borrowLongs();
-    WordExtractor extractor = new WordExtractor(scratch, consumer);
-    for (WindowCursor window = new WindowCursor(blocks); window.moveToNext(); ) {
-      System.arraycopy(words, window.getFrom() >>> 6, windowWords, 0, window.getWordCount());
-      WindowCursor.clearExcessBits(window.getFrom(), window.getTo(), windowWords);
-      extractor.addWords(windowWords, window.getWordCount(), window.getFrom());
-    }
-    extractor.finish();
-    scratch.release(windowWords);
+    checkArgument(blocks.isEmpty(), "blocks must be empty, since every block of a bitmap is dense");
   }
 
   @Override
-  public void orWords(int from, int to, long[] target, Scratch scratch) {
-    int firstWord = from >>> 6;
-    for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
-      target[i] |= words[firstWord + i];
+  public void orWords(Window window, long[] target, Scratch scratch) {
+    long[] ownWords = scratch.borrowLongs();
+    window.copyWords(words, ownWords);
+    for (int i = 0, wordCount = window.getWordCount(); i < wordCount; i++) {
+      target[i] |= ownWords[i];
     }
+    scratch.release(ownWords);
   }
 
   @Override

@@ -21,7 +21,9 @@ final class HeapList extends DocumentSet {
 
   // Built when first needed, since many lists are only copied. Racing threads store equal values.
   private volatile long @Nullable [] filter;
-  private @Nullable BlockSet blocks;
+  private @Nullable Summary summary;
+
+  private record Summary(BlockSet blocks, BlockSet denseBlocks, float sparseBlockSize) {}
 
   HeapList(int[] members, int size, int maxDocument) {
     super(size);
@@ -37,27 +39,17 @@ final class HeapList extends DocumentSet {
 
   @Override
   public BlockSet getBlocks() {
-    BlockSet result = blocks;
-    if (result == null) {
-      long[] words = BlockSet.createWords(maxDocument);
-      for (int i = 0; i < getSize(); i++) {
-        int block = BlockSet.getBlock(members[i]);
-        words[block >>> 6] |= 1L << block;
-      }
-      result = BlockSet.fromWords(words);
-      blocks = result;
-    }
-    return result;
+    return getSummary().blocks;
   }
 
   @Override
   public BlockSet getDenseBlocks() {
-    return BlockSet.EMPTY;
+    return getSummary().denseBlocks;
   }
 
   @Override
   public float getSparseBlockSize() {
-    return (float) getSize() / Math.max(1, getBlocks().countBlocks());
+    return getSummary().sparseBlockSize;
   }
 
   @Override
@@ -106,13 +98,54 @@ final class HeapList extends DocumentSet {
   }
 
   @Override
-  public void orWords(int from, int to, long[] words, Scratch scratch) {
-    setBits(members, countBelow(from), countBelow(to), from, words);
+  public void orWords(Window window, long[] words, Scratch scratch) {
+    for (int run = 0, rank = 0; run < window.getRunCount() && rank < getSize(); run++) {
+      if (members[rank] < window.getRunEnd(run)) {
+        int startRank = countBelow(window.getRunStart(run));
+        rank = countBelow(window.getRunEnd(run));
+        window.setBits(run, members, startRank, rank, words);
+      }
+    }
   }
 
   @Override
   public void copyMembers(int fromDocument, int[] target, int offset, int count) {
     System.arraycopy(members, countBelow(fromDocument), target, offset, count);
+  }
+
+  private Summary getSummary() {
+    Summary result = summary;
+    if (result == null) {
+      result = buildSummary();
+      summary = result;
+    }
+    return result;
+  }
+
+  private Summary buildSummary() {
+    long[] words = BlockSet.createWords(maxDocument);
+    long[] denseWords = new long[words.length];
+    int sparseBlockCount = 0;
+    int sparseMemberCount = 0;
+    for (int rank = 0; rank < getSize(); ) {
+      int block = BlockSet.getBlock(members[rank]);
+      int startRank = rank;
+      long endDocument = (block + 1L) * BlockSet.BLOCK_DOCUMENTS;
+      do {
+        rank++;
+      } while (rank < getSize() && members[rank] < endDocument);
+      words[block >>> 6] |= 1L << block;
+      if (rank - startRank >= MIN_DENSE_BLOCK_SIZE) {
+        denseWords[block >>> 6] |= 1L << block;
+      } else {
+        sparseBlockCount++;
+        sparseMemberCount += rank - startRank;
+      }
+    }
+    return new Summary(
+        BlockSet.fromWords(words),
+        sparseMemberCount == getSize() ? BlockSet.EMPTY : BlockSet.fromWords(denseWords),
+        (float) sparseMemberCount / Math.max(1, sparseBlockCount));
   }
 
   private int countFilterBits() {

@@ -3,6 +3,7 @@ package com.kavra.search.engine.postings.set;
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.postings.file.CheckedFile;
 import com.kavra.search.engine.postings.file.RecordReader;
 
@@ -13,9 +14,9 @@ import com.kavra.search.engine.postings.file.RecordReader;
  * <p>The file has, in order:
  *
  * <ol>
- *   <li>a record with three bitmaps of blocks: those with a member, those that are bitmaps, and
- *       those in which a container starts; and the numbers of containers and of members outside
- *       bitmap blocks
+ *   <li>a record with three bitmaps of blocks: those with a member, those that are dense, and those
+ *       in which a container starts; and the numbers of containers and of members outside dense
+ *       blocks
  *   <li>the <em>directory</em>, with an int for each block in which containers start: the index of
  *       the first, above a bit for each cell that starts one
  *   <li>the containers
@@ -118,7 +119,7 @@ final class LineSet extends DocumentSet {
       container = cell == endCell ? container + 1 : findContainer(cell);
       readContainer(container, cell, words);
       count = Containers.decodeMembers(words, documents, count);
-      endCell = Containers.getEndCell(words, 0);
+      endCell = Containers.getEndCell(words);
       cell = findSelectedCell(selected, endCell);
       if (cell >= cellCount || count > Scratch.BATCH_SIZE - Containers.CELL_DOCUMENTS) {
         selected.flagDocuments(documents, count, flags);
@@ -132,35 +133,43 @@ final class LineSet extends DocumentSet {
   }
 
   @Override
-  public void orWords(int from, int to, long[] target, Scratch scratch) {
-    int firstCell = Containers.getCell(from);
-    int endCell = Math.ceilDiv(to, Containers.CELL_DOCUMENTS);
-    int cell = findSelectedCell(blocks, firstCell);
-    if (cell >= endCell) {
-      return;
-    }
+  public void orWords(Window window, long[] target, Scratch scratch) {
+    int[] firstCells = scratch.borrowInts();
+    int[] containers = scratch.borrowInts();
+    locateRuns(window, firstCells, containers);
     long[] words = scratch.borrowLongs();
     int[] members = scratch.borrowInts();
-    for (int container = findContainer(cell); cell < endCell; container++) {
-      readContainer(container, cell, words);
-      if (Containers.isBitmap(words, 0)) {
-        for (int i = 0; i < Containers.CELL_WORDS; i++) {
-          target[(cell - firstCell) * Containers.CELL_WORDS + i] |= words[i];
+    int memberCount = 0;
+    // The end of the last container that was read. A list may reach into later runs.
+    int readEndCell = 0;
+    for (int run = 0; run < window.getRunCount(); run++) {
+      int from = window.getRunStart(run);
+      int to = window.getRunEnd(run);
+      int endCell = Math.ceilDiv(to, Containers.CELL_DOCUMENTS);
+      int wordOffset = window.getRunFirstWord(run) - (from >>> 6);
+      for (int cell = firstCells[run], container = containers[run]; cell < endCell; container++) {
+        if (cell >= readEndCell) {
+          readContainer(container, cell, words);
+          if (Containers.isBitmap(words)) {
+            Containers.orBitmap(words, target, wordOffset + cell++ * Containers.CELL_WORDS);
+            continue;
+          }
+          memberCount = Containers.decodeMembers(words, members, 0);
+          readEndCell = Containers.getEndCell(words);
         }
-        cell++;
-      } else {
-        int count = Containers.decodeMembers(words, members, 0);
-        DocumentSet.setBits(
+        window.setBits(
+            run,
             members,
-            countBelow(members, count, from),
-            countBelow(members, count, to),
-            from,
+            countBelow(members, memberCount, from),
+            countBelow(members, memberCount, to),
             target);
-        cell = Containers.getEndCell(words, 0);
+        cell = readEndCell;
       }
     }
     scratch.release(members);
     scratch.release(words);
+    scratch.release(containers);
+    scratch.release(firstCells);
   }
 
   @Override
@@ -178,7 +187,7 @@ final class LineSet extends DocumentSet {
       int length = Math.min(memberCount - start, count - copiedCount);
       System.arraycopy(members, start, target, offset + copiedCount, length);
       copiedCount += length;
-      cell = Containers.getEndCell(words, 0);
+      cell = Containers.getEndCell(words);
     }
   }
 
@@ -209,22 +218,51 @@ final class LineSet extends DocumentSet {
 
   private void probeContainers(
       int[] documents, int count, int[] results, boolean needsRanks, Scratch scratch) {
-    // Each kind of load has a loop of its own, so that its cache misses overlap.
-    int[] lines = scratch.borrowInts();
+    int[] containers = scratch.borrowInts();
     for (int i = 0; i < count; i++) {
-      lines[i] = findContainer(Containers.getCell(documents[i]));
+      containers[i] = findContainer(Containers.getCell(documents[i]));
     }
-    long[] words = file.gatherLines(containersOffset, lines, count, scratch);
+    touchContainers(containers, count);
+    long[] words = scratch.borrowLongs();
+    int firstDocument = 0;
+    int length = 0;
     for (int i = 0; i < count; i++) {
-      if (!Containers.coversCell(words, lines[i], Containers.getCell(documents[i]))) {
-        throw file.recordDamage(directoryOffset);
+      if (Integer.compareUnsigned(documents[i] - firstDocument, length) >= 0) {
+        readContainer(containers[i], Containers.getCell(documents[i]), words);
+        firstDocument = Containers.getFirstCell(words) * Containers.CELL_DOCUMENTS;
+        length = Containers.getEndCell(words) * Containers.CELL_DOCUMENTS - firstDocument;
       }
+      int distance = documents[i] - firstDocument;
       results[i] =
           needsRanks
-              ? Containers.findRank(words, lines[i], documents[i]) + 1
-              : Containers.testMember(words, lines[i], documents[i]);
+              ? Containers.findRank(words, distance) + 1
+              : Containers.testMember(words, distance);
     }
-    scratch.release(lines);
+    scratch.release(words);
+    scratch.release(containers);
+  }
+
+  /**
+   * Finds, for each run of {@code window}, the first cell from its start on that may have a member,
+   * and its container.
+   */
+  private void locateRuns(Window window, int[] firstCells, int[] containers) {
+    for (int run = 0; run < window.getRunCount(); run++) {
+      firstCells[run] = findSelectedCell(blocks, Containers.getCell(window.getRunStart(run)));
+    }
+    for (int run = 0; run < window.getRunCount(); run++) {
+      containers[run] = findContainer(Math.min(firstCells[run], cellCount - 1));
+    }
+    touchContainers(containers, window.getRunCount());
+  }
+
+  /** A loop of its own, so that the cache misses overlap. */
+  private void touchContainers(int[] containers, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += file.touchByte(containersOffset + (long) containers[i] * CheckedFile.LINE_BYTES);
+    }
+    Prefetch.consume(sum);
   }
 
   /** Returns the index of the container that covers {@code cell}, if the directory is intact. */
@@ -244,7 +282,7 @@ final class LineSet extends DocumentSet {
 
   private void readContainer(int container, int expectedCell, long[] words) {
     file.readLine(containersOffset + (long) container * CheckedFile.LINE_BYTES, words, 0);
-    if (!Containers.coversCell(words, 0, expectedCell)) {
+    if (!Containers.coversCell(words, expectedCell)) {
       throw file.recordDamage(directoryOffset);
     }
   }

@@ -41,21 +41,23 @@ final class LineSetWriter {
       int[] members, int size, SetLayout layout, RecordWriter record, CheckedOutput output)
       throws IOException {
     LineSetWriter writer = new LineSetWriter(members, size, layout.maxDocument());
-    writer.planContainers(layout.minDenseBlockSize());
+    writer.planContainers(layout.minBitmapBlockSize());
     writer.writeIndex(record, output);
     writer.writeContainers(output);
   }
 
-  private void planContainers(int minDenseBlockSize) {
+  private void planContainers(int minBitmapBlockSize) {
     for (int startRank = 0; startRank < size; ) {
       int block = BlockSet.getBlock(members[startRank]);
       int firstCell = block * Containers.CELLS_PER_BLOCK;
       int endCell = Math.min(cellCount, firstCell + Containers.CELLS_PER_BLOCK);
       int endRank = findRank(startRank, endCell);
       blocks[block >>> 6] |= 1L << block;
-      if (endRank - startRank >= minDenseBlockSize) {
+      if (endRank - startRank >= DocumentSet.MIN_DENSE_BLOCK_SIZE) {
         denseBlocks[block >>> 6] |= 1L << block;
         denseMemberCount += endRank - startRank;
+      }
+      if (endRank - startRank >= minBitmapBlockSize) {
         addLists(firstCell, startRank);
         while (nextCell < endCell) {
           addBitmap();

@@ -13,9 +13,9 @@ import java.io.IOException;
  *
  * @param maxDocument the number of documents and tombstones in the segment
  * @param maxRecordSize the most members of a set that is one record
- * @param minDenseBlockSize the members from which a block is stored as a bitmap
+ * @param minBitmapBlockSize the members from which a block is stored as a bitmap
  */
-public record SetLayout(int maxDocument, int maxRecordSize, int minDenseBlockSize) {
+public record SetLayout(int maxDocument, int maxRecordSize, int minBitmapBlockSize) {
   /**
    * The gaps that share a bit width. Few, so that the gap between two clusters widens few others.
    */

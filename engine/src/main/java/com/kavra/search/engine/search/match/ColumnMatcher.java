@@ -1,12 +1,11 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
-
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.RangeIndex;
 import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.Window;
 import com.kavra.search.model.mapping.EncodedRange;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
@@ -140,6 +139,34 @@ public final class ColumnMatcher extends Matcher {
     return (int) (value * 0x9E3779B97F4A7C15L >>> 58);
   }
 
+  /**
+   * Leaves out the documents that the index is uncertain about, each of which costs a cache miss.
+   */
+  @Override
+  public @Nullable Matcher selectCountingSubset(float minDensity) {
+    RangeIndex.Selection buckets = selection;
+    if (buckets == null
+        || buckets.estimateCertainDensity() < Math.max(minDensity, getDensity() / 3)) {
+      return super.selectCountingSubset(minDensity);
+    }
+    return new Matcher(buckets.estimateCertainDensity(), PROBE_NANOS, INDEX_WORD_NANOS / 2) {
+      @Override
+      public int retain(int[] documents, int count, Scratch scratch) {
+        return ColumnMatcher.this.retain(documents, count, scratch);
+      }
+
+      @Override
+      void fillWords(Window window, long[] words, Scratch scratch) {
+        fillWordsByIntersection(window, words, scratch);
+      }
+
+      @Override
+      void andWords(Window window, long[] words, Scratch scratch) {
+        buckets.retainCertainWords(window, words, scratch);
+      }
+    };
+  }
+
   @Override
   public boolean isLateFilter() {
     return true;
@@ -156,28 +183,32 @@ public final class ColumnMatcher extends Matcher {
   }
 
   @Override
-  void fillWords(int from, int to, long[] words, Scratch scratch) {
+  void fillWords(Window window, long[] words, Scratch scratch) {
     if (selection == null) {
-      fillWordsFromColumn(from, to, words, scratch);
+      fillWordsFromColumn(window, words, scratch);
     } else {
-      fillWordsByIntersection(from, to, words, scratch);
+      fillWordsByIntersection(window, words, scratch);
     }
   }
 
   @Override
-  void andWords(int from, int to, long[] words, Scratch scratch) {
+  void andWords(Window window, long[] words, Scratch scratch) {
     if (selection != null) {
       long[] uncertain = scratch.borrowLongs();
-      selection.intersectWords(from >>> 6, countWords(to - from), words, uncertain, scratch);
-      clearMismatches(from, to, uncertain, words, scratch);
+      selection.intersectWords(window, words, uncertain, scratch);
+      clearMismatches(window, uncertain, words, scratch);
       scratch.release(uncertain);
     } else if (isNarrow) {
-      for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
-        words[i] = overlapsWord((from >>> 6) + i) ? words[i] : 0;
+      for (int run = 0; run < window.getRunCount(); run++) {
+        int offset = window.getRunFirstWord(run);
+        int firstWord = window.getRunStart(run) >>> 6;
+        for (int i = 0, wordCount = window.getRunWordCount(run); i < wordCount; i++) {
+          words[offset + i] = overlapsWord(firstWord + i) ? words[offset + i] : 0;
+        }
       }
-      clearMismatches(from, to, words, words, scratch);
+      clearMismatches(window, words, words, scratch);
     } else {
-      super.andWords(from, to, words, scratch);
+      super.andWords(window, words, scratch);
     }
   }
 
@@ -191,10 +222,10 @@ public final class ColumnMatcher extends Matcher {
     scratch.release(values);
   }
 
-  private void fillWordsFromColumn(int from, int to, long[] words, Scratch scratch) {
+  private void fillWordsFromColumn(Window window, long[] words, Scratch scratch) {
     long[] values = scratch.borrowLongs();
-    for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
-      int block = (from >>> 6) + i;
+    for (int i = 0, wordCount = window.getWordCount(); i < wordCount; i++) {
+      int block = window.getDocument(i * Long.SIZE) >>> 6;
       long word = 0;
       if (overlapsWord(block)) {
         column.readBlock(block, values);

@@ -1,8 +1,7 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
-
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.set.Window;
 
 /** The documents that another matcher does not match. */
 public final class Complement extends Matcher {
@@ -27,9 +26,9 @@ public final class Complement extends Matcher {
   }
 
   @Override
-  void fillWords(int from, int to, long[] words, Scratch scratch) {
-    excluded.fillWords(from, to, words, scratch);
-    for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
+  void fillWords(Window window, long[] words, Scratch scratch) {
+    excluded.fillWords(window, words, scratch);
+    for (int i = 0, wordCount = window.getWordCount(); i < wordCount; i++) {
       words[i] = ~words[i];
     }
   }

@@ -1,11 +1,9 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
-
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
-import com.kavra.search.engine.postings.set.WindowCursor;
+import com.kavra.search.engine.postings.set.Window;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.Predicate;
@@ -87,6 +85,27 @@ public final class Conjunction extends Matcher {
     return summary;
   }
 
+  /** Assumes that the clauses are independent. */
+  @Override
+  public @Nullable Matcher selectCountingSubset(float minDensity) {
+    float density = 1;
+    for (Matcher clause : clauses) {
+      density *= clause.getDensity();
+    }
+    Matcher[] subsets = new Matcher[clauses.length];
+    for (int i = 0; i < clauses.length; i++) {
+      float otherDensity = density / clauses[i].getDensity();
+      Matcher subset =
+          density >= minDensity ? clauses[i].selectCountingSubset(minDensity / otherDensity) : null;
+      if (subset == null) {
+        return null;
+      }
+      subsets[i] = subset;
+      density = otherDensity * subset.getDensity();
+    }
+    return Arrays.equals(subsets, clauses) ? this : intersect(subsets);
+  }
+
   @Override
   public int retain(int[] documents, int count, Scratch scratch) {
     return retainOthers(ALL, documents, count, scratch);
@@ -140,23 +159,23 @@ public final class Conjunction extends Matcher {
   }
 
   @Override
-  void fillWords(int from, int to, long[] words, Scratch scratch) {
+  void fillWords(Window window, long[] words, Scratch scratch) {
     Matcher first = findCheapestWords(clauses);
-    first.fillWords(from, to, words, scratch);
-    WindowCursor.clearExcessBits(from, to, words);
-    float blockCount = (float) (to - from) / BlockSet.BLOCK_DOCUMENTS;
+    first.fillWords(window, words, scratch);
+    window.clearExcessBits(words);
+    float blockCount = (float) window.getWordCount() * Long.SIZE / BlockSet.BLOCK_DOCUMENTS;
     for (Matcher clause : clauses) {
       if (clause == first) {
         continue;
       }
-      int matchCount = countBits(words, countWords(to - from));
+      int matchCount = countBits(words, window.getWordCount());
       if (matchCount == 0) {
         return;
       }
       if (estimateClearingNanos(clause, matchCount / blockCount) < clause.getWordNanos()) {
-        clause.clearMismatches(from, to, words, words, scratch);
+        clause.clearMismatches(window, words, words, scratch);
       } else {
-        clause.andWords(from, to, words, scratch);
+        clause.andWords(window, words, scratch);
       }
     }
   }
@@ -185,10 +204,15 @@ public final class Conjunction extends Matcher {
     return clause.getProbeNanos() / Math.max(1 - clause.getDensity(), 0.01f);
   }
 
+  /** A late filter is cheap only on words that another clause has thinned out. */
   private static Matcher findCheapestWords(Matcher[] clauses) {
     Matcher cheapest = clauses[0];
     for (Matcher clause : clauses) {
-      cheapest = clause.getWordNanos() < cheapest.getWordNanos() ? clause : cheapest;
+      boolean isCheaper =
+          clause.isLateFilter() == cheapest.isLateFilter()
+              ? clause.getWordNanos() < cheapest.getWordNanos()
+              : cheapest.isLateFilter();
+      cheapest = isCheaper ? clause : cheapest;
     }
     return cheapest;
   }

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.match;
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -77,6 +78,25 @@ public final class Disjunction extends Matcher {
     return clauses[0].getMinimumCount(maxDocument);
   }
 
+  /** Prefers the one clause that has the most matches in each of its dense blocks. */
+  @Override
+  public @Nullable Matcher selectCountingSubset(float minDensity) {
+    Matcher best = super.selectCountingSubset(minDensity);
+    float bestYield = 0;
+    for (Matcher clause : clauses) {
+      Matcher subset = clause.selectCountingSubset(minDensity);
+      float yield =
+          subset == null
+              ? 0
+              : subset.getDensity() / (1 + subset.getSummary().denseBlocks().countBlocks());
+      if (yield > bestYield) {
+        best = subset;
+        bestYield = yield;
+      }
+    }
+    return best;
+  }
+
   @Override
   public int retain(int[] documents, int count, Scratch scratch) {
     return retainByFlags(documents, count, scratch);
@@ -114,10 +134,10 @@ public final class Disjunction extends Matcher {
   }
 
   @Override
-  void fillWords(int from, int to, long[] words, Scratch scratch) {
-    clauses[0].fillWords(from, to, words, scratch);
+  void fillWords(Window window, long[] words, Scratch scratch) {
+    clauses[0].fillWords(window, words, scratch);
     for (int i = 1; i < clauses.length; i++) {
-      clauses[i].orWords(from, to, words, scratch);
+      clauses[i].orWords(window, words, scratch);
     }
   }
 

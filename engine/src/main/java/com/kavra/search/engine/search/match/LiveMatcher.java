@@ -1,11 +1,10 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
-
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.DocumentBits;
+import com.kavra.search.engine.postings.set.Window;
 import com.kavra.search.model.PartitionId;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Set;
@@ -79,7 +78,13 @@ public final class LiveMatcher extends Matcher {
   }
 
   @Override
-  void fillWords(int from, int to, long[] words, Scratch scratch) {
-    liveDocuments.readWords(from >>> 6, countWords(to - from), words);
+  void fillWords(Window window, long[] words, Scratch scratch) {
+    for (int run = 0; run < window.getRunCount(); run++) {
+      liveDocuments.readWords(
+          window.getRunStart(run) >>> 6,
+          window.getRunWordCount(run),
+          words,
+          window.getRunFirstWord(run));
+    }
   }
 }

@@ -1,14 +1,12 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
-
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.batch.WordExtractor;
 import com.kavra.search.engine.postings.set.BlockSet;
-import com.kavra.search.engine.postings.set.WindowCursor;
+import com.kavra.search.engine.postings.set.Window;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of one leaf's documents that can be evaluated in three ways: by probing it with a batch of
@@ -80,6 +78,14 @@ public abstract class Matcher {
     return this == ALL;
   }
 
+  /**
+   * Returns a matcher that serves only to count some of the matches cheaply, and is still expected
+   * to have {@code minDensity}; or null if that many matches are unlikely.
+   */
+  public @Nullable Matcher selectCountingSubset(float minDensity) {
+    return density < minDensity ? null : this;
+  }
+
   /** Moves the matching documents of a batch to its start, in order, and returns their number. */
   public abstract int retain(int[] documents, int count, Scratch scratch);
 
@@ -101,7 +107,8 @@ public abstract class Matcher {
 
   /** Returns the number of documents that {@link #scan} passes. */
   public final int count(BlockSet blocks, Scratch scratch) {
-    int[] total = {countDense(getSummary().selectDense(blocks), scratch)};
+    BlockSet dense = getSummary().selectDense(blocks);
+    int[] total = {dense.isEmpty() ? 0 : countDense(dense, scratch)};
     BlockSet sparse = getSummary().selectSparse(blocks);
     if (!sparse.isEmpty()) {
       scanSparse(sparse, scratch, (_, count) -> total[0] += count);
@@ -168,27 +175,26 @@ public abstract class Matcher {
     return keptCount;
   }
 
-  /**
-   * Writes the bitmap of the documents from {@code from} to {@code to - 1} to the start of {@code
-   * words}. The range is a {@linkplain WindowCursor window}, and bits past it are arbitrary.
-   */
-  abstract void fillWords(int from, int to, long[] words, Scratch scratch);
+  /** Writes the bitmap of {@code window} to {@code words}. Bits past the leaf are arbitrary. */
+  abstract void fillWords(Window window, long[] words, Scratch scratch);
 
-  /** Intersects {@code words}, which has no bit past the range, with the bitmap of the range. */
-  void andWords(int from, int to, long[] words, Scratch scratch) {
+  /**
+   * Intersects {@code words}, which has no bit past the leaf, with the bitmap of {@code window}.
+   */
+  void andWords(Window window, long[] words, Scratch scratch) {
     long[] ownWords = scratch.borrowLongs();
-    fillWords(from, to, ownWords, scratch);
-    for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
+    fillWords(window, ownWords, scratch);
+    for (int i = 0, wordCount = window.getWordCount(); i < wordCount; i++) {
       words[i] &= ownWords[i];
     }
     scratch.release(ownWords);
   }
 
-  /** Unites {@code words} with the bitmap of the range. */
-  void orWords(int from, int to, long[] words, Scratch scratch) {
+  /** Unites {@code words} with the bitmap of {@code window}. */
+  void orWords(Window window, long[] words, Scratch scratch) {
     long[] ownWords = scratch.borrowLongs();
-    fillWords(from, to, ownWords, scratch);
-    for (int i = 0, wordCount = countWords(to - from); i < wordCount; i++) {
+    fillWords(window, ownWords, scratch);
+    for (int i = 0, wordCount = window.getWordCount(); i < wordCount; i++) {
       words[i] |= ownWords[i];
     }
     scratch.release(ownWords);
@@ -198,27 +204,31 @@ public abstract class Matcher {
    * Probes the documents of {@code uncertain}, and clears those that do not match in {@code words}.
    * The arrays may be one.
    */
-  final void clearMismatches(int from, int to, long[] uncertain, long[] words, Scratch scratch) {
+  final void clearMismatches(Window window, long[] uncertain, long[] words, Scratch scratch) {
+    int[] documents = scratch.borrowInts();
     int[] flags = scratch.borrowInts();
-    WordExtractor extractor =
-        new WordExtractor(
-            scratch,
-            (documents, count) -> {
-              flagMatches(documents, count, flags, scratch);
-              for (int i = 0; i < count; i++) {
-                words[(documents[i] - from) >>> 6] &= ~((flags[i] ^ 1L) << documents[i]);
-              }
-            });
-    extractor.addWords(uncertain, countWords(to - from), from);
-    extractor.finish();
+    WordExtractor.extractBits(
+        uncertain,
+        window.getWordCount(),
+        scratch,
+        (bitIndexes, count) -> {
+          for (int i = 0; i < count; i++) {
+            documents[i] = window.getDocument(bitIndexes[i]);
+          }
+          flagMatches(documents, count, flags, scratch);
+          for (int i = 0; i < count; i++) {
+            words[bitIndexes[i] >>> 6] &= ~((flags[i] ^ 1L) << bitIndexes[i]);
+          }
+        });
     scratch.release(flags);
+    scratch.release(documents);
   }
 
   /** Implements {@link #fillWords} for a matcher that has its own {@link #andWords}. */
-  final void fillWordsByIntersection(int from, int to, long[] words, Scratch scratch) {
-    ALL.fillWords(from, to, words, scratch);
-    WindowCursor.clearExcessBits(from, to, words);
-    andWords(from, to, words, scratch);
+  final void fillWordsByIntersection(Window window, long[] words, Scratch scratch) {
+    ALL.fillWords(window, words, scratch);
+    window.clearExcessBits(words);
+    andWords(window, words, scratch);
   }
 
   /** Like {@link #scan}, for blocks that the summary says are sparse. */
@@ -229,12 +239,20 @@ public abstract class Matcher {
   /** Like {@link #scan}, for blocks that the summary says are dense. */
   void scanDense(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
     long[] words = scratch.borrowLongs();
-    WordExtractor extractor = new WordExtractor(scratch, consumer);
-    for (WindowCursor window = new WindowCursor(blocks); window.moveToNext(); ) {
+
+    for (Window window = new Window(blocks); window.moveToNext(); ) {
       fillWindow(window, words, scratch);
-      extractor.addWords(words, window.getWordCount(), window.getFrom());
+      WordExtractor.extractBits(
+          words,
+          window.getWordCount(),
+          scratch,
+          (batch, count) -> {
+            for (int i = 0; i < count; i++) {
+              batch[i] = window.getDocument(batch[i]);
+            }
+            consumer.accept(batch, count);
+          });
     }
-    extractor.finish();
     scratch.release(words);
   }
 
@@ -249,7 +267,7 @@ public abstract class Matcher {
   private int countDense(BlockSet blocks, Scratch scratch) {
     long[] words = scratch.borrowLongs();
     int count = 0;
-    for (WindowCursor window = new WindowCursor(blocks); window.moveToNext(); ) {
+    for (Window window = new Window(blocks); window.moveToNext(); ) {
       fillWindow(window, words, scratch);
       count += countBits(words, window.getWordCount());
     }
@@ -257,9 +275,9 @@ public abstract class Matcher {
     return count;
   }
 
-  private void fillWindow(WindowCursor window, long[] words, Scratch scratch) {
-    fillWords(window.getFrom(), window.getTo(), words, scratch);
-    WindowCursor.clearExcessBits(window.getFrom(), window.getTo(), words);
+  private void fillWindow(Window window, long[] words, Scratch scratch) {
+    fillWords(window, words, scratch);
+    window.clearExcessBits(words);
   }
 
   private static final class Constant extends Matcher {
@@ -283,9 +301,12 @@ public abstract class Matcher {
     @Override
     void scanDense(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
       int[] documents = scratch.borrowInts();
-      for (WindowCursor window = new WindowCursor(blocks); window.moveToNext(); ) {
-        for (int start = window.getFrom(); start < window.getTo(); start += Scratch.BATCH_SIZE) {
-          int count = Math.min(window.getTo() - start, Scratch.BATCH_SIZE);
+      for (int block = blocks.findNext(0);
+          block != BlockSet.END;
+          block = blocks.findNext(block + 1)) {
+        int end = blocks.getFirstDocument(block + 1);
+        for (int start = blocks.getFirstDocument(block); start < end; start += Scratch.BATCH_SIZE) {
+          int count = Math.min(end - start, Scratch.BATCH_SIZE);
           for (int i = 0; i < count; i++) {
             documents[i] = start + i;
           }
@@ -296,8 +317,8 @@ public abstract class Matcher {
     }
 
     @Override
-    void fillWords(int from, int to, long[] words, Scratch scratch) {
-      Arrays.fill(words, 0, countWords(to - from), word);
+    void fillWords(Window window, long[] words, Scratch scratch) {
+      Arrays.fill(words, 0, window.getWordCount(), word);
     }
   }
 }

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.match;
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.Window;
 import java.util.function.IntPredicate;
 
 /** A matcher that can only test documents, and so is enumerated by testing all of them. */
@@ -41,12 +42,12 @@ public abstract class ProbeMatcher extends Matcher {
   }
 
   @Override
-  final void fillWords(int from, int to, long[] words, Scratch scratch) {
-    fillWordsByIntersection(from, to, words, scratch);
+  final void fillWords(Window window, long[] words, Scratch scratch) {
+    fillWordsByIntersection(window, words, scratch);
   }
 
   @Override
-  final void andWords(int from, int to, long[] words, Scratch scratch) {
-    clearMismatches(from, to, words, words, scratch);
+  final void andWords(Window window, long[] words, Scratch scratch) {
+    clearMismatches(window, words, words, scratch);
   }
 }

@@ -1,21 +1,17 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
-
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.postings.set.Window;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The members of a {@link DocumentSet}. Not thread-safe. */
 public final class SetMatcher extends Matcher {
-  private static final float PROBE_NANOS = 4;
-
-  /** Longer lists are cheaper to turn into words than to probe other sets with. */
-  private static final float MAX_SPARSE_BLOCK_SIZE = 40;
+  private static final float PROBE_NANOS = 12;
 
   private final Supplier<DocumentSet> opener;
   private final int size;
@@ -44,11 +40,9 @@ public final class SetMatcher extends Matcher {
   BlockSummary getSummary() {
     if (summary == null) {
       DocumentSet members = getSet();
-      float sparseBlockSize = members.getSparseBlockSize();
       summary =
-          sparseBlockSize > MAX_SPARSE_BLOCK_SIZE
-              ? new BlockSummary(members.getBlocks(), members.getBlocks(), 0)
-              : new BlockSummary(members.getBlocks(), members.getDenseBlocks(), sparseBlockSize);
+          new BlockSummary(
+              members.getBlocks(), members.getDenseBlocks(), members.getSparseBlockSize());
     }
     return summary;
   }
@@ -84,14 +78,14 @@ public final class SetMatcher extends Matcher {
   }
 
   @Override
-  void fillWords(int from, int to, long[] words, Scratch scratch) {
-    Arrays.fill(words, 0, countWords(to - from), 0);
-    orWords(from, to, words, scratch);
+  void fillWords(Window window, long[] words, Scratch scratch) {
+    Arrays.fill(words, 0, window.getWordCount(), 0);
+    orWords(window, words, scratch);
   }
 
   @Override
-  void orWords(int from, int to, long[] words, Scratch scratch) {
-    getSet().orWords(from, to, words, scratch);
+  void orWords(Window window, long[] words, Scratch scratch) {
+    getSet().orWords(window, words, scratch);
   }
 
   private DocumentSet getSet() {

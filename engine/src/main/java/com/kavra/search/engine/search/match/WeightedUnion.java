@@ -1,11 +1,10 @@
 package com.kavra.search.engine.search.match;
 
-import static com.kavra.search.engine.postings.set.DocumentSet.countWords;
-
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -141,8 +140,8 @@ public final class WeightedUnion extends Matcher {
    * overflows.
    */
   @Override
-  void fillWords(int from, int to, long[] words, Scratch scratch) {
-    int wordCount = countWords(to - from);
+  void fillWords(Window window, long[] words, Scratch scratch) {
+    int wordCount = window.getWordCount();
     long[][] digits = new long[Integer.SIZE - Integer.numberOfLeadingZeros(maxLoss)][];
     for (int digit = 0; digit < digits.length; digit++) {
       digits[digit] = scratch.borrowLongs();
@@ -152,7 +151,7 @@ public final class WeightedUnion extends Matcher {
     long[] carries = scratch.borrowLongs();
     Arrays.fill(words, 0, wordCount, -1L);
     for (int clause = 0; clause < matchers.length; clause++) {
-      matchers[clause].fillWords(from, to, matches, scratch);
+      matchers[clause].fillWords(window, matches, scratch);
       Arrays.fill(carries, 0, wordCount, 0);
       for (int digit = Integer.numberOfTrailingZeros(weights[clause]);
           digit < digits.length;

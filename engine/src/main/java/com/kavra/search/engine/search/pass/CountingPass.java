@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * than a {@link RankingPass} over the same blocks.
  */
 public final class CountingPass implements LeafPass {
+  /** A subset must be expected to have this many times the hits that are needed. */
+  private static final float SUBSET_MARGIN = 1.25f;
+
   private final Matcher hits;
   private final HitCounter counter;
   private final StepCursor steps;
@@ -31,8 +34,34 @@ public final class CountingPass implements LeafPass {
     this.ranker = ranker;
   }
 
+  /**
+   * Returns a pass that tries to put the count past its limit with a cheap subset of {@code hits},
+   * and otherwise counts nothing; or null if it is unlikely to succeed.
+   */
+  public static @Nullable LeafPass countSubset(Matcher hits, int maxDocument, HitCounter counter) {
+    long remainingCount = counter.getRemainingCount();
+    Matcher subset =
+        hits.selectCountingSubset(SUBSET_MARGIN * (float) remainingCount / maxDocument);
+    if (subset == null || subset == hits) {
+      return null;
+    }
+    HitCounter subsetCounter = new HitCounter((int) remainingCount - 1);
+    LeafPass pass = new CountingPass(subset, maxDocument, subsetCounter, null);
+    return scratch -> {
+      boolean isFinished = pass.advance(scratch);
+      if (subsetCounter.skipIfPastLimit()) {
+        counter.addHits((int) subsetCounter.getCount());
+        counter.markInexact();
+      }
+      return isFinished;
+    };
+  }
+
   @Override
   public boolean advance(Scratch scratch) {
+    if (counter.skipIfPastLimit()) {
+      return true;
+    }
     LeafRanker stepRanker = ranker != null && ranker.prefersEnumeratedHits(hits) ? ranker : null;
     ranker = stepRanker;
     float nanosToLimit =

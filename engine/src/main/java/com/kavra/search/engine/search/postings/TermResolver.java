@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * task.
  */
 public final class TermResolver {
+  /** Bounds the time that an ordinary search gives to caching a phrase. */
+  private static final int MAX_CACHED_PHRASE_CANDIDATES = 1 << 16;
+
   private final List<Leaf> leaves;
   private final Map<String, @Nullable StoredField[]> fieldsByName = new HashMap<>(4);
   private final Map<PostingsKey.SingleTerm, TermLookup> lookups = new HashMap<>();
@@ -50,15 +53,29 @@ public final class TermResolver {
         && defersPhrases
         && phrase.isExact()
         && findStoredFields(phrase.field())[context.getLeafIndex()] != null) {
-      List<List<TermPostings>> slots = new ArrayList<>();
-      for (PhraseSlot slot : phrase.slots()) {
-        TermLookup lookup =
-            findLookup(new PostingsKey.SingleTerm(phrase.field(), slot.terms().getFirst()));
-        slots.add(List.of(requireNonNull(lookup.getPostings(context.getLeafIndex()))));
-      }
-      return new LazyPhrasePostings(phrase, slots);
+      return getDeferredPhrase(phrase, context);
     }
     return context.getValue(key);
+  }
+
+  /** Returns a phrase of a segment from the cache if it recurs, and otherwise unevaluated. */
+  private Postings getDeferredPhrase(PostingsKey.Phrase phrase, LeafContext context) {
+    Postings cached = context.findOptionalValue(phrase);
+    if (cached != null) {
+      return cached;
+    }
+    List<List<TermPostings>> slots = new ArrayList<>();
+    int minDocumentCount = Integer.MAX_VALUE;
+    for (PhraseSlot slot : phrase.slots()) {
+      TermLookup lookup =
+          findLookup(new PostingsKey.SingleTerm(phrase.field(), slot.terms().getFirst()));
+      TermPostings postings = requireNonNull(lookup.getPostings(context.getLeafIndex()));
+      slots.add(List.of(postings));
+      minDocumentCount = Math.min(minDocumentCount, postings.getDocumentCount());
+    }
+    return minDocumentCount <= MAX_CACHED_PHRASE_CANDIDATES && context.isRecurring(phrase)
+        ? context.getValue(phrase)
+        : new LazyPhrasePostings(phrase, slots);
   }
 
   private TermLookup findLookup(PostingsKey.SingleTerm key) {

@@ -4,7 +4,7 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.DocumentSetReader;
-import com.kavra.search.engine.postings.set.WindowCursor;
+import com.kavra.search.engine.postings.set.Window;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.scheduler.CurrentTask;
 import org.apache.lucene.util.FixedBitSet;
@@ -25,7 +25,7 @@ final class TermUnionLoader implements LeafKey.Loader<Postings> {
   // What remains of the current term: the members of a small set, or the windows of a large one.
   private DocumentSet documents = DocumentSet.getEmptySet();
   private DocumentSetReader members = new DocumentSetReader(documents);
-  private WindowCursor windows = new WindowCursor(BlockSet.EMPTY);
+  private Window window = new Window(BlockSet.EMPTY);
 
   TermUnionLoader(TermCursor cursor, int maxDocument) {
     this.cursor = cursor;
@@ -39,7 +39,7 @@ final class TermUnionLoader implements LeafKey.Loader<Postings> {
     while (budget > 0) {
       if (members.hasMore()) {
         budget -= addMembers(scratch);
-      } else if (windows.moveToNext()) {
+      } else if (window.moveToNext()) {
         budget -= addWindow(scratch);
       } else {
         budget -= CURSOR_STEP_COST;
@@ -61,8 +61,7 @@ final class TermUnionLoader implements LeafKey.Loader<Postings> {
     hasTerm = true;
     documents = cursor.openPostings().getDocuments();
     if (documents.getSize() > union.getBits().length / 2) {
-      windows =
-          new WindowCursor(BlockSet.coverLeaf(union.length()).intersect(documents.getBlocks()));
+      window = new Window(BlockSet.coverLeaf(union.length()).intersect(documents.getBlocks()));
     } else {
       members = new DocumentSetReader(documents);
     }
@@ -78,11 +77,17 @@ final class TermUnionLoader implements LeafKey.Loader<Postings> {
 
   private int addWindow(Scratch scratch) {
     long[] words = scratch.borrowLongs();
-    int firstWord = windows.getFrom() >>> 6;
-    System.arraycopy(union.getBits(), firstWord, words, 0, windows.getWordCount());
-    documents.orWords(windows.getFrom(), windows.getTo(), words, scratch);
-    System.arraycopy(words, 0, union.getBits(), firstWord, windows.getWordCount());
+    window.copyWords(union.getBits(), words);
+    documents.orWords(window, words, scratch);
+    for (int run = 0; run < window.getRunCount(); run++) {
+      System.arraycopy(
+          words,
+          window.getRunFirstWord(run),
+          union.getBits(),
+          window.getRunStart(run) >>> 6,
+          window.getRunWordCount(run));
+    }
     scratch.release(words);
-    return windows.getWordCount();
+    return window.getWordCount();
   }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface TierSource {
   /** The cost of evaluating a document of a tier, whose data is scattered. */
-  float DOCUMENT_NANOS = 20;
+  float DOCUMENT_NANOS = 30;
 
   /**
    * Returns the next tier, all of which the caller must evaluate before it calls again.

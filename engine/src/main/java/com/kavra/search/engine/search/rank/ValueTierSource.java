@@ -2,11 +2,13 @@ package com.kavra.search.engine.search.rank;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.ValueIndex;
 import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
 import com.kavra.search.model.mapping.EncodedRange;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.IntBuffer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ public final class ValueTierSource implements TierSource {
   /** Bounds the time that one search gives to building the index. */
   private static final float MAX_BUILD_NANOS = 400_000;
 
+  /** The share of the cost of a scan that tiers may take to find a threshold. */
+  private static final float TRIAL_SHARE = 0.5f;
+
   private final NumericColumn column;
   private final NumericSortColumn order;
   private final HitCollector collector;
@@ -31,9 +36,10 @@ public final class ValueTierSource implements TierSource {
   /** The values that a hit can have. A document without a value is no hit unless this is null. */
   private final @Nullable EncodedRange requiredRange;
 
+  private final IntArrayList tier = new IntArrayList();
   private @Nullable ValueIndex index;
   private int nextBucket;
-  private boolean hasTakenInitialDocuments;
+  private float scanNanos;
   private float spentNanos;
 
   public ValueTierSource(
@@ -53,29 +59,29 @@ public final class ValueTierSource implements TierSource {
 
   @Override
   public @Nullable IntBuffer takeTier(DoubleSupplier scanCost) {
-    if (index == null && !openIndex((float) scanCost.getAsDouble())) {
-      return null;
+    if (index == null) {
+      scanNanos = (float) scanCost.getAsDouble();
+      if (!openIndex()) {
+        return null;
+      }
     }
     ValueIndex buckets = requireNonNull(index);
-    if (hasTakenInitialDocuments) {
-      hasTakenInitialDocuments = false;
-      IntBuffer updated = buckets.getUpdatedDocuments(nextBucket);
-      spentNanos += updated.remaining() * DOCUMENT_NANOS;
-      nextBucket += order.isDescending() ? -1 : 1;
-      return updated;
-    }
     int competitiveCount = countCompetitiveDocuments(buckets);
-    if (competitiveCount < 0) {
+    // Once the trial is spent, go on only if the end is known to be nearer than that of a scan.
+    if (competitiveCount < 0
+        || Math.min(spentNanos / TRIAL_SHARE, competitiveCount * DOCUMENT_NANOS) > scanNanos) {
       return null;
     }
-    // Once as much was spent as the scan costs, go on only if the end is known to be nearer.
-    IntBuffer initial = buckets.getInitialDocuments(nextBucket);
-    spentNanos += initial.remaining() * DOCUMENT_NANOS;
-    if (Math.min(spentNanos, competitiveCount * DOCUMENT_NANOS) > scanCost.getAsDouble()) {
-      return null;
-    }
-    hasTakenInitialDocuments = true;
-    return initial;
+    // Tiers grow, so that few are small and little is read past the last hit.
+    float minSize = Math.min(Scratch.BATCH_SIZE / 2f, spentNanos / DOCUMENT_NANOS / 2);
+    tier.clear();
+    do {
+      appendDocuments(buckets.getInitialDocuments(nextBucket));
+      appendDocuments(buckets.getUpdatedDocuments(nextBucket));
+      nextBucket += order.isDescending() ? -1 : 1;
+    } while (tier.size() < minSize && countCompetitiveDocuments(buckets) >= 0);
+    spentNanos += (tier.size() + 1) * DOCUMENT_NANOS;
+    return IntBuffer.wrap(tier.elements(), 0, tier.size());
   }
 
   @Override
@@ -87,11 +93,15 @@ public final class ValueTierSource implements TierSource {
             || order.getMissingKey() > collector.getThreshold());
   }
 
-  private boolean openIndex(float scanNanos) {
+  private void appendDocuments(IntBuffer documents) {
+    tier.addElements(tier.size(), documents.array(), documents.position(), documents.remaining());
+  }
+
+  private boolean openIndex() {
     float expectedCount = Math.min(maxDocument, collector.getLimit() / hitDensity);
     boolean hasThreshold = collector.getThreshold() != Long.MAX_VALUE;
     if (scanNanos < MIN_SCAN_NANOS
-        || (!hasThreshold && expectedCount * DOCUMENT_NANOS > scanNanos)) {
+        || (!hasThreshold && expectedCount * DOCUMENT_NANOS > TRIAL_SHARE * scanNanos)) {
       return false;
     }
     // A search that lacks the index spends on building it about as much as on its scan.
