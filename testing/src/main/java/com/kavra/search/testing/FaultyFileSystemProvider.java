@@ -1,5 +1,7 @@
 package com.kavra.search.testing;
 
+import java.net.URI;import java.nio.file.spi.FileSystemProvider;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -19,12 +21,29 @@ import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOSupplier;
 
 /** Passes the modifications of a file system through a {@link FaultyDisk}. */
-final class FaultyFileSystemProvider extends FilterFileSystemProvider {
+public final class FaultyFileSystemProvider extends FilterFileSystemProvider {
+  private static final String DIRECTORY_PROPERTY = "kavra.faulty.directory";
+
   private final FaultyDisk disk;
+
+  /** Called by a JVM that was started with {@link #getJvmOptions}. */
+  public FaultyFileSystemProvider(FileSystemProvider realProvider) {
+    this(realProvider.getFileSystem(URI.create("file:///")));
+    Thread.ofPlatform().name("disk-commands").daemon().start(() -> DiskCommand.serveCommands(disk));
+  }
+
+  private FaultyFileSystemProvider(FileSystem realFileSystem) {
+    this(realFileSystem, new FaultyDisk(realFileSystem.getPath(System.getProperty(DIRECTORY_PROPERTY))));
+  }
 
   FaultyFileSystemProvider(FileSystem realFileSystem, FaultyDisk disk) {
     super("file", realFileSystem);
     this.disk = disk;
+  }
+
+  /** Returns the options that make {@code directory} a disk that obeys {@link DiskCommand}s. */
+  public static List<String> getJvmOptions(Path directory) {
+    return List.of("-Djava.nio.file.spi.DefaultFileSystemProvider=" + FaultyFileSystemProvider.class.getName(), "-D" + DIRECTORY_PROPERTY + "=" + directory);
   }
 
   @Override

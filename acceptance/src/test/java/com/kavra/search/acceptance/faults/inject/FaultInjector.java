@@ -1,5 +1,6 @@
 package com.kavra.search.acceptance.faults.inject;
 
+import com.kavra.search.testing.DiskCommand;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.kavra.search.acceptance.faults.ClusterProbe;
@@ -31,12 +32,17 @@ public final class FaultInjector {
   /** A copy from the last second before a crash is a documented undetectable rollback. */
   private static final Duration ROLLBACK_AGE = Duration.ofSeconds(3);
 
+  /** Parts of paths, each of which selects one kind of file for an I/O error. */
+  private static final List<String> FILE_KINDS = List.of(".log", "/checkpoints", "/engine/", "/imports/", "/member/", "/groups/");
+
   private final ProxiedCluster cluster;
   private final ClusterProbe probe;
   private final RandomGenerator random;
   private final Consumer<String> eventLog;
   private final List<FaultKind> pendingKinds = new ArrayList<>();
   private final List<LocalNode> pausedNodes = new ArrayList<>();
+private final List<LocalNode> hungNodes = new ArrayList<>();
+private final List<LocalNode> damagedRunningNodes = new ArrayList<>();
   private final List<Link> blockedLinks = new ArrayList<>();
   private final NodeRotation nodeRotation;
   private int faultCount;
@@ -84,7 +90,7 @@ public final class FaultInjector {
       inject(kind, victims.get(i));
       eventLog.accept(kind + " " + victims.get(i).getName());
       faultCount++;
-      if (kind == FaultKind.KILL_ALL) {
+      if (kind == FaultKind.KILL_ALL || kind == FaultKind.POWER_LOSS_ALL) {
         return;
       }
       sleepRandomly(MAX_STAGGER_MILLIS);
@@ -122,6 +128,29 @@ public final class FaultInjector {
       case KILL_ALL -> {
         cluster.kill(cluster.getNodes());
         pausedNodes.clear();
+        hungNodes.clear();
+      }
+      case POWER_LOSS_ALL -> {
+        cluster.cutPower(cluster.getNodes());
+        pausedNodes.clear();
+        hungNodes.clear();
+      }
+      case POWER_LOSS -> cluster.cutPower(List.of(victim));
+      case FAIL_SYNC -> {
+        cluster.sendDiskCommand(victim, DiskCommand.FAIL_NEXT_SYNC, selectFileKind());
+        sleepRandomly(2 * MAX_HOLD_MILLIS);
+        cluster.cutPower(List.of(victim));
+      }
+      case FAIL_WRITE -> cluster.sendDiskCommand(victim, DiskCommand.FAIL_NEXT_WRITE, selectFileKind());
+      case HANG_DISK -> {
+        cluster.sendDiskCommand(victim, DiskCommand.BLOCK_WRITES, "");
+        hungNodes.add(victim);
+      }
+      case CORRUPT_OPEN_FILE -> {
+        pauseForFileAccess(victim);
+        corruptFile(victim);
+        cluster.sendSignal(victim, "CONT");
+        damagedRunningNodes.add(victim);
       }
       case EMPTY_DISK -> {
         cluster.kill(List.of(victim));
@@ -130,17 +159,28 @@ public final class FaultInjector {
       case ROLL_BACK_DISK -> rollBackDisk(victim);
       case CORRUPT_FILE -> {
         cluster.kill(List.of(victim));
-        eventLog.accept(
-            "inverted " + DataDirectories.corruptRandomFile(victim.getDataDirectory(), random));
+        corruptFile(victim);
       }
     }
   }
 
-  private void rollBackDisk(LocalNode victim) throws IOException {
-    Path copyDirectory = victim.directory().resolve("data-copy");
+  private String selectFileKind() {
+    return FILE_KINDS.get(random.nextInt(FILE_KINDS.size()));
+  }
+
+  private void corruptFile(LocalNode victim) throws IOException {
+    eventLog.accept("inverted " + DataDirectories.corruptRandomFile(victim.getDataDirectory(), random));
+  }
+
+  private void pauseForFileAccess(LocalNode victim) throws IOException {
     cluster.sendSignal(victim, "STOP");
     // A system call that is in progress still completes after the signal was sent.
     sleepUninterruptibly(Duration.ofMillis(200));
+  }
+
+  private void rollBackDisk(LocalNode victim) throws IOException {
+    Path copyDirectory = victim.directory().resolve("data-copy");
+    pauseForFileAccess(victim);
     DataDirectories.copy(victim.getDataDirectory(), copyDirectory);
     cluster.sendSignal(victim, "CONT");
     sleepUninterruptibly(ROLLBACK_AGE);
@@ -151,14 +191,21 @@ public final class FaultInjector {
 
   /** Restarts nodes before it ends pauses and cuts, so that they also start into those. */
   private void healAll() throws IOException {
-    cluster.startStoppedNodes();
-    if (!pausedNodes.isEmpty() || !blockedLinks.isEmpty()) {
+    // A start reads every file, so no damage stays unnoticed until another copy is damaged too.
+cluster.kill(damagedRunningNodes);
+damagedRunningNodes.clear();
+cluster.startStoppedNodes();
+    if (!pausedNodes.isEmpty() || !hungNodes.isEmpty() || !blockedLinks.isEmpty()) {
       sleepRandomly(MAX_HOLD_MILLIS);
     }
     for (LocalNode node : pausedNodes) {
       cluster.sendSignal(node, "CONT");
     }
-    if (random.nextBoolean()) {
+    for (LocalNode node : hungNodes) {
+cluster.sendDiskCommand(node, DiskCommand.RESUME_WRITES, "");
+}
+hungNodes.clear();
+if (random.nextBoolean()) {
       cluster.getNetwork().resetConnections(blockedLinks);
     }
     cluster.getNetwork().unblock(blockedLinks);

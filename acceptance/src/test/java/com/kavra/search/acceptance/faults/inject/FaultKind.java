@@ -17,12 +17,21 @@ public enum FaultKind {
   BLOCK_RANDOM_LINKS,
   RESET_CONNECTIONS,
   KILL_ALL,
+  /** Ends one node, and drops its unsynced writes. */
+  POWER_LOSS,
+  POWER_LOSS_ALL,
+  /** Fails one fsync, lets the node continue for a while, and then cuts its power. */
+  FAIL_SYNC,
+  FAIL_WRITE,
+  HANG_DISK,
+  /** Inverts a byte while the node runs. */
+  CORRUPT_OPEN_FILE,
   EMPTY_DISK,
   ROLL_BACK_DISK,
   CORRUPT_FILE;
 
   /** Returns whether the fault destroys a copy of the data. */
   boolean damagesDisk() {
-    return this == EMPTY_DISK || this == ROLL_BACK_DISK || this == CORRUPT_FILE;
+    return this == EMPTY_DISK || this == ROLL_BACK_DISK || this == CORRUPT_FILE || this == CORRUPT_OPEN_FILE;
   }
 }

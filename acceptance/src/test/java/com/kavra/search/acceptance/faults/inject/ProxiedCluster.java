@@ -1,5 +1,10 @@
 package com.kavra.search.acceptance.faults.inject;
 
+import com.kavra.search.testing.FaultyFileSystemProvider;
+import java.util.stream.Stream;
+import java.util.Objects;
+import com.kavra.search.testing.DiskCommand;import java.io.File;
+
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
@@ -122,6 +127,23 @@ public final class ProxiedCluster implements AutoCloseable {
     TestCluster.sendSignal(processes.get(node).toHandle(), signalName);
   }
 
+  void sendDiskCommand(LocalNode node, DiskCommand command, String pathFragment) throws IOException {
+    command.sendToProcess(processes.get(node), pathFragment);
+  }
+
+  /** Ends those of {@code victims} that run, and drops the writes that they have not synced. */
+  void cutPower(List<LocalNode> victims) throws IOException {
+    List<Process> running = victims.stream().filter(processes::containsKey).map(processes::get).toList();
+    for (Process process : running) {
+      TestCluster.sendSignal(process.toHandle(), "CONT");
+    }
+    for (Process process : running) {
+      DiskCommand.LOSE_POWER.sendToProcess(process, "");
+    }
+    await("power loss").atMost(EXIT_TIMEOUT).until(() -> running.stream().noneMatch(Process::isAlive));
+    victims.forEach(processes::remove);
+  }
+
   private void writeConfig(LocalNode node, List<String> sharedProperties) throws IOException {
     String seeds =
         nodes.stream()
@@ -150,14 +172,16 @@ public final class ProxiedCluster implements AutoCloseable {
       command.add("@" + configDirectory.resolve("shared-node.options"));
     }
     command.addAll(List.of("-Xmx512m", "-Djdk.net.hosts.file=" + getHostsFile(node)));
-    command.addAll(
+    command.addAll(FaultyFileSystemProvider.getJvmOptions(node.getDataDirectory()));
+command.addAll(
         List.of(KavraCommand.class.getName(), "node", "--config", node.getConfigFile().toString()));
     command.addAll(extraArguments);
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()));
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    // The libraries of another build, if any are named, take precedence over this one's classes.
+builder.environment().put("CLASSPATH", Stream.of("faults.node.classpath", "java.class.path").map(System::getProperty).filter(Objects::nonNull).collect(joining(File.pathSeparator)));
     processes.put(node, builder.start());
   }
 

@@ -21,6 +21,7 @@ final class RandomOperator {
   private int abortCount;
   private int rolloverCount;
   private int addedFieldCount;
+private int replicaCountChangeCount;
 
   RandomOperator(List<RestClient> clients, String indexName, RandomGenerator random) {
     this.clients = clients;
@@ -35,7 +36,8 @@ final class RandomOperator {
         case 0, 1 ->
             rolloverCount += countSuccess(client.post("/_kavra/" + indexName + "/rollover", ""));
         case 2 -> addField(client);
-        default -> startMove(client);
+        case 23 -> changeReplicaCount(client);
+default -> startMove(client);
       }
     } catch (UncheckedIOException _) {
       // The node is down or paused; the next step chooses again.
@@ -44,8 +46,14 @@ final class RandomOperator {
 
   /** Returns the number of operations that the cluster accepted. */
   String summarize() {
-    return "%d moves, %d aborts, %d rollovers, %d mapping changes"
-        .formatted(moveCount, abortCount, rolloverCount, addedFieldCount);
+    return "%d moves, %d aborts, %d rollovers, %d mapping changes, %d replica count changes"
+        .formatted(moveCount, abortCount, rolloverCount, addedFieldCount, replicaCountChangeCount);
+  }
+
+  /** Adds or removes search replicas. One node is spare, so that the copies fit during a drain. */
+  private void changeReplicaCount(RestClient client) {
+    String settings = "{\"number_of_replicas\":%d}".formatted(random.nextInt(2, Math.max(3, clients.size() - 1)));
+    replicaCountChangeCount += countSuccess(client.put("/" + indexName + "/_settings", settings));
   }
 
   private void addField(RestClient client) {
