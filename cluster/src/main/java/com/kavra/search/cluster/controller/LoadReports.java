@@ -100,7 +100,12 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
             > shard.getVoters().size() / 2;
   }
 
-  boolean hasDegradedReplica(ShardInfo shard) {
+  /** Covers the metadata group too, which has no other part in the health of the cluster. */
+boolean hasUnusableReplica() {
+return unusableReplicasByNode.values().stream().anyMatch(groups -> !groups.isEmpty());
+}
+
+boolean hasDegradedReplica(ShardInfo shard) {
     return shard.getServingReplicas().stream()
         .map(host -> findReport(host, shard.id()))
         .anyMatch(report -> report != null && report.degraded());
