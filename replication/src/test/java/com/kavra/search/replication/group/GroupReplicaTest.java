@@ -257,6 +257,25 @@ final class GroupReplicaTest {
   }
 
   @Test
+  void leaderThatLosesPacketsHandsOverAndIsNotGivenTheLeadershipBack() {
+    loseMessagesFrom(leader);
+    simulator.runFor(Duration.ofSeconds(20));
+
+    Node newLeader = group.waitForLeader();
+    assertThat(newLeader).isNotSameAs(leader);
+    assertRefused(newLeader.getGroup().transferLeadership(leader.id), Reason.BUSY);
+  }
+
+  @Test
+  void leaderStaysIfOnlyAFollowerLosesPackets() {
+    long term = leader.getGroup().getStatus().term();
+    loseMessagesFrom(follower);
+    simulator.runFor(Duration.ofSeconds(60));
+
+    assertThat(group.waitForLeader().getGroup().getStatus().term()).isEqualTo(term);
+  }
+
+  @Test
   void replacesADeadVoter() {
     otherFollower.process.crash();
     simulator.waitFor(leader.getGroup().changeVoters(1, group.getIds(0, 1, 3)));
@@ -273,6 +292,10 @@ final class GroupReplicaTest {
 
     assertThat(simulator.runUntil(() -> group.findLeader().isPresent(), Duration.ofSeconds(20)))
         .isFalse();
+  }
+
+  private void loseMessagesFrom(Node node) {
+    group.network.holdMessages(message -> message.fromHost().equals(node.getHost()) && simulator.getRandom().nextInt(5) == 0);
   }
 
   private void appendValues(int count) {
