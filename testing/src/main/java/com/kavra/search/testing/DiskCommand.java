@@ -1,12 +1,13 @@
 package com.kavra.search.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.UncheckedIOException;
-import java.io.InputStreamReader;
-import java.io.IOException;
-import java.util.function.Predicate;
-import java.nio.file.Path;
+
 import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.function.Predicate;
 
 /** What a test can make happen to the {@link FaultyDisk} of another process. */
 public enum DiskCommand {

@@ -1,9 +1,9 @@
 package com.kavra.search.testing;
 
-import java.net.URI;import java.nio.file.spi.FileSystemProvider;
-
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
@@ -13,10 +13,12 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.spi.FileSystemProvider;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.tests.mockfile.FilterFileSystemProvider;
+import org.apache.lucene.tests.mockfile.FilterPath;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOSupplier;
 
@@ -33,7 +35,9 @@ public final class FaultyFileSystemProvider extends FilterFileSystemProvider {
   }
 
   private FaultyFileSystemProvider(FileSystem realFileSystem) {
-    this(realFileSystem, new FaultyDisk(realFileSystem.getPath(System.getProperty(DIRECTORY_PROPERTY))));
+    this(
+        realFileSystem,
+        new FaultyDisk(realFileSystem.getPath(System.getProperty(DIRECTORY_PROPERTY))));
   }
 
   FaultyFileSystemProvider(FileSystem realFileSystem, FaultyDisk disk) {
@@ -43,7 +47,20 @@ public final class FaultyFileSystemProvider extends FilterFileSystemProvider {
 
   /** Returns the options that make {@code directory} a disk that obeys {@link DiskCommand}s. */
   public static List<String> getJvmOptions(Path directory) {
-    return List.of("-Djava.nio.file.spi.DefaultFileSystemProvider=" + FaultyFileSystemProvider.class.getName(), "-D" + DIRECTORY_PROPERTY + "=" + directory);
+    return List.of(
+        "-Djava.nio.file.spi.DefaultFileSystemProvider=" + FaultyFileSystemProvider.class.getName(),
+        "-D" + DIRECTORY_PROPERTY + "=" + directory);
+  }
+
+  /** The real path cannot become a {@link File} once this provider is the default one. */
+  @Override
+  public FilterPath wrapPath(Path path) {
+    return new FilterPath(path, fileSystem) {
+      @Override
+      public File toFile() {
+        return new File(toString());
+      }
+    };
   }
 
   @Override

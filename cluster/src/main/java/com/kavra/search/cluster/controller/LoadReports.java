@@ -101,11 +101,11 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
   }
 
   /** Covers the metadata group too, which has no other part in the health of the cluster. */
-boolean hasUnusableReplica() {
-return unusableReplicasByNode.values().stream().anyMatch(groups -> !groups.isEmpty());
-}
+  boolean hasUnusableReplica() {
+    return unusableReplicasByNode.values().stream().anyMatch(groups -> !groups.isEmpty());
+  }
 
-boolean hasDegradedReplica(ShardInfo shard) {
+  boolean hasDegradedReplica(ShardInfo shard) {
     return shard.getServingReplicas().stream()
         .map(host -> findReport(host, shard.id()))
         .anyMatch(report -> report != null && report.degraded());

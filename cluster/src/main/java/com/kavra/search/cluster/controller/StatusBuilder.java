@@ -37,7 +37,11 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
     return new ClusterStatus(
         map.getVersion(),
         context.environment().getLocalNodeId(),
-        shards.stream().map(ShardStatus::health).reduce(context.reports().hasUnusableReplica() ? Health.YELLOW : Health.GREEN, Health::getWorse),
+        shards.stream()
+            .map(ShardStatus::health)
+            .reduce(
+                context.reports().hasUnusableReplica() ? Health.YELLOW : Health.GREEN,
+                Health::getWorse),
         rebalancer.isRebalancing(map),
         shards,
         generations,

@@ -1,15 +1,15 @@
 package com.kavra.search.cluster.planner;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSettings;
 import java.util.List;
-import com.kavra.search.model.cluster.ShardInfo;
-import com.kavra.search.model.cluster.MapChange;
-import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.NodeId;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.kavra.search.model.cluster.NodeState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,14 +71,19 @@ final class SearchReplicaPlacementTest {
   void raisingTheReplicaCountAfterNodesHaveJoinedKeepsTheShardsAndTheirVoters() {
     model.addNodes(12, 3);
     model.createIndex("{}", 1);
-    List<List<NodeId>> voterSets = model.getMap().getShards().stream().map(ShardInfo::getVoters).toList();
+    List<List<NodeId>> voterSets =
+        model.getMap().getShards().stream().map(ShardInfo::getVoters).toList();
     model.addNodes(24, 3);
     model.runStep();
     model.runStep();
 
     IndexMetadata index = model.getIndex();
-    IndexSettings settings = IndexSettings.parse(Json.MAPPER.readTree("{\"number_of_replicas\": 8}"));
-    model.apply(List.of(new MapChange.PutIndex(index.createSuccessor(settings, index.schema().mapping(), List.of()))));
+    IndexSettings settings =
+        IndexSettings.parse(Json.MAPPER.readTree("{\"number_of_replicas\": 8}"));
+    model.apply(
+        List.of(
+            new MapChange.PutIndex(
+                index.createSuccessor(settings, index.schema().mapping(), List.of()))));
     model.converge();
 
     assertLayout(4, 9);

@@ -295,7 +295,9 @@ final class GroupReplicaTest {
   }
 
   private void loseMessagesFrom(Node node) {
-    group.network.holdMessages(message -> message.fromHost().equals(node.getHost()) && simulator.getRandom().nextInt(5) == 0);
+    group.network.holdMessages(
+        message ->
+            message.fromHost().equals(node.getHost()) && simulator.getRandom().nextInt(5) == 0);
   }
 
   private void appendValues(int count) {

@@ -39,9 +39,13 @@ final class NodeWarmUp implements Closeable {
   private static final int SAMPLE_SIZE = 512;
   private static final int CONNECTION_COUNT = 8;
 
-  /** The warm-up runs as many searches as a peer serves in this time, within the limits below. */
-  private static final int SECONDS_OF_PEER_LOAD = 10;
+  /** A process serves this rate as soon as its classes are loaded. */
+  private static final int COLD_SEARCHES_PER_SECOND = 200;
 
+  /** The warm-up runs as many searches as a peer serves beyond that rate in this time. */
+  private static final int SECONDS_OF_PEER_LOAD = 15;
+
+  private static final int MIN_SEARCH_COUNT = 100;
   private static final int MAX_SEARCH_COUNT = 40_000;
   private static final double MIN_SEARCHES_PER_SECOND = 300;
   private static final double MAX_SEARCHES_PER_SECOND = 2500;
@@ -129,13 +133,14 @@ final class NodeWarmUp implements Closeable {
     try (WarmUpClient client = new WarmUpClient(router, scheduler)) {
       while (!node.getIdentityLoss().isDone()
           && stopwatch.elapsed().compareTo(MAX_SEARCH_DURATION) < 0) {
-        SearchSample sample = state.fetchPeerSample(SAMPLE_SIZE).get();
-        if (searchCount
-            >= Math.min(MAX_SEARCH_COUNT, SECONDS_OF_PEER_LOAD * sample.searchesPerSecond())) {
-          break;
-        }
+        SearchSample sample =
+            state.fetchPeerSample(searchCount == 0 ? MIN_SEARCH_COUNT : SAMPLE_SIZE).get();
         sendSample(client, sample);
         searchCount += sample.searches().size();
+        double excessRate = sample.searchesPerSecond() - COLD_SEARCHES_PER_SECOND;
+        if (searchCount >= Math.min(MAX_SEARCH_COUNT, SECONDS_OF_PEER_LOAD * excessRate)) {
+          break;
+        }
       }
     }
     LOGGER.info("Warmed up with {} searches in {}", searchCount, stopwatch);

@@ -1,28 +1,29 @@
 package com.kavra.search.acceptance.faults.inject;
 
-import tools.jackson.databind.JsonNode;
-import org.junit.jupiter.api.Test;
-import com.kavra.search.acceptance.faults.ClusterProbe;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.CleanupMode;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.condition.OS;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import com.kavra.search.cli.local.LocalNode;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Comparator;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import com.kavra.search.testing.DiskCommand;
-import org.junit.jupiter.api.BeforeEach;import com.google.common.primitives.Bytes;
-
 import static org.awaitility.Awaitility.await;
+
+import com.google.common.primitives.Bytes;
+import com.kavra.search.acceptance.faults.ClusterProbe;
+import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.testing.DiskCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Scripted file faults on three node processes with one shard. */
 @EnabledOnOs(value = OS.LINUX, disabledReason = "the proxies listen on several loopback addresses")
@@ -37,13 +38,18 @@ final class DiskFaultIT {
 
   @BeforeEach
   void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-    cluster = new ProxiedCluster(directory, 3, /* dedicatedNodeCount= */ 0, List.of("cluster.rebalance_delay=200ms"));
+    cluster =
+        new ProxiedCluster(
+            directory, 3, /* dedicatedNodeCount= */ 0, List.of("cluster.rebalance_delay=200ms"));
     cluster.start();
     otherFollower = cluster.getNodes().getFirst();
     addDocuments();
     waitForHealth("green");
     String leaderName = fetchLeaderName();
-    List<LocalNode> nodes = cluster.getNodes().stream().sorted(Comparator.comparing(node -> !node.getName().equals(leaderName))).toList();
+    List<LocalNode> nodes =
+        cluster.getNodes().stream()
+            .sorted(Comparator.comparing(node -> !node.getName().equals(leaderName)))
+            .toList();
     leader = nodes.get(0);
     follower = nodes.get(1);
     otherFollower = nodes.get(2);
@@ -61,10 +67,17 @@ final class DiskFaultIT {
     for (int i = 0; i < 80; i++) {
       leader.getClient().put("/listings/_doc/0", document).requireSuccess();
     }
-    await().atMost(TIMEOUT).ignoreExceptions().until(() -> listShardFiles(leader, "log").stream().noneMatch(file -> file.toString().endsWith("00001.log")));
-    DataDirectories.corruptRandomFile(getShardDirectory(leader).resolve("checkpoints"), new SplittableRandom(1));
-cluster.kill(List.of(follower));
-DataDirectories.delete(follower.getDataDirectory());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () ->
+                listShardFiles(leader, "log").stream()
+                    .noneMatch(file -> file.toString().endsWith("00001.log")));
+    DataDirectories.corruptRandomFile(
+        getShardDirectory(leader).resolve("checkpoints"), new SplittableRandom(1));
+    cluster.kill(List.of(follower));
+    DataDirectories.delete(follower.getDataDirectory());
 
     cluster.startStoppedNodes();
 
@@ -96,7 +109,10 @@ DataDirectories.delete(follower.getDataDirectory());
     cluster.sendDiskCommand(leader, DiskCommand.BLOCK_WRITES, "");
     addDocuments();
 
-    await().atMost(TIMEOUT).ignoreExceptions().until(() -> !fetchLeaderName().equals(leader.getName()));
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> !fetchLeaderName().equals(leader.getName()));
     addDocuments();
     waitForHealth("yellow");
 
@@ -114,17 +130,25 @@ DataDirectories.delete(follower.getDataDirectory());
   }
 
   private void assertHasAllDocuments(LocalNode node) {
-    assertThat(node.getClient().get("/listings/_count").requireSuccess().path("count").asInt()).isEqualTo(documentCount);
+    assertThat(node.getClient().get("/listings/_count").requireSuccess().path("count").asInt())
+        .isEqualTo(documentCount);
   }
 
   private void addDocuments() {
     for (int i = 0; i < 10; i++) {
-      otherFollower.getClient().put("/listings/_create/" + documentCount++, "{\"title\":\"red shoe\"}").requireSuccess();
+      otherFollower
+          .getClient()
+          .put("/listings/_create/" + documentCount++, "{\"title\":\"red shoe\"}")
+          .requireSuccess();
     }
   }
 
   private void waitForHealth(String expected) {
-    await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> assertThat(fetchStatus().path("health").asString()).isEqualTo(expected));
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> assertThat(fetchStatus().path("health").asString()).isEqualTo(expected));
   }
 
   private String fetchLeaderName() {

@@ -1,11 +1,11 @@
 package com.kavra.search.acceptance.faults.inject;
 
-import com.kavra.search.testing.DiskCommand;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.kavra.search.acceptance.faults.ClusterProbe;
 import com.kavra.search.acceptance.faults.inject.ProxyNetwork.Link;
 import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.testing.DiskCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +33,8 @@ public final class FaultInjector {
   private static final Duration ROLLBACK_AGE = Duration.ofSeconds(3);
 
   /** Parts of paths, each of which selects one kind of file for an I/O error. */
-  private static final List<String> FILE_KINDS = List.of(".log", "/checkpoints", "/engine/", "/imports/", "/member/", "/groups/");
+  private static final List<String> FILE_KINDS =
+      List.of(".log", "/checkpoints", "/engine/", "/imports/", "/member/", "/groups/");
 
   private final ProxiedCluster cluster;
   private final ClusterProbe probe;
@@ -41,8 +42,8 @@ public final class FaultInjector {
   private final Consumer<String> eventLog;
   private final List<FaultKind> pendingKinds = new ArrayList<>();
   private final List<LocalNode> pausedNodes = new ArrayList<>();
-private final List<LocalNode> hungNodes = new ArrayList<>();
-private final List<LocalNode> damagedRunningNodes = new ArrayList<>();
+  private final List<LocalNode> hungNodes = new ArrayList<>();
+  private final List<LocalNode> damagedRunningNodes = new ArrayList<>();
   private final List<Link> blockedLinks = new ArrayList<>();
   private final NodeRotation nodeRotation;
   private int faultCount;
@@ -141,7 +142,8 @@ private final List<LocalNode> damagedRunningNodes = new ArrayList<>();
         sleepRandomly(2 * MAX_HOLD_MILLIS);
         cluster.cutPower(List.of(victim));
       }
-      case FAIL_WRITE -> cluster.sendDiskCommand(victim, DiskCommand.FAIL_NEXT_WRITE, selectFileKind());
+      case FAIL_WRITE ->
+          cluster.sendDiskCommand(victim, DiskCommand.FAIL_NEXT_WRITE, selectFileKind());
       case HANG_DISK -> {
         cluster.sendDiskCommand(victim, DiskCommand.BLOCK_WRITES, "");
         hungNodes.add(victim);
@@ -169,7 +171,8 @@ private final List<LocalNode> damagedRunningNodes = new ArrayList<>();
   }
 
   private void corruptFile(LocalNode victim) throws IOException {
-    eventLog.accept("inverted " + DataDirectories.corruptRandomFile(victim.getDataDirectory(), random));
+    eventLog.accept(
+        "inverted " + DataDirectories.corruptRandomFile(victim.getDataDirectory(), random));
   }
 
   private void pauseForFileAccess(LocalNode victim) throws IOException {
@@ -192,9 +195,9 @@ private final List<LocalNode> damagedRunningNodes = new ArrayList<>();
   /** Restarts nodes before it ends pauses and cuts, so that they also start into those. */
   private void healAll() throws IOException {
     // A start reads every file, so no damage stays unnoticed until another copy is damaged too.
-cluster.kill(damagedRunningNodes);
-damagedRunningNodes.clear();
-cluster.startStoppedNodes();
+    cluster.kill(damagedRunningNodes);
+    damagedRunningNodes.clear();
+    cluster.startStoppedNodes();
     if (!pausedNodes.isEmpty() || !hungNodes.isEmpty() || !blockedLinks.isEmpty()) {
       sleepRandomly(MAX_HOLD_MILLIS);
     }
@@ -202,10 +205,10 @@ cluster.startStoppedNodes();
       cluster.sendSignal(node, "CONT");
     }
     for (LocalNode node : hungNodes) {
-cluster.sendDiskCommand(node, DiskCommand.RESUME_WRITES, "");
-}
-hungNodes.clear();
-if (random.nextBoolean()) {
+      cluster.sendDiskCommand(node, DiskCommand.RESUME_WRITES, "");
+    }
+    hungNodes.clear();
+    if (random.nextBoolean()) {
       cluster.getNetwork().resetConnections(blockedLinks);
     }
     cluster.getNetwork().unblock(blockedLinks);

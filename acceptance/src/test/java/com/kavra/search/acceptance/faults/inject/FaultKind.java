@@ -32,6 +32,9 @@ public enum FaultKind {
 
   /** Returns whether the fault destroys a copy of the data. */
   boolean damagesDisk() {
-    return this == EMPTY_DISK || this == ROLL_BACK_DISK || this == CORRUPT_FILE || this == CORRUPT_OPEN_FILE;
+    return this == EMPTY_DISK
+        || this == ROLL_BACK_DISK
+        || this == CORRUPT_FILE
+        || this == CORRUPT_OPEN_FILE;
   }
 }

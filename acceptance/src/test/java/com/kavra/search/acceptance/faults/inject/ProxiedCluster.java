@@ -1,10 +1,5 @@
 package com.kavra.search.acceptance.faults.inject;
 
-import com.kavra.search.testing.FaultyFileSystemProvider;
-import java.util.stream.Stream;
-import java.util.Objects;
-import com.kavra.search.testing.DiskCommand;import java.io.File;
-
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +9,9 @@ import com.kavra.search.acceptance.faults.ClusterProbe;
 import com.kavra.search.cli.KavraCommand;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
+import com.kavra.search.testing.DiskCommand;
+import com.kavra.search.testing.FaultyFileSystemProvider;
+import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -22,8 +20,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Node processes that reach each other through a {@link ProxyNetwork}. It starts them itself,
@@ -127,20 +127,24 @@ public final class ProxiedCluster implements AutoCloseable {
     TestCluster.sendSignal(processes.get(node).toHandle(), signalName);
   }
 
-  void sendDiskCommand(LocalNode node, DiskCommand command, String pathFragment) throws IOException {
+  void sendDiskCommand(LocalNode node, DiskCommand command, String pathFragment)
+      throws IOException {
     command.sendToProcess(processes.get(node), pathFragment);
   }
 
   /** Ends those of {@code victims} that run, and drops the writes that they have not synced. */
   void cutPower(List<LocalNode> victims) throws IOException {
-    List<Process> running = victims.stream().filter(processes::containsKey).map(processes::get).toList();
+    List<Process> running =
+        victims.stream().filter(processes::containsKey).map(processes::get).toList();
     for (Process process : running) {
       TestCluster.sendSignal(process.toHandle(), "CONT");
     }
     for (Process process : running) {
       DiskCommand.LOSE_POWER.sendToProcess(process, "");
     }
-    await("power loss").atMost(EXIT_TIMEOUT).until(() -> running.stream().noneMatch(Process::isAlive));
+    await("power loss")
+        .atMost(EXIT_TIMEOUT)
+        .until(() -> running.stream().noneMatch(Process::isAlive));
     victims.forEach(processes::remove);
   }
 
@@ -173,7 +177,7 @@ public final class ProxiedCluster implements AutoCloseable {
     }
     command.addAll(List.of("-Xmx512m", "-Djdk.net.hosts.file=" + getHostsFile(node)));
     command.addAll(FaultyFileSystemProvider.getJvmOptions(node.getDataDirectory()));
-command.addAll(
+    command.addAll(
         List.of(KavraCommand.class.getName(), "node", "--config", node.getConfigFile().toString()));
     command.addAll(extraArguments);
     ProcessBuilder builder =
@@ -181,7 +185,14 @@ command.addAll(
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()));
     // The libraries of another build, if any are named, take precedence over this one's classes.
-builder.environment().put("CLASSPATH", Stream.of("faults.node.classpath", "java.class.path").map(System::getProperty).filter(Objects::nonNull).collect(joining(File.pathSeparator)));
+    builder
+        .environment()
+        .put(
+            "CLASSPATH",
+            Stream.of("faults.node.classpath", "java.class.path")
+                .map(System::getProperty)
+                .filter(Objects::nonNull)
+                .collect(joining(File.pathSeparator)));
     processes.put(node, builder.start());
   }
 

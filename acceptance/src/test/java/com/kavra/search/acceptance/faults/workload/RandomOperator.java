@@ -21,7 +21,7 @@ final class RandomOperator {
   private int abortCount;
   private int rolloverCount;
   private int addedFieldCount;
-private int replicaCountChangeCount;
+  private int replicaCountChangeCount;
 
   RandomOperator(List<RestClient> clients, String indexName, RandomGenerator random) {
     this.clients = clients;
@@ -37,7 +37,7 @@ private int replicaCountChangeCount;
             rolloverCount += countSuccess(client.post("/_kavra/" + indexName + "/rollover", ""));
         case 2 -> addField(client);
         case 23 -> changeReplicaCount(client);
-default -> startMove(client);
+        default -> startMove(client);
       }
     } catch (UncheckedIOException _) {
       // The node is down or paused; the next step chooses again.
@@ -52,7 +52,8 @@ default -> startMove(client);
 
   /** Adds or removes search replicas. One node is spare, so that the copies fit during a drain. */
   private void changeReplicaCount(RestClient client) {
-    String settings = "{\"number_of_replicas\":%d}".formatted(random.nextInt(2, Math.max(3, clients.size() - 1)));
+    String settings =
+        "{\"number_of_replicas\":%d}".formatted(random.nextInt(2, Math.max(3, clients.size() - 1)));
     replicaCountChangeCount += countSuccess(client.put("/" + indexName + "/_settings", settings));
   }
 
