@@ -4,8 +4,9 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
-import java.util.Optional;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,21 +16,23 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecoveredGroup(@Nullable ShardId shardId, GroupMembership membership) {
 
-  /** Returns the change that records this in {@code map}, unless the map has it. */
-  public Optional<MapChange> planChange(ClusterMap map) {
+  /** Returns the changes that record this in {@code map}; none if the map has it. */
+  public List<MapChange> planChanges(ClusterMap map) {
     if (shardId == null) {
-      return Optional.of(map.getMetadataGroup())
-          .filter(this::isNewerThan)
-          .map(_ -> new MapChange.PutMetadataGroup(membership));
+      return isNewerThan(map.getMetadataGroup())
+          ? List.of(map.planNewLineage(), new MapChange.PutMetadataGroup(membership))
+          : List.of();
     }
-    return Optional.ofNullable(map.findShard(shardId))
-        .filter(shard -> isNewerThan(shard.membership()))
-        .map(
-            shard ->
-                shard.state() == ShardState.DRAINING
-                    ? shard.withPlannedVoters(membership.voters())
-                    : shard)
-        .map(shard -> new MapChange.PutShard(shard.withMembership(membership)));
+    ShardInfo shard = map.findShard(shardId);
+    if (shard == null || !isNewerThan(shard.membership())) {
+      return List.of();
+    }
+    ShardInfo recovered = shard.withMembership(membership);
+    return List.of(
+        new MapChange.PutShard(
+            shard.state() == ShardState.DRAINING
+                ? recovered.withPlannedVoters(membership.voters())
+                : recovered));
   }
 
   private boolean isNewerThan(GroupMembership other) {

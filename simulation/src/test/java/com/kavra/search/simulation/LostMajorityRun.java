@@ -65,7 +65,8 @@ final class LostMajorityRun {
     }
     cluster.waitUntilSettled();
     assertThat(counts).containsOnly((long) workload.getSentIds().size());
-    assertThat(cluster.getNodes()).noneMatch(node -> plan.expelledNodes().contains(node.getId()));
+    assertThat(cluster.getNodes())
+        .noneMatch(node -> survivor.getMap().getExpelledNodes().contains(node.getId()));
     cluster
         .getNodes()
         .forEach(

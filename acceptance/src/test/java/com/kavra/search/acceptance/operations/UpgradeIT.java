@@ -67,7 +67,12 @@ final class UpgradeIT {
           StandardOpenOption.APPEND);
     }
 
-    try (TestCluster cluster = TestCluster.start(clusterDirectory, 3, Map.of(), basePort)) {
+    try (TestCluster cluster =
+        TestCluster.start(
+            clusterDirectory,
+            3,
+            Map.of("path.repo", directory.resolve("backups").toString()),
+            basePort)) {
       RestClient client = cluster.getClient(1);
       assertThat(client.get("/listings").requireSuccess()).isEqualTo(definition);
       assertDocumentsKept(client, "live");

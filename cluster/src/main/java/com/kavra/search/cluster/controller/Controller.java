@@ -166,7 +166,7 @@ final class Controller {
                   Stream.concat(
                           Stream.of(new MapChange.ExpelNodes(recovery.expelledNodes())),
                           Stream.ofNullable(recovery.group())
-                              .flatMap(group -> group.planChange(map).stream()))
+                              .flatMap(group -> group.planChanges(map).stream()))
                       .toList());
       case ControllerRequest.GetStatus _ ->
           statusCollection

@@ -71,7 +71,7 @@ final class MapCommitter {
             ? completedFuture(true)
             : group.append(
                 MapUpdate.CODEC.encode(
-                    new MapUpdate(base.getVersion(), base.getVersion() + 1, changes)));
+                    new MapUpdate(base.getVersion(), base.computeNextVersion(changes), changes)));
     return applied.handle(
         (wasApplied, failure) -> {
           for (Decision decision : decisions) {

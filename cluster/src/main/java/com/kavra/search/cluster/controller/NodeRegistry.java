@@ -51,7 +51,7 @@ final class NodeRegistry {
     return transport
         .send(node.id(), MembershipMessages.POLL, new Poll(List.of()), PROBE_TIMEOUT)
         .handleAsync(
-            (_, failure) -> {
+            (report, failure) -> {
               if (failure != null) {
                 throw ErrorType.UNAVAILABLE.createException(
                     "the controller cannot reach node [%s] at %s:%d: %s",
@@ -61,11 +61,18 @@ final class NodeRegistry {
                     KavraException.unwrap(failure).getMessage());
               }
               poller.recordContact(node.id());
-              return node;
+              return report.mapVersion();
             },
             context.getExecutor())
         .thenCompose(
-            _ -> context.committer().commitChanges(current -> planRegistration(current, node)));
+            mapVersion ->
+                context
+                    .committer()
+                    .commitChanges(
+                        current ->
+                            current.hasLostMember(node.id(), mapVersion)
+                                ? List.of(new MapChange.ExpelNodes(List.of(node.id())))
+                                : planRegistration(current, node)));
   }
 
   CompletableFuture<ClusterMap> drainNodes(List<String> nodeNames) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -59,12 +60,34 @@ public final class RecoveryAdmin {
                     "[%s] is not the confirmation code of the current plan; request the plan again",
                     confirmationCode);
               }
-              return new RecoveryRun(environment, mapSource, admin, shardClient, plan, surveys)
-                  .start()
+              return runPlan(plan, surveys)
+                  .thenCompose(
+                      _ ->
+                          plan.findMetadataGroup().isPresent()
+                              ? recoverShardsOfNewMap(surveys.keySet())
+                              : completedFuture(null))
                   .thenApply(_ -> plan);
             },
             environment.executor())
         .whenComplete((_, _) -> isRecovering.set(false));
+  }
+
+  /** The metadata log may name nodes and shards that no stored map had. */
+  private CompletableFuture<Void> recoverShardsOfNewMap(Set<NodeId> confirmedSurvivors) {
+    return surveyNodes()
+        .thenComposeAsync(
+            surveys -> {
+              if (!surveys.keySet().containsAll(confirmedSurvivors)) {
+                throw ErrorType.VERSION_CONFLICT.createException(
+                    "another node stopped answering; request the plan again");
+              }
+              return runPlan(RecoveryPlan.create(mapSource.getMap(), surveys), surveys);
+            },
+            environment.executor());
+  }
+
+  private CompletableFuture<Void> runPlan(RecoveryPlan plan, Map<NodeId, Survey> surveys) {
+    return new RecoveryRun(environment, mapSource, admin, shardClient, plan, surveys).start();
   }
 
   /** Asks every member, and gives this node the newest map that any of them has. */

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,8 @@ public record RecoveryParticipant(
                         .formatted(localMap.getMap().getNodeName(informer))),
             environment.executor());
 
+    leaveIfMembershipWasLost();
+
     registerHandler(
         RecoveryMessages.SURVEY,
         (_, _) ->
@@ -82,6 +85,20 @@ public record RecoveryParticipant(
         RecoveryMessages.SURVEY,
         true,
         RecoveryAdmin.SURVEY_TIMEOUT);
+  }
+
+  /**
+   * A recovery cannot expel a node whose join it has lost, but that node's logs may be as foreign.
+   */
+  private void leaveIfMembershipWasLost() {
+    AtomicLong lastVersion = new AtomicLong(localMap.getMap().getVersion());
+    localMap.addListener(
+        map -> {
+          if (map.hasLostMember(
+              environment.getLocalNodeId(), lastVersion.getAndSet(map.getVersion()))) {
+            membership.discardIdentity("the metadata group was recovered without it");
+          }
+        });
   }
 
   private CompletableFuture<Boolean> expelNodes(NodeId sender, MapChange.ExpelNodes expulsion) {
@@ -112,7 +129,15 @@ public record RecoveryParticipant(
     MapChange founding =
         new MapChange.PutMetadataGroup(
             GroupMembership.create(List.of(environment.getLocalNodeId())));
-    localMap.applyUpdates(List.of(localMap.getMap().applyChanges(List.of(founding)).toUpdate()));
+    ClusterMap map = localMap.getMap();
+    localMap.applyUpdates(
+        List.of(
+            map.applyChanges(
+                    List.of(
+                        map.planNewLineage(),
+                        new MapChange.ExpelNodes(environment.transport().getExpelledNodes()),
+                        founding))
+                .toUpdate()));
     return true;
   }
 

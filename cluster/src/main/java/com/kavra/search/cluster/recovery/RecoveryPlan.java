@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a recovery would do.
  *
- * @param expelledNodes every member that does not answer; none if no group has lost its majority
+ * @param expelledNodes every member that does not answer
  */
 public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<LostGroup> groups) {
 
@@ -51,8 +51,7 @@ public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<Lost
             .map(NodeInfo::id)
             .filter(nodeId -> !surveys.containsKey(nodeId))
             .toList();
-    List<LostGroup> groups = findLostGroups(map, silentNodes, surveys);
-    return new RecoveryPlan(map, groups.isEmpty() ? List.of() : silentNodes, groups);
+    return new RecoveryPlan(map, silentNodes, findLostGroups(map, silentNodes, surveys));
   }
 
   /**
@@ -71,6 +70,10 @@ public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<Lost
     map.getShards()
         .forEach(shard -> checkGroup(shard, shard.membership(), isUsable).ifPresent(groups::add));
     return groups;
+  }
+
+  Optional<LostGroup> findMetadataGroup() {
+    return groups.stream().filter(group -> group.shard() == null).findFirst();
   }
 
   /** Returns a code that changes with anything that the operator is asked to accept. */

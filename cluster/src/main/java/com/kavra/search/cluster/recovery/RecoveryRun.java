@@ -1,16 +1,19 @@
 package com.kavra.search.cluster.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.RecoveredGroup;
 import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.ForceRequest;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.recovery.RecoveryPlan.LostGroup;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
@@ -29,6 +32,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -59,24 +63,20 @@ record RecoveryRun(
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+  /**
+   * Runs the first two steps if the plan has the metadata group, and otherwise the first and the
+   * last.
+   */
   CompletableFuture<Void> start() {
     MapChange.ExpelNodes expulsion = new MapChange.ExpelNodes(plan.expelledNodes());
-    LostGroup firstGroup = plan.groups().getFirst();
-    LOGGER.warn(
-        "Recovering {} groups, and expelling the nodes {}",
-        plan.groups().size(),
-        plan.map().getSortedNodeNames(plan.expelledNodes()));
+    Optional<LostGroup> metadataGroup = plan.findMetadataGroup();
+    LOGGER.warn("Expelling the nodes {}", plan.map().getSortedNodeNames(plan.expelledNodes()));
     return Futures.collectAll(
             surveys.keySet().stream()
                 .map(nodeId -> sendRequest(nodeId, RecoveryMessages.EXPEL, expulsion))
                 .toList())
         .thenCompose(
-            _ ->
-                firstGroup.shard() == null
-                    ? recoverMetadataGroup(firstGroup)
-                    : admin.recordRecovery(plan.expelledNodes(), null))
-        .thenComposeAsync(_ -> recoverShards(), environment.executor())
-        .thenCompose(_ -> cancelDrainsIfNoNodeIsActive());
+            _ -> metadataGroup.map(this::recoverMetadataGroup).orElseGet(this::recoverShards));
   }
 
   private CompletableFuture<Void> cancelDrainsIfNoNodeIsActive() {
@@ -91,7 +91,7 @@ record RecoveryRun(
   }
 
   private CompletableFuture<Void> recoverMetadataGroup(LostGroup group) {
-    if (!group.survivors().isEmpty()) {
+    if (!group.candidates().isEmpty()) {
       return continueGroup(group, List.of());
     }
     NodeId founder =
@@ -109,11 +109,17 @@ record RecoveryRun(
 
   /** The targets of moves come last, because they ask their sources how far each move got. */
   private CompletableFuture<Void> recoverShards() {
-    return recoverMatchingShards(
-            shard ->
-                mapSource.getMap().getMoves().stream()
-                    .noneMatch(move -> move.target().equals(shard.id())))
-        .thenComposeAsync(_ -> recoverMatchingShards(_ -> true), environment.executor());
+    return admin
+        .recordRecovery(plan.expelledNodes(), null)
+        .thenComposeAsync(
+            _ ->
+                recoverMatchingShards(
+                    shard ->
+                        mapSource.getMap().getMoves().stream()
+                            .noneMatch(move -> move.target().equals(shard.id()))),
+            environment.executor())
+        .thenComposeAsync(_ -> recoverMatchingShards(_ -> true), environment.executor())
+        .thenCompose(_ -> cancelDrainsIfNoNodeIsActive());
   }
 
   private CompletableFuture<Void> recoverMatchingShards(Predicate<ShardInfo> filter) {
@@ -125,7 +131,10 @@ record RecoveryRun(
         recoveries.add(
             ShardRepair.settleIncomingMoves(map, shard, shardClient)
                 .thenCompose(
-                    settled -> continueGroup(group, ShardRepair.createCommands(settled, shard))));
+                    settled -> continueGroup(group, ShardRepair.createCommands(settled, shard)))
+                .exceptionallyCompose(
+                    failure ->
+                        hasLeftMap(group.getId()) ? completedFuture(null) : failedFuture(failure)));
       }
     }
     return CompletableFuture.allOf(recoveries.toArray(CompletableFuture[]::new));
@@ -175,6 +184,7 @@ record RecoveryRun(
               if (failure == null) {
                 result.complete(position);
               } else if (KavraException.from(failure).getType() == ErrorType.UNAVAILABLE
+                  && !hasLeftMap(groupId)
                   && environment.executor().getMonotonicNanos() - deadlineNanos < 0) {
                 environment
                     .executor()
@@ -184,6 +194,12 @@ record RecoveryRun(
                 result.completeExceptionally(failure);
               }
             });
+  }
+
+  /** The planner removes an empty shard whether or not it has a majority. */
+  private boolean hasLeftMap(GroupId groupId) {
+    return !groupId.equals(MetadataReplica.GROUP_ID)
+        && mapSource.getMap().findShard(ShardService.toShardId(groupId)) == null;
   }
 
   private <Q, R> CompletableFuture<R> sendRequest(

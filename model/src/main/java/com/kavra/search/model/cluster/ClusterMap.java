@@ -24,6 +24,9 @@ public final class ClusterMap {
   /** The map of a node that has not joined a cluster. */
   public static final ClusterMap EMPTY = new ClusterMapBuilder().build(0);
 
+  private static final int LINEAGE_SHARD_ID_GAP = 100_000;
+  private static final long LINEAGE_OPERATION_ID_GAP = 1_000_000_000;
+
   final long version;
   final long clusterId;
   final int nextShardId;
@@ -263,7 +266,34 @@ public final class ClusterMap {
 
   /** Returns the map after {@code changes}, with the next version. */
   public ClusterMap applyChanges(List<? extends MapChange> changes) {
-    return applyChanges(changes, version + 1);
+    return applyChanges(changes, computeNextVersion(changes));
+  }
+
+  /** Returns the version after {@code changes}, which skips ahead if they start a new lineage. */
+  public long computeNextVersion(List<? extends MapChange> changes) {
+    boolean startsLineage =
+        version > 0 && changes.stream().anyMatch(MapChange.Initialize.class::isInstance);
+    return startsLineage ? (getLineage(version) + 1) << Integer.SIZE : version + 1;
+  }
+
+  /** Returns how often the metadata group was recovered before the map of {@code mapVersion}. */
+  private static long getLineage(long mapVersion) {
+    return mapVersion >>> Integer.SIZE;
+  }
+
+  /**
+   * Returns whether a node with the map of {@code mapVersion} was a member only before a recovery.
+   */
+  public boolean hasLostMember(NodeId nodeId, long mapVersion) {
+    return mapVersion > 0
+        && getLineage(mapVersion) < getLineage(version)
+        && !nodes.containsKey(nodeId);
+  }
+
+  /** Returns the change after which versions and ids exceed any that lost changes have used. */
+  public MapChange planNewLineage() {
+    return new MapChange.Initialize(
+        clusterId, nextShardId + LINEAGE_SHARD_ID_GAP, nextOperationId + LINEAGE_OPERATION_ID_GAP);
   }
 
   private ClusterMap applyChanges(List<? extends MapChange> changes, long newVersion) {

@@ -53,8 +53,11 @@ public record RecoveryEndpoints(RecoveryAdmin admin, boolean isSupported) {
   private static ObjectNode renderPlan(RecoveryPlan plan) {
     ClusterMap map = plan.map();
     ObjectNode json = Json.MAPPER.createObjectNode();
-    map.getSortedNodeNames(plan.expelledNodes()).forEach(json.putArray("expelled_nodes")::add);
     ArrayNode groups = json.putArray("groups");
+    if (plan.groups().isEmpty()) {
+      return json;
+    }
+    map.getSortedNodeNames(plan.expelledNodes()).forEach(json.putArray("expelled_nodes")::add);
     for (RecoveryPlan.LostGroup group : plan.groups()) {
       ShardInfo shard = group.shard();
       ObjectNode entry =
@@ -75,9 +78,7 @@ public record RecoveryEndpoints(RecoveryAdmin admin, boolean isSupported) {
           "warning",
           "Stop the expelled nodes first: if they are only cut off, they accept writes that will be lost. An expelled node that returns deletes all its data. If they can return with their disks, wait for them instead, and nothing is lost.");
     }
-    return plan.groups().isEmpty()
-        ? json
-        : json.put("confirmation_code", plan.computeConfirmationCode());
+    return json.put("confirmation_code", plan.computeConfirmationCode());
   }
 
   private static String describeLoss(RecoveryPlan.LostGroup group) {
