@@ -15,8 +15,10 @@ import org.apache.lucene.util.BytesRefBuilder;
  * it was found steers no branch, because that cannot be predicted. Not thread-safe.
  */
 public final class SourceCompressor {
+  private static final int SLOT_BITS = 14;
+
   /** Four for each code, so that training has to pass over few pieces whose slot is taken. */
-  static final int SLOT_COUNT = 1 << Character.SIZE;
+  static final int SLOT_COUNT = 1 << SLOT_BITS;
 
   private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final long SECOND_MULTIPLIER = 0xC2B2AE3D27D4EB4FL;
@@ -42,7 +44,8 @@ public final class SourceCompressor {
 
   SourceCompressor(long[] entries) {
     this.entries = entries;
-    for (int code = SourceDictionary.FIRST_PIECE_CODE; code < entries.length / 2; code++) {
+    // In the larger dictionaries of stored format version 1, the more frequent piece wins a slot.
+    for (int code = entries.length / 2 - 1; code >= SourceDictionary.FIRST_PIECE_CODE; code--) {
       codesBySlot[computeSlot(entries[2 * code], entries[2 * code + 1])] = (char) code;
     }
   }
@@ -66,7 +69,7 @@ public final class SourceCompressor {
   /** Returns the slot of the piece whose dictionary entry is the two words. */
   static int computeSlot(long firstWord, long secondWord) {
     long hash = (firstWord * FIRST_MULTIPLIER + secondWord) * SECOND_MULTIPLIER;
-    return (int) (hash >>> (Long.SIZE - Character.SIZE));
+    return (int) (hash >>> (Long.SIZE - SLOT_BITS));
   }
 
   /** Returns the number of pieces. A loop of its own, so that the lookups overlap. */
