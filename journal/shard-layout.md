@@ -48,3 +48,7 @@ That had one cost that we did not foresee. After a bulk load the last merges fin
 ## Not done
 
 Ordering documents by title length made top-k queries 1.7 times faster in the early experiments. The searcher orders its cached postings by impact instead, which serves every text field, so segments keep arrival order and a merge is a concatenation.
+
+## Later
+
+Partitions no longer get segments of their own (merge-policy.md), and merges order documents by topic (clustering.md).

@@ -56,3 +56,28 @@ In the main job, fetch was 11% of a node's CPU. A hit allocated three arrays of 
 | No decoding: a copy of the same length | 12, 13, 9, 13, 11 |
 
 So allocation was a third of the cost. The rest is the dictionary's cache misses, which the long decoding loop overlaps badly. In the engine the gain is smaller: `kavra bench engine --listings 400000`, old and new at the same time, fetched in 23.5, 22.6, 24.5 and 26.3 µs before and 19.8, 19.5, 19.6 and 20.0 after.
+
+## Packed words, and a smaller dictionary
+
+Three copies of 20M listings took 71 to 74 GB, against OpenSearch's 64. Sources were 60% of that, and half of a
+stored record was the 40 words that the dictionary lacked. Such a word now takes 5 bits a letter, and its code
+holds its length and two letters. Digits count as word bytes, so that a key no longer follows a number into a literal.
+
+A standalone loop as above, with the variants in turn in one process on a busy machine:
+
+| Coder | Bytes a record | Compress, µs | Page of 22, µs |
+|---|---|---|---|
+| Before | 667 | 2.4 | 19 |
+| Packed words, selected without branches in the one decoding loop | 484 | 3.0 | 35 |
+| Before, in a second run | 667 | 1.9 | 15 |
+| Packed words, in four short loops: entries, literal list, literals, concatenation (chosen) | 484 | 2.8 | 19 |
+| With numbers as pieces | 470 | | |
+
+That loop showed no difference between dictionary sizes, because it evicts too little. In the engine, loading
+entries was 41% of a fetch. `kavra bench engine --listings 300000`, three processes at once, rounds 2 to 4:
+
+| Codes | Bytes a record | Fetch, µs a search | Query, µs |
+|---|---|---|---|
+| 16,384 | 470 | 42, 40, 54 | 93, 94, 119 |
+| 4,096 (chosen) | 528 | 34, 32, 37 | 86, 83, 94 |
+| 2,048 | Not measured | 30, 36, 40 | 77, 95, 102 |

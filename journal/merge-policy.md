@@ -1,0 +1,67 @@
+# How many segments a shard keeps
+
+## Problem
+
+Each partition of over 1M documents had segments of its own, so that it could move by hard link. A shard of
+42M listings has five to ten such partitions, each with its own tiers of up to three segments. That is dozens of
+leaves, and each costs a search about 10 µs however small it is, against a budget of 330 µs.
+
+## Partitions share segments again
+
+| Option | Leaves of a 42M shard | A move |
+|---|---|---|
+| Tiers for each partition | 25 to 45, estimated | Hard links |
+| One segment for each partition, and shared ones for changes | 9 to 14 | Hard links and a small export |
+| Shared segments only (chosen) | 2 to 4 | An export of the whole partition |
+
+Searches run all the time, and moves a few times a year. [partition-export.md](partition-export.md) has what made exports affordable.
+
+## The size ratio
+
+A serving shard merges a segment with all smaller ones once those reach 1/R of its size. `kavra bench engine`
+with 1.5M listings and 20 updates a search, three processes at once on a busy machine, means of rounds 2 to 13.
+Fetch does not depend on the leaves, so it shows each process's speed.
+
+| R | Leaves, with the buffer | Query, µs | Fetch, µs | Query ÷ fetch |
+|---|---|---|---|---|
+| 0.4, the old factor of four | 3 to 7 | 189 | 50 | 3.7 |
+| 1 | 3 to 6 | 204 | 58 | 3.5 |
+| 3 (chosen) | 3 or 4 | 181 | 56 | 3.2 |
+
+Flushes and merges rose from about 5 to 9.5 µs an update on that machine. On `small`, where each search
+comes with two updates on three replicas, that cancels the gain. A shard of the full-size cluster has a
+sixteenth of those updates for each sub-request, and there the gain remains.
+
+## Bulk loads
+
+R = 3 would write each document of a 42M load about ten times. A shard that grows fast therefore merges 16
+segments at a time, without ordering them, and merges once more when the load ends. The rate of growth tells the
+two states apart. The share of time spent in flushes would not depend on the machine, but it rises whenever
+searches take the cores, which is the wrong moment to keep more segments.
+
+Up to 30 leaves made the lookup of a new id 9% of a load. A Bloom filter of 11 bits an id took that to under 3%.
+
+## Cheaper merges
+
+| Change | Gain by itself |
+|---|---|
+| Renumbering and compacting postings in two loops | 21 to 26 ns a posting became 7 to 9. The loop had been 21% of a merge. |
+| Merging the sorted runs of ordered inputs, and radix sort only for the rest | Sorting fell from 11% to 9% of a merge's profile |
+| Classifying with one prefetch pass, and without the padding votes | 12% to 7% of the profile |
+| Checking for cancellation every 256 steps | The check had been 2 to 5% |
+| Not verifying the inputs as whole files | Not measured |
+
+The first row surprised us. The loop was free of branches, so its cache misses should have overlapped. On
+this processor a load seems to wait until the addresses of all earlier stores are known, and the store's index
+depended on the previous miss.
+
+Two things gained nothing. `Arrays.sort` on packed postings took 7 to 17 ns an element, against 7 to 14 for the
+radix sort. Splitting the source compressor into three loops, with branches for literals, was slower than two.
+
+## Disk and heap
+
+The old rule let each merge take half of the free disk, and two could start on one measurement. A merge that
+was waiting for space also never measured again, unless a flush came. Merges now reserve disk and heap from one budget for the node.
+
+A segment can still grow so large that the free space no longer holds its rewrite, because merges link
+sources and a rewrite copies them. Rewriting a few source files at a time would remove that limit, and was not built.
