@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.scheduler.SerialExecutor.ScheduledTask;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -68,14 +69,14 @@ final class BarrierRoundScheduler {
   }
 
   /** Calls {@link LeaderlessBarrier#startRound}, now or within the round interval. */
-  void requestRound(LeaderlessBarrier barrier, boolean isUnderLoad) {
+  void requestRound(LeaderlessBarrier barrier, boolean isUnderLoad, boolean isLearner) {
     synchronized (this) {
       waitingBarriers.add(barrier);
       if (isStartScheduled) {
         return;
       }
-      long delayNanos = lastStartNanos + computeIntervalNanos() - timerExecutor.getMonotonicNanos();
-      if (isUnderLoad && delayNanos > 0) {
+      long intervalNanos = isLearner ? computeLearnerIntervalNanos() : computeIntervalNanos();
+long delayNanos = lastStartNanos + intervalNanos - timerExecutor.getMonotonicNanos(); if (isUnderLoad && delayNanos > 0) {
         isStartScheduled = true;
         timerExecutor.schedule(Duration.ofNanos(delayNanos), this::startRounds);
         return;
@@ -90,6 +91,11 @@ final class BarrierRoundScheduler {
             INTERVAL_MULTIPLE_OF_QUEUE_DELAY * readQueueDelayNanos.getAsLong(),
             medianAnswerNanos / MAX_ROUNDS_PER_ANSWER_TIME);
     return Math.min(intervalNanos, maxIntervalNanos);
+  }
+
+  /** The few voters answer the rounds of every learner, so learners space theirs further apart. */
+  private long computeLearnerIntervalNanos() {
+    return maxIntervalNanos + Math.min(medianAnswerNanos, 2 * maxIntervalNanos);
   }
 
   private void startRounds() {

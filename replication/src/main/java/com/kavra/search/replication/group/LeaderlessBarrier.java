@@ -71,6 +71,7 @@ final class LeaderlessBarrier implements ReadBarrier {
     }
     CompletableFuture<Void> future;
     boolean isUnderLoad;
+boolean isLearner = !voters.contains(localNode);
     synchronized (this) {
       unsentWaiterCount++;
       if (unsentFuture != null) {
@@ -78,9 +79,9 @@ final class LeaderlessBarrier implements ReadBarrier {
       }
       future = new CompletableFuture<>();
       unsentFuture = future;
-      isUnderLoad = lastWaiterCount > 1 || rounds.size() > 1;
+      isUnderLoad = lastWaiterCount > 1 || rounds.size() > (isLearner ? 0 : 1);
     }
-    scheduler.requestRound(this, isUnderLoad);
+    scheduler.requestRound(this, isUnderLoad, isLearner);
     return future;
   }
 

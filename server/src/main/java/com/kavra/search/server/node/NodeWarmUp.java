@@ -100,7 +100,8 @@ final class NodeWarmUp implements Closeable {
         () -> {
           Duration searchDuration = Duration.ZERO;
           try {
-            if (!state.fetchPeerSample(1).join().searches().isEmpty()) {
+            boolean isHttpOpen = firstCompletion.getCount() == 0;
+if (isHttpOpen || !state.fetchPeerSample(1).join().searches().isEmpty()) {
               waitForReplicas();
               searchDuration = runSearches();
             }
