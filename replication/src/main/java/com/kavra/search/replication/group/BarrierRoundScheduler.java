@@ -1,6 +1,5 @@
 package com.kavra.search.replication.group;
 
-import com.kavra.search.scheduler.SerialExecutor.ScheduledTask;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -76,7 +75,8 @@ final class BarrierRoundScheduler {
         return;
       }
       long intervalNanos = isLearner ? computeLearnerIntervalNanos() : computeIntervalNanos();
-long delayNanos = lastStartNanos + intervalNanos - timerExecutor.getMonotonicNanos(); if (isUnderLoad && delayNanos > 0) {
+      long delayNanos = lastStartNanos + intervalNanos - timerExecutor.getMonotonicNanos();
+      if (isUnderLoad && delayNanos > 0) {
         isStartScheduled = true;
         timerExecutor.schedule(Duration.ofNanos(delayNanos), this::startRounds);
         return;

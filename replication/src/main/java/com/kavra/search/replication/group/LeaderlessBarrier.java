@@ -71,7 +71,7 @@ final class LeaderlessBarrier implements ReadBarrier {
     }
     CompletableFuture<Void> future;
     boolean isUnderLoad;
-boolean isLearner = !voters.contains(localNode);
+    boolean isLearner = !voters.contains(localNode);
     synchronized (this) {
       unsentWaiterCount++;
       if (unsentFuture != null) {

@@ -101,7 +101,7 @@ final class NodeWarmUp implements Closeable {
           Duration searchDuration = Duration.ZERO;
           try {
             boolean isHttpOpen = firstCompletion.getCount() == 0;
-if (isHttpOpen || !state.fetchPeerSample(1).join().searches().isEmpty()) {
+            if (isHttpOpen || !state.fetchPeerSample(1).join().searches().isEmpty()) {
               waitForReplicas();
               searchDuration = runSearches();
             }

@@ -1,0 +1,37 @@
+# Slow followers and log retention
+
+## The problem
+
+In a bulk load on three 4-core machines, one healthy follower was slower than the other two. A majority does not wait,
+and the leader kept 32 MiB of log before its checkpoint, so after 90 s the follower needed a copy of the whole shard. It
+stayed 35% behind. With a 12 GB shard on a 24 GB disk, the copy does not fit beside the old replica.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Keep more log | Needed for restarts, but a slower follower passes any limit. The leader keeps up to 1 GiB, and only for a replica that lacks it. |
+| Stop writes while a voter is more than a limit behind | Rejected: a voter that returns after a minute would stop writes until it has caught up. |
+| Give the leader credit for each byte that the lagging voter applies | Chosen, at 0.9 bytes a byte beyond 128 MiB. Writes below that voter's speed never wait. |
+| Reuse the follower's segment files in a copy | Rejected: replicas merge independently, and share no files. |
+| Delete the outdated replica before the copy | Chosen when the copy does not fit, through a voter change, so that a majority holds the data first. |
+
+## Result
+
+25M listings of 340 bytes, three 4-core virtual machines with 24 GB of free disk and 7 GB heaps, one run. The first two
+mechanisms were not measured apart.
+
+| | Leader | Faster follower | Slower follower |
+|---|---|---|---|
+| Largest log | 295 MB | 294 MB | 1,662 MB |
+| Largest data directory during the load | 9.1 GB | 8.8 GB | 10.6 GB |
+| Checkpoint copies | | 0 | 0 |
+
+The load ran at 86,000 listings a second. The slower follower's log was large because its checkpoints fell behind, or
+so its size suggests; that was not traced. Health turned yellow for a few seconds at a time.
+
+| The 8.5 GB shard afterwards, without traffic | Start to green |
+|---|---|
+| After SIGTERM | 16 s |
+| After SIGKILL, with the page cache dropped before the kill | 31 s |
+| With an emptied disk | About 210 s, at 43 MB/s through a user-space tunnel |
