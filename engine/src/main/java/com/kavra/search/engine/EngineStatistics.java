@@ -5,6 +5,7 @@ package com.kavra.search.engine;
  *
  * @param bufferDocumentCount the document versions that wait to be written to a segment
  * @param indexingLagMillis how long the oldest full buffer chunk has waited, or 0 if there is none
+ * @param pendingMergeCount the merges that run, or wait for a bulk load or for moves to end
  * @param columnBytes the heap held by the segments' columns and by the undo log
  */
 public record EngineStatistics(
@@ -12,7 +13,8 @@ public record EngineStatistics(
     long bufferBytes,
     long indexingLagMillis,
     int segmentCount,
+    int pendingMergeCount,
     long columnBytes,
     long diskBytes) {
-  public static final EngineStatistics EMPTY = new EngineStatistics(0, 0, 0, 0, 0, 0);
+  public static final EngineStatistics EMPTY = new EngineStatistics(0, 0, 0, 0, 0, 0, 0);
 }

@@ -179,7 +179,7 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public EngineStatistics getStatistics() {
-    return meter.getStatistics();
+    return meter.getStatistics(mergeScheduler.getPendingMergeCount());
   }
 
   @Override

@@ -49,7 +49,7 @@ final class ResourceMeter {
             > settings.bufferLimitBytes();
   }
 
-  EngineStatistics getStatistics() {
+  EngineStatistics getStatistics(int pendingMergeCount) {
     Measurement current = measurement;
     EngineStatistics statistics = current.statistics;
     return new EngineStatistics(
@@ -59,6 +59,7 @@ final class ResourceMeter {
             ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - current.backlogNanos)
             : 0,
         statistics.segmentCount(),
+        pendingMergeCount,
         statistics.columnBytes(),
         statistics.diskBytes());
   }
@@ -105,7 +106,7 @@ final class ResourceMeter {
     measurement =
         new Measurement(
             new EngineStatistics(
-                bufferDocumentCount, bufferBytes, 0, segmentCount, columnBytes, diskBytes),
+                bufferDocumentCount, bufferBytes, 0, segmentCount, 0, columnBytes, diskBytes),
             oldestFrozen != null,
             oldestFrozen == null ? 0 : oldestFrozen.getFrozenNanos());
   }

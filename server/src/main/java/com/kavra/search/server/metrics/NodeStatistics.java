@@ -127,5 +127,6 @@ record NodeStatistics(
       long bufferBytes,
       long indexingLagMillis,
       int segments,
+      int pendingMerges,
       long diskBytes) {}
 }

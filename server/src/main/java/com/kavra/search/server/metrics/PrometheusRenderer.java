@@ -171,6 +171,7 @@ final class PrometheusRenderer {
             "Wait of the oldest full chunk",
             replica -> replica.indexingLagMillis() / 1e3)
         .addGauge("segments", "Segments", Replica::segments)
+        .addGauge("pending_merges", "Merges that run or are deferred", Replica::pendingMerges)
         .addGauge("disk_bytes", "Size of the segments", Replica::diskBytes);
   }
 

@@ -155,6 +155,7 @@ public record StatisticsCollector(
         engine.bufferBytes(),
         engine.indexingLagMillis(),
         engine.segmentCount(),
+        engine.pendingMergeCount(),
         engine.diskBytes());
   }
 }

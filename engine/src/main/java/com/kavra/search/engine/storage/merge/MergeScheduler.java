@@ -65,6 +65,7 @@ public final class MergeScheduler {
   private final Deque<StartedTask> unfinishedFlushes = new ArrayDeque<>();
   private Future<?> diskMeasurement = Futures.immediateVoidFuture();
   private int mergeCount;
+  private volatile int pendingMergeCount;
   private boolean isRetryPending;
   private long failureNanos;
 
@@ -98,6 +99,15 @@ public final class MergeScheduler {
     while (mergeCount < MAX_MERGE_COUNT && tryStartMerge()) {
       mergeCount++;
     }
+    boolean isMergeDeferred =
+        workloadDetector.getWorkload() != Workload.SERVING
+            && !findMerge(Workload.SERVING).isEmpty();
+    pendingMergeCount = mergeCount + (isMergeDeferred ? 1 : 0);
+  }
+
+  /** Returns the merges that run, or that wait for the workload to change. Thread-safe. */
+  public int getPendingMergeCount() {
+    return pendingMergeCount;
   }
 
   /** Records the state of the engine at {@code nowNanos}, from which its workload follows. */
@@ -151,15 +161,18 @@ public final class MergeScheduler {
     return unfinishedFlushes.size() == MAX_FLUSH_COUNT ? List.of() : chunks;
   }
 
+  private List<Candidate<OpenLeaf>> findMerge(Workload workload) {
+    return policy.findMerge(
+        leaves.getLeaves().stream()
+            .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
+            .map(this::createCandidate)
+            .toList(),
+        workload,
+        context.mergeBudget().getAvailable(freeDiskBytes));
+  }
+
   private boolean tryStartMerge() {
-    List<Candidate<OpenLeaf>> merge =
-        policy.findMerge(
-            leaves.getLeaves().stream()
-                .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
-                .map(this::createCandidate)
-                .toList(),
-            workloadDetector.getWorkload(),
-            context.mergeBudget().getAvailable(freeDiskBytes));
+    List<Candidate<OpenLeaf>> merge = findMerge(workloadDetector.getWorkload());
     Cost cost = merge.stream().map(Candidate::mergeCost).reduce(Cost.NONE, Cost::add);
     if (merge.isEmpty() || !context.mergeBudget().tryReserve(cost, freeDiskBytes)) {
       return false;
