@@ -26,11 +26,14 @@ Fetch does not depend on the leaves, so it shows each process's speed.
 |---|---|---|---|---|
 | 0.4, the old factor of four | 3 to 7 | 189 | 50 | 3.7 |
 | 1 | 3 to 6 | 204 | 58 | 3.5 |
-| 3 (chosen) | 3 or 4 | 181 | 56 | 3.2 |
+| 3 | 3 or 4 | 181 | 56 | 3.2 |
 
 Flushes and merges rose from about 5 to 9.5 µs an update on that machine. On `small`, where each search
 comes with two updates on three replicas, that cancels the gain. A shard of the full-size cluster has a
 sixteenth of those updates for each sub-request, and there the gain remains.
+
+A fixed R = 3 had a fault: it fired at 25% dead documents, before the dead share that each node draws, so all
+replicas rewrote their largest segment together again. The ratio now follows from that share, and is 1.9 to 2.9.
 
 ## Bulk loads
 

@@ -5,6 +5,8 @@ import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.permutation.InputRanges;
 import com.kavra.search.model.mapping.Mapping;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -36,11 +38,16 @@ public final class DocumentClusterer {
    */
   public DocumentOrder createOrder(
       List<LeafContent> leaves, Mapping mapping, Runnable cancellationCheck) {
+    int ordinal = MainTextField.chooseOrdinal(leaves, mapping);
+    if (ordinal == MainTextField.NONE) {
+      // Not CONCATENATED, which would leave the segment due for another merge.
+      return (_, _, _) -> {};
+    }
     return (addresses, count, ranges) ->
         sortByRankAndTieKey(
             addresses,
             count,
-            computeRanks(leaves, mapping, ranges, cancellationCheck),
+            computeRanks(leaves, ordinal, ranges, cancellationCheck),
             address -> {
               int index = ranges.findInputIndex(address);
               return leaves.get(index).getIdHash(address - ranges.getStart(index));
@@ -49,17 +56,14 @@ public final class DocumentClusterer {
 
   /** Returns the rank of each address. */
   private int[] computeRanks(
-      List<LeafContent> leaves, Mapping mapping, InputRanges ranges, Runnable cancellationCheck) {
+      List<LeafContent> leaves, int ordinal, InputRanges ranges, Runnable cancellationCheck) {
     int[] ranks = new int[ranges.getAddressCount()];
     Arrays.fill(ranks, ClusterModel.LAST_RANK);
-    int ordinal = MainTextField.chooseOrdinal(leaves, mapping);
-    if (ordinal != MainTextField.NONE) {
-      ClusterModel model = findOrTrainModel(leaves, ordinal, ranks.length, cancellationCheck);
-      for (int index = 0; index < leaves.size(); index++) {
-        TextField field = MainTextField.findField(leaves.get(index), ordinal);
-        if (field != null) {
-          model.computeRanks(field, ranks, ranges.getStart(index), cancellationCheck);
-        }
+    ClusterModel model = findOrTrainModel(leaves, ordinal, ranks.length, cancellationCheck);
+    for (int index = 0; index < leaves.size(); index++) {
+      TextField field = MainTextField.findField(leaves.get(index), ordinal);
+      if (field != null) {
+        model.computeRanks(field, ranks, ranges.getStart(index), cancellationCheck);
       }
     }
     return ranks;
@@ -108,16 +112,14 @@ public final class DocumentClusterer {
               | addresses[i];
     }
     Arrays.sort(keys);
-    for (int i = 0; i < count; i++) {
-      int address = (int) (keys[i] & addressMask);
-      int index = i;
-      while (index > 0
-          && (keys[index - 1] ^ keys[i]) <= addressMask
-          && tieKeys.applyAsLong(addresses[index - 1]) > tieKeys.applyAsLong(address)) {
-        addresses[index] = addresses[index - 1];
-        index--;
+    IntComparator byTieKey =
+        (first, second) -> Long.compare(tieKeys.applyAsLong(first), tieKeys.applyAsLong(second));
+    for (int i = 0, runStart = 0; i < count; i++) {
+      addresses[i] = (int) (keys[i] & addressMask);
+      if (i + 1 == count || (keys[i] ^ keys[i + 1]) > addressMask) {
+        IntArrays.quickSort(addresses, runStart, i + 1, byTieKey);
+        runStart = i + 1;
       }
-      addresses[index] = address;
     }
   }
 }

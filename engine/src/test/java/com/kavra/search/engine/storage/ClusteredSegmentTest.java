@@ -46,10 +46,19 @@ final class ClusteredSegmentTest {
     assertThat(topics).endsWith(MIXED);
   }
 
+  @Test
+  void equalTitlesAreOrderedByTieKey() throws IOException {
+    assertThat(mergeDocuments(_ -> "{\"title\":\"same words\"}"))
+        .extracting(MergedDocument::tieKey)
+        .isSorted();
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"{\"title\":\"same words\"}", "{\"title\":\"\"}", "{\"stock\":1}"})
-  void documentsWithoutTopicsAreOrderedByTieKey(String source) throws IOException {
-    assertThat(mergeDocuments(_ -> source)).extracting(MergedDocument::tieKey).isSorted();
+  @ValueSource(strings = {"{\"title\":\"\"}", "{\"stock\":1}"})
+  void documentsWithoutTextKeepTheirOrder(String source) throws IOException {
+    assertThat(mergeDocuments(_ -> source).subList(0, DOCUMENT_COUNT / 3))
+        .extracting(MergedDocument::number)
+        .isSorted();
   }
 
   private static int getTopic(int number) {

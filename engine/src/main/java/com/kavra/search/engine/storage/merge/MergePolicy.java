@@ -21,9 +21,6 @@ final class MergePolicy {
   record Candidate<T>(
       T segment, int currentCount, double deadShare, boolean isClustered, Cost mergeCost) {}
 
-  /** Outside a bulk load, a segment has over this many times the documents of all smaller ones. */
-  private static final int SIZE_RATIO = 3;
-
   /** A bulk load soon merges a smaller segment again, so ordering it would be wasted. */
   private static final int LOADING_CLUSTERED_SCALE = 100;
 
@@ -88,6 +85,10 @@ final class MergePolicy {
     // Half a segment of slack, because segments of one tier differ by their dead documents.
     boolean isTierFull =
         2 * smallerCount >= largest.currentCount * (2L * settings.mergeFactor() - 3);
+    // The share differs between nodes, so replicas start their large merges at different times.
+    boolean isOutgrown =
+        (double) smallerCount
+            > settings.maxDeadShare() * (double) (largest.currentCount + smallerCount);
     boolean isWasteful = largest.deadShare > settings.maxDeadShare();
     boolean isDiskScarce = largest.mergeCost.diskBytes() > limit.diskBytes() / 2;
     return switch (workload) {
@@ -98,7 +99,7 @@ final class MergePolicy {
               || (isWasteful && isDiskScarce);
       case SERVING ->
           isWasteful
-              || SIZE_RATIO * smallerCount >= largest.currentCount
+              || isOutgrown
               || (!largest.isClustered
                   && largest.currentCount >= settings.minClusteredDocumentCount());
     };

@@ -207,7 +207,6 @@ public final class MergeScheduler {
         new MergeTask(
             context,
             inputs,
-            reservedCost,
             (contents, cancellationCheck) ->
                 isClustered
                     ? clusterer.createOrder(contents, mapping, cancellationCheck)
@@ -217,7 +216,8 @@ public final class MergeScheduler {
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
-            new FutureTask<@Nullable Exception>(() -> tryBuildSegment(task, isUrgent)));
+            new FutureTask<@Nullable Exception>(
+                () -> tryBuildSegment(task, isUrgent, reservedCost)));
     if (task.isFlush()) {
       unfinishedFlushes.add(started);
     }
@@ -260,12 +260,13 @@ public final class MergeScheduler {
     }
   }
 
-  private @Nullable Exception tryBuildSegment(MergeTask task, boolean isUrgent) {
+  private @Nullable Exception tryBuildSegment(MergeTask task, boolean isUrgent, Cost reservedCost) {
     try {
       try {
         task.buildSegment(isUrgent);
       } finally {
         measureFreeDisk();
+        context.mergeBudget().release(reservedCost);
       }
       return null;
     } catch (IOException | RuntimeException e) {

@@ -15,7 +15,6 @@ import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.state.ChangedDocuments;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
-import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
@@ -45,23 +44,19 @@ final class MergeTask {
 
   private final EngineContext context;
   private final List<OpenLeaf> inputLeaves;
-  private final MergeBudget.Cost reservedCost;
   private final OrderFactory orderFactory;
   private final @Nullable SourceDictionary dictionary;
   private final List<ChangedDocuments> changedDocuments;
   private @Nullable Output output;
   private int stepCount;
 
-  /** Takes over {@code reservedCost} of the merge budget of {@code context}. */
   MergeTask(
       EngineContext context,
       List<OpenLeaf> inputLeaves,
-      MergeBudget.Cost reservedCost,
       OrderFactory orderFactory,
       @Nullable SourceDictionary dictionary) {
     this.context = context;
     this.inputLeaves = inputLeaves;
-    this.reservedCost = reservedCost;
     this.orderFactory = orderFactory;
     this.dictionary = dictionary;
     this.changedDocuments = inputLeaves.stream().map(OpenLeaf::startMerge).toList();
@@ -158,7 +153,6 @@ final class MergeTask {
 
   /** Releases this task's references. Called once, on any thread. */
   void release() {
-    context.mergeBudget().release(reservedCost);
     inputLeaves.forEach(OpenLeaf::release);
     if (output != null) {
       output.leaf.release();

@@ -16,7 +16,8 @@ import java.util.random.RandomGenerator;
  *     before writes that need the buffer are refused
  * @param maxTailTokenCount the unindexed tokens of one field that a search may have to scan
  * @param mergeFactor how many segments of similar size are merged into one during a bulk load
- * @param maxDeadShare a segment is rewritten when more of it than this is dead
+ * @param maxDeadShare a segment is rewritten when more of it than this is dead, or when the smaller
+ *     segments would be more than this of the merged one
  * @param minClusteredDocumentCount the documents from which a merge orders its segment by topic
  */
 public record EngineSettings(

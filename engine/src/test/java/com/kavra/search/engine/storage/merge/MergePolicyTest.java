@@ -21,8 +21,8 @@ final class MergePolicyTest {
   @Test
   void servingKeepsFewSegmentsAndLoadingWaitsForAFullTier() {
     assertThat(findMerge(Workload.SERVING, UNLIMITED, 1_000, 200, 50)).isEmpty();
-    assertThat(findMerge(Workload.SERVING, UNLIMITED, 1_000, 200, 50, 20))
-        .containsExactly(200, 50, 20);
+    assertThat(findMerge(Workload.SERVING, UNLIMITED, 1_000, 200, 50, 40))
+        .containsExactly(200, 50, 40);
     assertThat(findMerge(Workload.LOADING, UNLIMITED, 100, 9, 9, 9, 9, 9, 9, 9, 9, 9)).isEmpty();
     assertThat(findMerge(Workload.LOADING, UNLIMITED, 100, 9, 9, 9, 9, 9, 9, 9, 9, 9, 9))
         .hasSize(10)
