@@ -18,8 +18,9 @@ expelled ids before any log is forced, and its transport drops their messages. A
 lost voters: a silent node might hold a newer map of the old lineage under the same version numbers.
 
 A restarted node opens a replica only after every other voter has answered or timed out. The survivor answers an expelled
-node only after delivering the notice, so that node never opens one. Nodes that were never stopped cannot be fenced without
-leases; the command says so.
+node only after delivering the notice, so that node never opens one. A node that was paused for as long as a survey lasts
+notices the gap in its clock, and handles no message until it has asked its peers. A majority that is only cut off cannot be
+fenced without leases; the command says so.
 
 ## Repairing a shard
 

@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * The run of one seed in which most nodes die during moves and rollovers, often while a survivor
- * lags. After the recovery they return with their disks, and must not serve what they had.
+ * The run of one seed in which most nodes crash or pause during moves and rollovers, often while a
+ * survivor lags. After the recovery they return with their disks, and must not serve what they had.
  */
 final class LostMajorityRun {
   private static final int STEP_COUNT = 12;
@@ -41,7 +41,7 @@ final class LostMajorityRun {
     SimulatedNode survivor = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
     boolean doesSurvivorLag = random.nextBoolean();
     runOperations(survivor, doesSurvivorLag);
-    crashOtherNodes(survivor);
+    stopOtherNodes(survivor);
 
     RecoveryAdmin admin = survivor.getClusterNode().getRecoveryAdmin();
     RecoveryPlan plan = simulator.waitFor(admin.planRecovery());
@@ -88,11 +88,13 @@ final class LostMajorityRun {
     simulator.runFor(Duration.ofMillis(random.nextInt(40)));
   }
 
-  private void crashOtherNodes(SimulatedNode survivor) {
+  private void stopOtherNodes(SimulatedNode survivor) {
     List<SimulatedNode> others = new ArrayList<>(cluster.getNodes());
     others.remove(survivor);
     Collections.shuffle(others, random);
-    others.subList(0, random.nextInt(2, others.size() + 1)).forEach(SimulatedNode::crash);
+    others
+        .subList(0, random.nextInt(2, others.size() + 1))
+        .forEach(random.nextBoolean() ? SimulatedNode::crash : node -> node.getProcess().pause());
     cluster.getNetwork().heal();
     if (random.nextBoolean()) {
       survivor.restart();

@@ -3,6 +3,7 @@ package com.kavra.search.transport;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSet;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * A transport that exchanges no message with expelled nodes, except to tell them that they are.
@@ -21,15 +23,20 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class FencedTransport implements Transport {
   private static final MessageType<Boolean, Boolean> EXPULSION_NOTICE =
       MessageType.ofRecords("fence.expulsion", Boolean.class, Boolean.class);
+  private static final MessageType<Boolean, Boolean> IS_SENDER_EXPELLED =
+      MessageType.ofRecords("fence.is_sender_expelled", Boolean.class, Boolean.class);
   private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Transport delegate;
   private final Map<NodeId, CompletableFuture<Boolean>> lastNotices = new ConcurrentHashMap<>();
   private final CompletableFuture<NodeId> expulsion = new CompletableFuture<>();
   private volatile ImmutableSet<NodeId> expelledNodes = ImmutableSet.of();
+  private volatile Supplier<CompletableFuture<Void>> gate =
+      Suppliers.ofInstance(completedFuture(null));
 
   public FencedTransport(Transport delegate) {
     this.delegate = delegate;
+    delegate.register(IS_SENDER_EXPELLED, (sender, _) -> completedFuture(isExpelled(sender)));
     delegate.register(
         EXPULSION_NOTICE,
         (sender, _) -> completedFuture(!isExpelled(sender) && expulsion.complete(sender)));
@@ -51,6 +58,34 @@ public final class FencedTransport implements Transport {
   /** Completes, with the node that said so, when this node learns that it was expelled. */
   public CompletableFuture<NodeId> getExpulsion() {
     return expulsion;
+  }
+
+  /**
+   * Asks {@code peers} whether this node was expelled, and completes when each has answered or
+   * timed out.
+   */
+  public CompletableFuture<Void> checkExpulsion(Collection<NodeId> peers) {
+    return CompletableFuture.allOf(
+            peers.stream()
+                .map(
+                    peer ->
+                        send(peer, IS_SENDER_EXPELLED, true, NOTICE_TIMEOUT)
+                            .thenAccept(
+                                isExpelled -> {
+                                  if (isExpelled) {
+                                    expulsion.complete(peer);
+                                  }
+                                }))
+                .toArray(CompletableFuture[]::new))
+        .exceptionally(_ -> null);
+  }
+
+  /**
+   * While the future of {@code newGate} is incomplete, requests wait and one-way messages are
+   * dropped.
+   */
+  public void setGate(Supplier<CompletableFuture<Void>> newGate) {
+    gate = newGate;
   }
 
   @Override
@@ -94,7 +129,7 @@ public final class FencedTransport implements Transport {
                           throw ErrorType.UNAVAILABLE.createException(
                               "node %s was expelled", sender);
                         })
-                : handler.handleRequest(sender, request));
+                : handleAfterGate(handler, sender, request));
   }
 
   @Override
@@ -104,7 +139,7 @@ public final class FencedTransport implements Transport {
         (sender, message) -> {
           if (isExpelled(sender)) {
             sendNotice(sender);
-          } else {
+          } else if (gate.get().isDone()) {
             handler.handleMessage(sender, message);
           }
         });
@@ -121,6 +156,14 @@ public final class FencedTransport implements Transport {
     if (!isExpelled(node)) {
       delegate.removeAddress(node);
     }
+  }
+
+  private <Q, R> CompletableFuture<R> handleAfterGate(
+      RequestHandler<Q, R> handler, NodeId sender, Q request) {
+    CompletableFuture<Void> opening = gate.get();
+    return opening.isDone()
+        ? handler.handleRequest(sender, request)
+        : opening.thenCompose(_ -> handler.handleRequest(sender, request));
   }
 
   private CompletableFuture<Boolean> sendNotice(NodeId node) {

@@ -1,6 +1,7 @@
 package com.kavra.search.acceptance.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
@@ -98,6 +99,14 @@ class SecuredClusterIT {
     nodes.parallelStream().forEach(KavraNode::close);
     ROOT_LOGGER.detachAppender(log);
     assertThat(log.text).isNotEmpty().doesNotContain(keys.values()).doesNotContain("PRIVATE KEY");
+  }
+
+  @Test
+  void onlyReadinessNeedsNoKey() {
+    RestClient client = createClient(0, null);
+    await().until(() -> client.get("/_ready").status() == 200);
+    assertThat(client.get("/_kavra/cluster/stats").status()).isEqualTo(401);
+    assertThat(client.delete("/_ready").status()).isEqualTo(405);
   }
 
   @Test

@@ -8,30 +8,25 @@ import com.kavra.search.acceptance.faults.ClusterProbe;
 import com.kavra.search.cli.KavraCommand;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
+import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Recovers a shard and the metadata group from the last of three nodes. */
+@Tag("long")
 final class LostMajorityIT {
   @Test
   void lastNodeContinuesAndTheOldMajorityCannotServe(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       LocalNode survivor = cluster.getNode(2);
       RestClient client = survivor.getClient();
-      Documents.writeRange(client, "listings", 0, 1000);
-      await()
-          .until(
-              () ->
-                  client.get("/_kavra/stats").requireSuccess().at("/replicas/0/documents").asInt()
-                      == 1000);
-      assertThat(client.get("/_kavra/recovery").requireSuccess().get("groups")).isEmpty();
-      cluster.getNode(0).kill();
-      cluster.getNode(1).kill();
+      fillIndexAndKillMajority(cluster);
       survivor.stop();
       cluster.getLocalCluster().launchNode(survivor, List.of());
       await()
@@ -64,10 +59,57 @@ final class LostMajorityIT {
         assertThat(firstCount).isEqualTo(1100);
         assertThat(node.getLogFile()).content().contains("a recovery has expelled it");
       }
-      new ClusterProbe(
-              cluster.getLocalCluster().getNodes().stream().map(LocalNode::getClient).toList())
-          .waitUntilRecovered();
+      waitUntilRecovered(cluster);
     }
+  }
+
+  @Test
+  void emptiedNodesReceiveTheIntactCopy(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      LocalNode survivor = cluster.getNode(2);
+      fillIndexAndKillMajority(cluster);
+      for (LocalNode node : List.of(cluster.getNode(0), cluster.getNode(1))) {
+        DurableFiles.deleteRecursively(node.getDataDirectory());
+        cluster.getLocalCluster().launchNode(node, List.of("--bootstrap"));
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .untilAsserted(
+                () ->
+                    assertThat(node.getLogFile()).content().contains("rejoining as a new member"));
+      }
+
+      String code =
+          survivor
+              .getClient()
+              .get("/_kavra/recovery")
+              .requireSuccess()
+              .get("confirmation_code")
+              .asString();
+      assertThat(runRecoverCommand(survivor, code)).isZero();
+      waitUntilRecovered(cluster);
+      survivor.kill();
+      assertThat(Documents.countBelow(cluster.getClient(0), "listings", Integer.MAX_VALUE))
+          .isEqualTo(1000);
+    }
+  }
+
+  private static void fillIndexAndKillMajority(TestCluster cluster) {
+    RestClient client = cluster.getClient(2);
+    Documents.writeRange(client, "listings", 0, 1000);
+    await()
+        .until(
+            () ->
+                client.get("/_kavra/stats").requireSuccess().at("/replicas/0/documents").asInt()
+                    == 1000);
+    assertThat(client.get("/_kavra/recovery").requireSuccess().get("groups")).isEmpty();
+    cluster.getNode(0).kill();
+    cluster.getNode(1).kill();
+  }
+
+  private static void waitUntilRecovered(TestCluster cluster) {
+    new ClusterProbe(
+            cluster.getLocalCluster().getNodes().stream().map(LocalNode::getClient).toList())
+        .waitUntilRecovered();
   }
 
   private static int runRecoverCommand(LocalNode node, String code) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -103,6 +104,7 @@ final class SafeDefaultsIT {
   }
 
   @Test
+  @Tag("long")
   void bootstrapOnAnEmptiedDiskJoinsTheClusterOfSeedsThatWereDown() throws IOException {
     cluster.waitUntilGreen();
     JsonNode clusterUuid = cluster.getClient(1).get("/").requireSuccess().get("cluster_uuid");

@@ -7,16 +7,22 @@ import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.transport.OpenSearchTransport;
+import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 import tools.jackson.databind.JsonNode;
 
 /** Snapshots of a three-node cluster, restored into it and into a single node. */
@@ -114,6 +120,7 @@ final class SnapshotIT {
   }
 
   @Test
+  @Tag("long")
   void snapshotFinishesAfterEveryNodeIsKilledAndADeletionAbortsOne() throws IOException {
     RestClient client = source.getClient(2);
     Documents.writeRange(client, "slow", 0, 2000);
@@ -195,6 +202,65 @@ final class SnapshotIT {
             "{\"rename_pattern\":\"(\",\"rename_replacement\":\"x\"}"),
         400,
         "rename_pattern");
+  }
+
+  @Test
+  void javaClientReadsEveryResponse() throws IOException {
+    Documents.writeRange(target.getClient(0), "typed", 0, 10);
+    try (OpenSearchTransport transport =
+        ApacheHttpClient5TransportBuilder.builder(
+                HttpHost.create(URI.create(target.getNode(0).getUrl())))
+            .build()) {
+      OpenSearchClient client = new OpenSearchClient(transport);
+      var snapshots = client.snapshot();
+      snapshots.createRepository(
+          request ->
+              request.name("typed").type("fs").settings(settings -> settings.location("typed")));
+      assertThat(snapshots.getRepository(request -> request.name("typed")).result())
+          .containsOnlyKeys("typed");
+      assertThat(snapshots.verifyRepository(request -> request.repository("typed")).nodes())
+          .hasSize(1);
+      assertThat(
+              snapshots
+                  .create(
+                      request ->
+                          request
+                              .repository("typed")
+                              .snapshot("one")
+                              .indices("typed")
+                              .waitForCompletion(true))
+                  .snapshot()
+                  .state())
+          .isEqualTo("SUCCESS");
+      assertThat(snapshots.get(request -> request.repository("typed").snapshot("o*")).snapshots())
+          .hasSize(1);
+      assertThat(
+              snapshots
+                  .status(request -> request.repository("typed").snapshot("one"))
+                  .snapshots()
+                  .getFirst()
+                  .indices())
+          .containsOnlyKeys("typed");
+      snapshots.restore(
+          request ->
+              request
+                  .repository("typed")
+                  .snapshot("one")
+                  .renamePattern("typed")
+                  .renameReplacement("retyped")
+                  .waitForCompletion(true));
+      assertThat(
+              client
+                  .search(request -> request.index("retyped").size(0).profile(true), Void.class)
+                  .profile()
+                  .shards())
+          .hasSize(1);
+      assertThat(
+              snapshots
+                  .delete(request -> request.repository("typed").snapshot("one"))
+                  .acknowledged())
+          .isTrue();
+    }
   }
 
   private static RestResponse putRepository(RestClient client, String name, String moreSettings) {

@@ -10,7 +10,6 @@ import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,10 @@ public record HealthView(
 
     List<String> problems = new ArrayList<>();
     if (health != Health.GREEN) {
-      problems.add("Cluster health is " + health.name().toLowerCase(Locale.ROOT));
+      problems.add(
+          health == Health.RED
+              ? "Cluster health is red"
+              : "Cluster health is yellow: a copy is missing, behind, warming up or being restored");
     }
     if (summary == null) {
       problems.add(

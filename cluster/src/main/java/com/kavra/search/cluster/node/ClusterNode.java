@@ -12,6 +12,7 @@ import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.metadata.SeedCheck;
 import com.kavra.search.cluster.move.MoveService;
+import com.kavra.search.cluster.recovery.ExpulsionCheck;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.recovery.RecoveryParticipant;
 import com.kavra.search.cluster.search.SearchEnvironment;
@@ -176,7 +177,8 @@ public final class ClusterNode {
               node.membership.start(node.replicas::getReports);
               node.seedCheck.getSupersession().thenAccept(node.membership::discardIdentity);
               node.seedCheck.start();
-              node.recoveryParticipant.greetNodes();
+              ExpulsionCheck.start(
+                  resources.transport(), node.mapSource, resources.timerExecutor());
             });
     return node;
   }

@@ -16,14 +16,11 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
-import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.RequestHandler;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,7 +40,6 @@ public record RecoveryParticipant(
     MapExchange mapSource,
     MembershipService membership,
     Function<GroupId, @Nullable ReplicatedGroup<?>> findGroup) {
-  private static final int GREETED_NODE_COUNT = 8;
 
   /** Call it before the node opens a replica. */
   public void start() {
@@ -74,17 +70,6 @@ public record RecoveryParticipant(
     registerHandler(RecoveryMessages.FORCE_SOLE_VOTER, (_, request) -> forceSoleVoter(request));
     registerHandler(
         RecoveryMessages.FOUND_METADATA_GROUP, (_, _) -> completedFuture(foundMetadataGroup()));
-  }
-
-  /** All of this node's own peers may have been expelled with it, so it also contacts others. */
-  public void greetNodes() {
-    List<NodeInfo> nodes = new ArrayList<>(localMap.getMap().getNodes());
-    Collections.shuffle(nodes, environment.random());
-    environment.askNodes(
-        nodes.subList(0, Math.min(GREETED_NODE_COUNT, nodes.size())),
-        RecoveryMessages.SURVEY,
-        true,
-        RecoveryAdmin.SURVEY_TIMEOUT);
   }
 
   /**

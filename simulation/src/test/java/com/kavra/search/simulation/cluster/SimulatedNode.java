@@ -128,7 +128,8 @@ public final class SimulatedNode {
     return getName();
   }
 
-  void start(boolean bootstrap) {
+  /** Starts a node that is not running, as with {@code --bootstrap} if {@code bootstrap} is set. */
+  public void start(boolean bootstrap) {
     SplittableRandom random = cluster.getSimulator().getRandom().split();
     DataDirectory directory;
     try {

@@ -20,6 +20,7 @@ import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
+import com.kavra.search.simulation.fault.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -140,6 +141,22 @@ final class IndexNameScenarioTest {
     cluster.waitUntilSettled();
     simulator.waitFor(getControllerAdmin().deleteIndices(INDEX_NAME));
     assertThat(cluster.getNewestMap().getIndices()).isEmpty();
+  }
+
+  @Test
+  void bootstrapOnAnEmptiedDiskCreatesNoIndexAndJoinsItsSeedsWhenTheyAnswer() {
+    long clusterId = cluster.getNewestMap().getClusterId();
+    SimulatedNode node = cluster.getNodes().getFirst();
+    node.crash();
+    DiskImage.createEmpty(node.getDataDirectory()).restore();
+    cluster.isolateNode(node);
+    node.start(/* bootstrap= */ true);
+    simulator.runFor(Duration.ofSeconds(10));
+    assertUnavailable(getAdmin(0).autoCreateIndex(INDEX_NAME));
+
+    cluster.getNetwork().heal();
+    simulator.waitUntil(() -> node.getMap().getClusterId() == clusterId);
+    cluster.waitUntilSettled();
   }
 
   /** Cuts off the three nodes outside the metadata group until they count as lost. */
