@@ -25,7 +25,7 @@ final class SecurityCommand {
     for (String host : hosts) {
       System.out.println("security.directory for " + host + ": " + secrets.getHostDirectory(host));
     }
-    for (Role role : Role.values()) {
+    for (Role role : Role.KEY_ROLES) {
       System.out.println("API key for clients: " + secrets.getApiKeyFile(role));
     }
     System.out.println("Certificate for clients to trust: " + secrets.getCaCertificateFile());

@@ -61,7 +61,7 @@ class SecuredClusterIT {
     ROOT_LOGGER.addAppender(log);
     SecurityDirectory secrets = new SecurityDirectory(directory.resolve("secrets"));
     secrets.initialize(List.of(HOST));
-    for (Role role : Role.values()) {
+    for (Role role : Role.KEY_ROLES) {
       keys.put(role, Files.readString(secrets.getApiKeyFile(role)).strip());
     }
     var tls =

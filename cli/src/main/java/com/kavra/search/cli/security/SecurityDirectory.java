@@ -75,7 +75,7 @@ public record SecurityDirectory(Path root) {
   /** Generates the keys that are missing, and returns the content of {@code api-keys.json}. */
   private ArrayNode ensureApiKeys() throws IOException {
     ArrayNode entries = Json.MAPPER.createArrayNode();
-    for (Role role : Role.values()) {
+    for (Role role : Role.KEY_ROLES) {
       Path keyFile = getApiKeyFile(role);
       if (!Files.exists(keyFile)) {
         byte[] key = new byte[API_KEY_BYTES];

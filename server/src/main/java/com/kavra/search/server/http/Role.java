@@ -1,5 +1,7 @@
 package com.kavra.search.server.http;
 
+import com.google.common.collect.ImmutableList;
+
 /** What an API key may do. Each role includes those before it. */
 public enum Role {
   /** Requests that need no API key, change nothing and reveal no data. */
@@ -11,7 +13,10 @@ public enum Role {
   /** Changes to indices, aliases and the cluster. */
   ADMIN;
 
-  boolean includes(Role required) {
+  /** The roles that an API key can have. */
+public static final ImmutableList<Role> KEY_ROLES = ImmutableList.of(SEARCH, WRITE, ADMIN);
+
+boolean includes(Role required) {
     return compareTo(required) >= 0;
   }
 }
