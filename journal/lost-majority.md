@@ -34,6 +34,7 @@ which an unsealed partition accepts ids that exist elsewhere. The repair is ther
 | A node whose join was lost too is not expelled, and spread its higher map version | Seeds 104 and 229 | Map versions and ids skip ahead in a recovery, and such a node gives up its identity. I had assumed that expelling the silent nodes made this unnecessary. |
 | The only metadata replica left had just begun to join | Seed 81 | It is forced too, and takes the map from its node. |
 | The planner removed an empty shard while the recovery waited for it | Seed 504 | It is skipped. |
+| The planner removed a search replica of a shard without a majority, which could be its last copy | Seed 1256 | Such a shard keeps its search replicas. |
 | The only survivor was draining, so no index could be created | Seed 14 of `LostMajorityRun` | Drains are cancelled if no node is active. |
 
 Not handled: a shard that keeps its majority and is ahead of every remaining copy of the map. That needs a map change that

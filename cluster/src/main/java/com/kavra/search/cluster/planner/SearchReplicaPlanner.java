@@ -59,6 +59,10 @@ public final class SearchReplicaPlanner {
   }
 
   private SearchReplicas planShard(ShardInfo shard) {
+    if (!VoterPlanner.hasReachableMajority(map, shard.getVoters())) {
+      // A search replica may be the last copy, from which the shard can be recovered.
+      return shard.membership().searchReplicas();
+    }
     Predicate<NodeId> isIntact =
         host -> !states.needsReplacement(host, ShardService.toGroupId(shard.id()));
     SearchReplicas retained =

@@ -7,10 +7,8 @@ import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.MembershipService;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MapExchange;
-import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.ForceRequest;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
-import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -97,13 +95,9 @@ public record RecoveryParticipant(
 
   /** A request that arrives after its recovery is in the map would split the regrown group. */
   private CompletableFuture<Boolean> forceSoleVoter(ForceRequest request) {
-    ClusterMap map = localMap.getMap();
     GroupId groupId = request.groupId();
-    GroupMembership current =
-        groupId.equals(MetadataReplica.GROUP_ID)
-            ? map.getMetadataGroup()
-            : map.getShard(ShardService.toShardId(groupId)).membership();
-    return current.changeNumber() >= request.changeNumber()
+    GroupMembership current = RecoveryPlan.findMembership(localMap.getMap(), groupId);
+    return current == null || current.changeNumber() >= request.changeNumber()
         ? completedFuture(false)
         : getGroup(groupId)
             .forceSoleVoter(request.changeNumber(), request.commands())

@@ -106,6 +106,14 @@ public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<Lost
             candidates));
   }
 
+  static @Nullable GroupMembership findMembership(ClusterMap map, GroupId groupId) {
+    if (groupId.equals(MetadataReplica.GROUP_ID)) {
+      return map.getMetadataGroup();
+    }
+    ShardInfo shard = map.findShard(ShardService.toShardId(groupId));
+    return shard == null ? null : shard.membership();
+  }
+
   private static GroupId getGroupId(@Nullable ShardInfo shard) {
     return shard == null ? MetadataReplica.GROUP_ID : ShardService.toGroupId(shard.id());
   }

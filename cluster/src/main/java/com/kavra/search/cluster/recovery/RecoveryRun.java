@@ -1,19 +1,16 @@
 package com.kavra.search.cluster.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.RecoveredGroup;
 import com.kavra.search.cluster.metadata.MapExchange;
-import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.ForceRequest;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.recovery.RecoveryPlan.LostGroup;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
-import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
@@ -61,6 +58,7 @@ record RecoveryRun(
   /** Long, because a replica may first verify its files and replay its log. */
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(5);
 
+  private static final LogPosition NO_POSITION = new LogPosition(-1, -1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /**
@@ -131,10 +129,7 @@ record RecoveryRun(
         recoveries.add(
             ShardRepair.settleIncomingMoves(map, shard, shardClient)
                 .thenCompose(
-                    settled -> continueGroup(group, ShardRepair.createCommands(settled, shard)))
-                .exceptionallyCompose(
-                    failure ->
-                        hasLeftMap(group.getId()) ? completedFuture(null) : failedFuture(failure)));
+                    settled -> continueGroup(group, ShardRepair.createCommands(settled, shard))));
       }
     }
     return CompletableFuture.allOf(recoveries.toArray(CompletableFuture[]::new));
@@ -149,6 +144,9 @@ record RecoveryRun(
         .thenCompose(
             positions -> {
               LogPosition newest = Collections.max(positions);
+              if (newest.equals(NO_POSITION)) {
+                return completedFuture(null);
+              }
               NodeId survivor = group.candidates().get(positions.indexOf(newest));
               GroupMembership membership = group.membership().withSoleVoter(survivor);
               LOGGER.warn(
@@ -183,8 +181,9 @@ record RecoveryRun(
             (position, failure) -> {
               if (failure == null) {
                 result.complete(position);
+              } else if (!isHosted(groupId, nodeId)) {
+                result.complete(NO_POSITION);
               } else if (KavraException.from(failure).getType() == ErrorType.UNAVAILABLE
-                  && !hasLeftMap(groupId)
                   && environment.executor().getMonotonicNanos() - deadlineNanos < 0) {
                 environment
                     .executor()
@@ -196,10 +195,10 @@ record RecoveryRun(
             });
   }
 
-  /** The planner removes an empty shard whether or not it has a majority. */
-  private boolean hasLeftMap(GroupId groupId) {
-    return !groupId.equals(MetadataReplica.GROUP_ID)
-        && mapSource.getMap().findShard(ShardService.toShardId(groupId)) == null;
+  /** The planner may remove an empty shard, or an unfinished copy, during the recovery. */
+  private boolean isHosted(GroupId groupId, NodeId nodeId) {
+    GroupMembership membership = RecoveryPlan.findMembership(mapSource.getMap(), groupId);
+    return membership != null && membership.isHostedBy(nodeId);
   }
 
   private <Q, R> CompletableFuture<R> sendRequest(

@@ -14,9 +14,9 @@ public enum Role {
   ADMIN;
 
   /** The roles that an API key can have. */
-public static final ImmutableList<Role> KEY_ROLES = ImmutableList.of(SEARCH, WRITE, ADMIN);
+  public static final ImmutableList<Role> KEY_ROLES = ImmutableList.of(SEARCH, WRITE, ADMIN);
 
-boolean includes(Role required) {
+  boolean includes(Role required) {
     return compareTo(required) >= 0;
   }
 }
