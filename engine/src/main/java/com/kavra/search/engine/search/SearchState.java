@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param collector null if the search returns no hits
  * @param rankingQuery null unless cached rankings can serve the search
+ * @param matchesKey null unless cached matches can serve the search
  */
 record SearchState(
     CompiledSearch search,
@@ -34,7 +35,7 @@ record SearchState(
     TermResolver terms,
     IdResolver ids,
     @Nullable HitCollector collector,
-    @Nullable RankingQuery rankingQuery,
+    @Nullable RankingQuery rankingQuery, CachedMatches.@Nullable Key matchesKey,
     HitCounter counter,
     AggregationSet aggregations) {
 
@@ -57,7 +58,7 @@ record SearchState(
         collector != null && search.getSort().isPlainRelevance()
             ? RankingQuery.create(query.scored(), weights)
             : null,
-        new HitCounter(scope.hitCountLimit()),
+         CachedMatches.Key.create(query.scored()), new HitCounter(scope.hitCountLimit()),
         new AggregationSet(search.getAggregations(), scope.terms()));
   }
 

@@ -10,7 +10,9 @@ public interface CacheKey<V extends LeafValue> {
   /** Decides the pool of a value, and the counter of its lookups. */
   enum Kind {
     RANKING,
-    PHRASE,
+    /** All matches of a text. */
+MATCHES,
+PHRASE,
     /** A pattern's documents, a field's ordinals, or a term of a buffer chunk. */
     FIELD_DATA
   }
