@@ -36,14 +36,15 @@ final class CachedRanking {
     this.hasCurrentScores = matches != null && matches.hasScoresOf(query);
   }
 
-  /** Returns whether the results of texts are cached for {@code leaf}. */
-static boolean isCacheable(Leaf leaf) { return !leaf.isGrowing() && leaf.getMaxDocument() >= MIN_DOCUMENT_COUNT; }
-
-/** Looks the ranking up. Returns null if this search or leaf never has one. */
+  /** Looks the ranking up. Returns null if this search or leaf never has one. */
   static @Nullable CachedRanking lookUp(SearchState state, LeafContext context) {
     RankingQuery query = state.rankingQuery();
     HitCollector collector = state.collector();
-    return query == null || collector == null || !isCacheable(context.getLeaf())
+    Leaf leaf = context.getLeaf();
+    return query == null
+            || collector == null
+            || leaf.isGrowing()
+            || leaf.getMaxDocument() < MIN_DOCUMENT_COUNT
         ? null
         : new CachedRanking(state, context, query, collector);
   }

@@ -52,8 +52,7 @@ final class LeafPlanner {
   private final Leaf leaf;
   private final Matcher visibleDocuments;
   private @Nullable CachedRanking cachedRanking;
-  private @Nullable CachedMatches cachedMatches;
-private boolean isRanked;
+  private boolean isRanked;
   private boolean isCounted;
 
   LeafPlanner(SearchState state, LeafContext context) {
@@ -83,7 +82,7 @@ private boolean isRanked;
     if (filter != Matcher.NONE && collector != null && state.search().getSort().needsScores()) {
       scorer = binder.bindScorer(removeUncompetitiveClauses(collector), filter);
     } else if (filter != Matcher.NONE) {
-      filter = Conjunction.intersect(filter, bindMatches(binder));
+      filter = Conjunction.intersect(filter, binder.bindMatcher(state.query().scored()));
     }
     Matcher matches = scorer == null ? filter : Conjunction.intersect(scorer.getMatcher(), filter);
     if (matches == Matcher.NONE && !state.aggregations().showsEmptyTerms()) {
@@ -100,39 +99,31 @@ private boolean isRanked;
     return plan;
   }
 
-  /** Decides, after the search of this leaf, what to cache, and returns whether there is anything. */
-boolean selectValuesToCache() {
-cachedRanking = cachedRanking != null && cachedRanking.isWorthComputing() ? cachedRanking : null;
-cachedMatches = cachedMatches != null && cachedMatches.isWorthComputing() ? cachedMatches : null;
-return cachedRanking != null || cachedMatches != null;
-}
+  /**
+   * Returns, after the search of this leaf, whether {@link #planCachedRanking} is worth running.
+   */
+  boolean needsCachedRanking() {
+    return cachedRanking != null && cachedRanking.isWorthComputing();
+  }
 
-/** Plans to evaluate the text without its filters, and to cache the selected results. */
-LeafPlan planCaching() {
-// Deleted documents are included: an older snapshot may still see them.
-LeafBinder binder = state.createBinder(context, Matcher.ALL);
-QueryPlan text = state.query().scored();
-LeafPlan plan = new LeafPlan();
-if (cachedRanking != null) { addRankingPasses(plan, cachedRanking, binder.bindScorer(text, Matcher.ALL)); }
-if (cachedMatches != null) { plan.addPass(cachedMatches.planStore(binder.bindMatcher(text))); }
-return plan;
-}
-
-private void addRankingPasses(LeafPlan plan, CachedRanking target, Scorer scorer) {
-HitCollector collector = target.createCollector();
+  /** Plans to rank the text without its filters, and to cache the result. */
+  LeafPlan planCachedRanking() {
+    CachedRanking target = requireNonNull(cachedRanking);
+    HitCollector collector = target.createCollector();
+    // Deleted documents are ranked too: an older snapshot may still see them.
+    Scorer scorer =
+        state.createBinder(context, Matcher.ALL).bindScorer(state.query().scored(), Matcher.ALL);
     LeafRanker ranker = createRanker(collector, scorer, Matcher.ALL);
+    LeafPlan plan = new LeafPlan();
     plan.addPass(ranker::rankTierBatch);
     plan.addPass(new RankingPass(ranker));
     plan.addPass(
         _ -> {
           target.storeMatches(collector);
-          return true; }); }
-
-private Matcher bindMatches(LeafBinder binder) {
-cachedMatches = CachedMatches.lookUp(state.matchesKey(), context);
-Matcher cached = cachedMatches == null ? null : cachedMatches.findMatcher();
-return cached != null ? cached : binder.bindMatcher(state.query().scored());
-}
+          return true;
+        });
+    return plan;
+  }
 
   private Matcher bindFilters(LeafBinder binder) {
     Matcher filter = Matcher.ALL;

@@ -28,7 +28,7 @@ final class LeafSearch {
       if (!context.resumeLoading(slice, scratch)) {
         return false;
       }
-      LeafPlan planned = isFillingCache ? planner.planCaching() : planner.planSearch(scratch);
+      LeafPlan planned = isFillingCache ? planner.planCachedRanking() : planner.planSearch(scratch);
       if (context.isSuspended()) {
         return false;
       }
@@ -38,7 +38,7 @@ final class LeafSearch {
       return false;
     }
     plan = null;
-    isFillingCache = !isFillingCache && planner.selectValuesToCache();
+    isFillingCache = !isFillingCache && planner.needsCachedRanking();
     return !isFillingCache;
   }
 }

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param collector null if the search returns no hits
  * @param rankingQuery null unless cached rankings can serve the search
- * @param matchesKey null unless cached matches can serve the search
  */
 record SearchState(
     CompiledSearch search,
@@ -35,7 +34,7 @@ record SearchState(
     TermResolver terms,
     IdResolver ids,
     @Nullable HitCollector collector,
-    @Nullable RankingQuery rankingQuery, CachedMatches.@Nullable Key matchesKey,
+    @Nullable RankingQuery rankingQuery,
     HitCounter counter,
     AggregationSet aggregations) {
 
@@ -58,7 +57,7 @@ record SearchState(
         collector != null && search.getSort().isPlainRelevance()
             ? RankingQuery.create(query.scored(), weights)
             : null,
-         CachedMatches.Key.create(query.scored()), new HitCounter(scope.hitCountLimit()),
+        new HitCounter(scope.hitCountLimit()),
         new AggregationSet(search.getAggregations(), scope.terms()));
   }
 

@@ -10,9 +10,7 @@ public interface CacheKey<V extends LeafValue> {
   /** Decides the pool of a value, and the counter of its lookups. */
   enum Kind {
     RANKING,
-    /** All matches of a text. */
-MATCHES,
-PHRASE,
+    PHRASE,
     /** A pattern's documents, a field's ordinals, or a term of a buffer chunk. */
     FIELD_DATA
   }

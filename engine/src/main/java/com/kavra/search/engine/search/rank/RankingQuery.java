@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search.rank;
 
-import com.kavra.search.engine.search.plan.PlanEncoder;
 import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.postings.PostingsKey;
@@ -36,10 +35,11 @@ public record RankingQuery(Key key, List<TermWeight> weights) {
    * Returns the query of {@code plan}, or null if its ranking is not worth caching or can change.
    */
   public static @Nullable RankingQuery create(QueryPlan plan, TermWeight[] allWeights) {
-    
+    BinaryWriter writer = new BinaryWriter();
     List<TermWeight> weights = new ArrayList<>();
-    BytesRef encoding = PlanEncoder.encodePlan(plan, index -> weights.add(allWeights[index]));
-return encoding == null ? null : new RankingQuery(new Key(encoding), weights);
+    return writePlan(writer, plan, index -> weights.add(allWeights[index]))
+        ? new RankingQuery(new Key(new BytesRef(writer.toByteArray())), weights)
+        : null;
   }
 
   /** Returns the weight and the average field length of each term. */
@@ -70,4 +70,57 @@ return encoding == null ? null : new RankingQuery(new Key(encoding), weights);
     return (oldScore + roundingError) * factor;
   }
 
+  private static boolean writePlan(BinaryWriter writer, QueryPlan plan, IntConsumer weightIndexes) {
+    return switch (plan) {
+      case QueryPlan.All _ -> writePlans(writer.writeByte(0), List.of(), weightIndexes);
+      case QueryPlan.Constant(QueryPlan filter, float score) ->
+          writePlan(writer.writeByte(1).writeFloat(score), filter, weightIndexes);
+      case QueryPlan.Sum sum ->
+          writePlans(
+                  writer.writeByte(2).writeVarInt(sum.minimumOptionalCount()),
+                  sum.required(),
+                  weightIndexes)
+              && writePlans(writer, sum.optional(), weightIndexes);
+      case QueryPlan.Max max ->
+          writePlans(
+              writer.writeByte(3).writeFloat(max.tieBreaker()), max.clauses(), weightIndexes);
+      case QueryPlan.InPostings(PostingsKey key) -> writePostingsKey(writer.writeByte(4), key);
+      case QueryPlan.Weighted(PostingsKey key, int index) -> {
+        weightIndexes.accept(index);
+        yield writePostingsKey(writer.writeByte(5), key);
+      }
+      default -> false;
+    };
+  }
+
+  private static boolean writePlans(
+      BinaryWriter writer, List<QueryPlan> plans, IntConsumer weightIndexes) {
+    writer.writeVarInt(plans.size());
+    for (QueryPlan plan : plans) {
+      if (!writePlan(writer, plan, weightIndexes)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean writePostingsKey(BinaryWriter writer, PostingsKey key) {
+    writer.writeString(key.field());
+    switch (key) {
+      case PostingsKey.SingleTerm single -> writer.writeByte(0).writeString(single.term());
+      case PostingsKey.Phrase phrase -> {
+        writer.writeByte(phrase.isPrefix() ? 1 : 2).writeVarInt(phrase.slop());
+        writer.writeList(
+            phrase.slots(),
+            (_, slot) ->
+                writer
+                    .writeVarInt(slot.position())
+                    .writeList(slot.terms(), BinaryWriter::writeString));
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
 }
