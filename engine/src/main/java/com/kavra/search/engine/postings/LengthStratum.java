@@ -16,7 +16,7 @@ public record LengthStratum(BlockSet blocks, int minNorm) {
       List.of(new LengthStratum(BlockSet.ALL, 0));
 
   /** A search plans each stratum anew, which fewer blocks do not repay. */
-  private static final int MIN_BLOCK_COUNT = 32;
+  private static final int MIN_BLOCK_COUNT = 16;
 
   private static final int MAX_NORM = 255;
 

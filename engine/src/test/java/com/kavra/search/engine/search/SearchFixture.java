@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.engine.storage.EngineHarness;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.IndexId;
@@ -21,7 +22,9 @@ import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** An engine with a few documents, and searches of it given as JSON. */
 final class SearchFixture implements AutoCloseable {
@@ -35,7 +38,10 @@ final class SearchFixture implements AutoCloseable {
 
   /** The response to a search, and the number of time slices that it took. */
   record Response(
-      List<FetchedDocument> documents, List<AggregationResult> aggregations, int sliceCount) {
+      List<FetchedDocument> documents,
+      List<AggregationResult> aggregations,
+      TotalHits totalHits,
+      int sliceCount) {
     List<String> listIds() {
       return documents.stream().map(FetchedDocument::id).toList();
     }
@@ -51,7 +57,7 @@ final class SearchFixture implements AutoCloseable {
     harness =
         new EngineHarness(
             directory,
-            new EngineSettings(16_384, 1 << 26, Duration.ZERO, 1 << 30, 64, 2, 0.3, 1_000_000));
+            new EngineSettings(16_384, 1 << 26, Duration.ZERO, 1 << 30, 64, 2, 0.3, 50_000));
     harness.setSchema(schema);
   }
 
@@ -68,8 +74,34 @@ final class SearchFixture implements AutoCloseable {
     harness.runAllTasks();
   }
 
+  /** Runs the merges that follow a bulk load, by showing the engine an interval without writes. */
+  void finishLoad() {
+    long nowNanos = System.nanoTime();
+    harness.getEngine().runPeriodicChecks(nowNanos - Duration.ofMinutes(1).toNanos());
+    harness.getEngine().runPeriodicChecks(nowNanos);
+    harness.runAllTasks();
+  }
+
+  void updateDocument(int number, String patch) {
+    harness.apply(
+        PARTITION, EngineHarness.createUpdate(schema, Integer.toString(number), patch), 1);
+  }
+
+  void deleteDocument(int number) {
+    harness.apply(PARTITION, EngineHarness.createDelete(Integer.toString(number)), 1);
+  }
+
+  EngineSnapshot createSnapshot() {
+    return harness.getEngine().createSnapshot();
+  }
+
   /** Runs a search that yields at every opportunity. */
   Response search(String json) {
+    return search(json, LongUnaryOperator.identity());
+  }
+
+  /** Like {@link #search(String)}, with {@code drift} applied to each statistic. */
+  Response search(String json, LongUnaryOperator drift) {
     SearchRequest request = SearchRequestParser.parse(json.getBytes(UTF_8));
     CompiledSearch search = CompiledSearch.compile(request, new IndexId(1), schema, 0);
     EngineSnapshot snapshot = harness.getEngine().createSnapshot();
@@ -82,7 +114,7 @@ final class SearchFixture implements AutoCloseable {
       ResumableTask<QueryResult> task =
           searcher.startSearch(
               search,
-              statistics,
+              Arrays.stream(statistics).map(drift).toArray(),
               snapshot,
               new SearchScope(SearchScope.ALL_PARTITIONS, request.trackTotalHitsUpTo(), true));
       int sliceCount = 1;
@@ -94,6 +126,7 @@ final class SearchFixture implements AutoCloseable {
       return new Response(
           searcher.startFetch(search, snapshot, merger.getPage(result)).runToCompletion(),
           merger.reduceAggregations(result),
+          merger.getTotalHits(result),
           sliceCount);
     } finally {
       snapshot.release();

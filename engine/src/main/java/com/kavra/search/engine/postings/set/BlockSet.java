@@ -20,6 +20,7 @@ public final class BlockSet {
 
   private final int firstWord;
   private final long[] words;
+  private final int size;
 
   /** The end of the leaf, if this set is derived from {@link #coverLeaf}. */
   private final int maxDocument;
@@ -27,6 +28,7 @@ public final class BlockSet {
   private BlockSet(int firstWord, long[] words, int maxDocument) {
     this.firstWord = firstWord;
     this.words = words;
+    this.size = DocumentSet.countBits(words, words.length);
     this.maxDocument = maxDocument;
   }
 
@@ -60,24 +62,31 @@ public final class BlockSet {
   }
 
   public boolean isEmpty() {
-    return this != ALL && findNext(0) == END;
+    return this != ALL && size == 0;
   }
 
-  public int countBlocks() {
-    int count = 0;
-    for (long word : words) {
-      count += Long.bitCount(word);
-    }
-    return count;
+  public int getSize() {
+    return size;
   }
 
   /** Returns the first member from {@code block} on, or {@link #END}. */
   public int findNext(int block) {
-    return skipBlocks(block, 0);
+    int start = Math.max(block, firstWord << 6);
+    long mask = -1L << start;
+    for (int index = (start >>> 6) - firstWord; index < words.length; index++) {
+      if ((words[index] & mask) != 0) {
+        return (firstWord + index) << 6 | Long.numberOfTrailingZeros(words[index] & mask);
+      }
+      mask = -1L;
+    }
+    return END;
   }
 
   /** Returns the member that follows the first {@code count} from {@code block} on, or END. */
   public int skipBlocks(int block, int count) {
+    if (count >= size) {
+      return END;
+    }
     int start = Math.max(block, firstWord << 6);
     int remainingCount = count;
     long mask = -1L << start;
@@ -150,25 +159,39 @@ public final class BlockSet {
       return other;
     }
     int start = Math.min(firstWord, other.firstWord);
-    long[] result = new long[Math.max(getEndWord(), other.getEndWord()) - start];
-    System.arraycopy(words, 0, result, firstWord - start, words.length);
-    for (int i = 0; i < other.words.length; i++) {
-      result[other.firstWord - start + i] |= other.words[i];
+    int end = Math.max(getEndWord(), other.getEndWord());
+    long[] result = copyWords(start, end);
+    long[] added = other.firstWord == start ? other.words : other.copyWords(start, end);
+    for (int i = 0; i < added.length; i++) {
+      result[i] |= added[i];
     }
     return new BlockSet(start, result, maxDocument);
   }
 
   private BlockSet maskWords(BlockSet other, long inversion, int start, int end) {
-    if (start >= end) {
-      return EMPTY;
+    // Most results are this set or empty, and then need no array.
+    int count = 0;
+    for (int index = start; index < end; index++) {
+      count += Long.bitCount(words[index - firstWord] & (other.getWord(index) ^ inversion));
+    }
+    if (count == 0 || count == size) {
+      return count == 0 ? EMPTY : this;
     }
     long[] result = new long[end - start];
-    long allBits = 0;
-    for (int i = 0; i < result.length; i++) {
-      result[i] = words[start - firstWord + i] & (other.getWord(start + i) ^ inversion);
-      allBits |= result[i];
+    for (int index = start; index < end; index++) {
+      result[index - start] = words[index - firstWord] & (other.getWord(index) ^ inversion);
     }
-    return allBits == 0 ? EMPTY : new BlockSet(start, result, maxDocument);
+    return new BlockSet(start, result, maxDocument);
+  }
+
+  private long[] copyWords(int start, int end) {
+    long[] copy = new long[end - start];
+    int from = Math.max(start, firstWord);
+    int to = Math.min(end, getEndWord());
+    if (from < to) {
+      System.arraycopy(words, from - firstWord, copy, from - start, to - from);
+    }
+    return copy;
   }
 
   private int getEndWord() {

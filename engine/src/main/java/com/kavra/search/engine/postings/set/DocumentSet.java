@@ -68,6 +68,15 @@ public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet {
     }
   }
 
+  /** Returns the number of set bits in the first {@code wordCount} of {@code words}. */
+  public static int countBits(long[] words, int wordCount) {
+    int count = 0;
+    for (int i = 0; i < wordCount; i++) {
+      count += Long.bitCount(words[i]);
+    }
+    return count;
+  }
+
   public final int getSize() {
     return size;
   }

@@ -29,7 +29,7 @@ public final class Window {
   public Window(BlockSet blocks) {
     this.blocks = blocks;
     this.nextBlock = blocks.findNext(0);
-    this.documentOffsets = new int[Math.min(MAX_BLOCK_COUNT, blocks.countBlocks())];
+    this.documentOffsets = new int[Math.min(MAX_BLOCK_COUNT, blocks.getSize())];
     this.runStarts = new int[documentOffsets.length + 1];
   }
 

@@ -6,9 +6,9 @@ import com.kavra.search.engine.CacheScope;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * A node's cache of {@link LeafValue}s, in two bounded pools: one for the rankings and phrases of
- * search texts, and one for field data. So a scan does not evict what simple searches use.
- * Thread-safe. See journal/search-caches.md.
+ * A node's cache of {@link LeafValue}s, in two bounded pools: one for the rankings, matches and
+ * phrases of search texts, and one for field data. So a scan does not evict what simple searches
+ * use. Thread-safe. See journal/search-caches.md.
  */
 public final class SearchCache {
   /** The system property that sets the capacity in bytes. 0 turns the cache off. */
@@ -17,7 +17,7 @@ public final class SearchCache {
   /**
    * Texts have no end, so their pool is always full. It gets one byte of the capacity in this many.
    */
-  private static final int INVERSE_TEXT_SHARE = 16;
+  private static final int INVERSE_TEXT_SHARE = 3;
 
   /** A ranking costs several searches to compute, so it waits for this many requests. */
   private static final int REQUESTS_BEFORE_ADMISSION = 4;
@@ -57,7 +57,7 @@ public final class SearchCache {
     this.capacityBytes = capacityBytes;
     this.textPool = new CachePool(textBytes);
     this.fieldPool = new CachePool(capacityBytes - textBytes);
-    this.repeats = new RepeatDetector(Math.clamp(textBytes / 512, 64, 1 << 17));
+    this.repeats = new RepeatDetector(Math.clamp(textBytes / 512, 64, 1 << 22));
   }
 
   /** Creates a cache of {@link #CAPACITY_PROPERTY} bytes, by default a sixth of the heap. */

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.match;
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -168,7 +169,7 @@ public final class Conjunction extends Matcher {
       if (clause == first) {
         continue;
       }
-      int matchCount = countBits(words, window.getWordCount());
+      int matchCount = DocumentSet.countBits(words, window.getWordCount());
       if (matchCount == 0) {
         return;
       }

@@ -88,7 +88,7 @@ public final class Disjunction extends Matcher {
       float yield =
           subset == null
               ? 0
-              : subset.getDensity() / (1 + subset.getSummary().denseBlocks().countBlocks());
+              : subset.getDensity() / (1 + subset.getSummary().denseBlocks().getSize());
       if (yield > bestYield) {
         best = subset;
         bestYield = yield;

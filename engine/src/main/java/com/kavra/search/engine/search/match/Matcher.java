@@ -4,6 +4,7 @@ import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -256,20 +257,12 @@ public abstract class Matcher {
     scratch.release(words);
   }
 
-  static int countBits(long[] words, int wordCount) {
-    long count = 0;
-    for (int i = 0; i < wordCount; i++) {
-      count += Long.bitCount(words[i]);
-    }
-    return (int) count;
-  }
-
   private int countDense(BlockSet blocks, Scratch scratch) {
     long[] words = scratch.borrowLongs();
     int count = 0;
     for (Window window = new Window(blocks); window.moveToNext(); ) {
       fillWindow(window, words, scratch);
-      count += countBits(words, window.getWordCount());
+      count += DocumentSet.countBits(words, window.getWordCount());
     }
     scratch.release(words);
     return count;

@@ -56,8 +56,8 @@ public final class StepCursor {
    */
   public float estimateNanos(Matcher matcher, float matchNanos) {
     Costs current = findCosts(matcher);
-    return current.dense.countBlocks() * current.getDenseNanos(matchNanos)
-        + current.sparse.countBlocks() * current.getSparseNanos(matchNanos);
+    return current.dense.getSize() * current.getDenseNanos(matchNanos)
+        + current.sparse.getSize() * current.getSparseNanos(matchNanos);
   }
 
   /** Returns the blocks in which to scan {@code matcher} for about {@link #STEP_NANOS}. */
@@ -94,6 +94,6 @@ public final class StepCursor {
   }
 
   private int countBlocks(BlockSet set) {
-    return 1 + (set == BlockSet.ALL ? BlockSet.getBlock(maxDocument) : set.countBlocks());
+    return 1 + (set == BlockSet.ALL ? BlockSet.getBlock(maxDocument) : set.getSize());
   }
 }

@@ -152,11 +152,16 @@ public final class WeightedUnion extends Matcher {
     Arrays.fill(words, 0, wordCount, -1L);
     for (int clause = 0; clause < matchers.length; clause++) {
       matchers[clause].fillWords(window, matches, scratch);
-      Arrays.fill(carries, 0, wordCount, 0);
-      for (int digit = Integer.numberOfTrailingZeros(weights[clause]);
-          digit < digits.length;
-          digit++) {
-        addDigit(digits[digit], matches, spreadBit(weights[clause], digit), carries, wordCount);
+      int weight = weights[clause];
+      int firstDigit = Integer.numberOfTrailingZeros(weight);
+      for (int digit = firstDigit; digit < digits.length; digit++) {
+        addDigit(
+            digits[digit],
+            matches,
+            spreadBit(weight, digit),
+            carries,
+            digit == firstDigit ? 0 : -1L,
+            wordCount);
       }
       for (int i = 0; i < wordCount; i++) {
         words[i] &= ~carries[i];
@@ -170,11 +175,11 @@ public final class WeightedUnion extends Matcher {
   }
 
   private static void addDigit(
-      long[] digit, long[] matches, long weightBit, long[] carries, int wordCount) {
+      long[] digit, long[] matches, long weightBit, long[] carries, long carryMask, int wordCount) {
     for (int i = 0; i < wordCount; i++) {
       long addend = ~matches[i] & weightBit;
       long halfSum = digit[i] ^ addend;
-      long carry = carries[i];
+      long carry = carries[i] & carryMask;
       carries[i] = (digit[i] & addend) | (halfSum & carry);
       digit[i] = halfSum ^ carry;
     }

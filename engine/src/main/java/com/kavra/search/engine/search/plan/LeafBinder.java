@@ -192,7 +192,8 @@ public final class LeafBinder {
     return FunctionScorer.create(
         bindScorer(plan.query(), outerFilter),
         new FunctionSet(functions, plan.definition()),
-        Conjunction.intersect(visibleDocuments, outerFilter));
+        Conjunction.intersect(visibleDocuments, outerFilter),
+        context.getLeaf());
   }
 
   private Matcher bindIntersection(List<QueryPlan> plans) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes the best documents of single terms, each of which lowers the bound of all others. */
 final class ImpactTierSource implements TierSource {
   /** Tiers may cost this share of the scan that they could save. */
-  private static final float MAX_COST_SHARE = 0.1f;
+  private static final float MAX_COST_SHARE = 0.15f;
 
   /** The cost of a tier however small it is: a few rounds of dependent cache misses. */
   private static final float TIER_NANOS = 1_500;
@@ -37,5 +37,10 @@ final class ImpactTierSource implements TierSource {
   @Override
   public boolean isRankingComplete() {
     return scorer.getUpperBound() < collector.getMinCompetitiveScore();
+  }
+
+  @Override
+  public boolean isMostlyUncompetitive() {
+    return collector.getMinCompetitiveScore() > 0 && scorer.selectTerm() != null;
   }
 }

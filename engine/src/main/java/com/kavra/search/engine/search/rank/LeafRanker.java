@@ -35,6 +35,10 @@ public final class LeafRanker {
   private final StepCursor wholeLeaf;
   private int tierSourceIndex;
   private IntBuffer currentTier = NO_TIER;
+
+  /** The candidates before the current tier was taken, if they reject most of it. */
+  private @Nullable Candidates tierCandidates;
+
   private boolean isComplete;
   private int firstUnrankedBlock;
   private int nextBlocksIndex;
@@ -118,6 +122,15 @@ public final class LeafRanker {
     int[] documents = scratch.borrowInts();
     int count = Math.min(currentTier.remaining(), Scratch.BATCH_SIZE);
     currentTier.get(documents, 0, count);
+    if (tierCandidates != null) {
+      rankCandidates(
+          tierCandidates,
+          documents,
+          tierCandidates.matcher().retain(documents, count, scratch),
+          scratch);
+      scratch.release(documents);
+      return false;
+    }
     count = earlyFilter.retain(documents, count, scratch);
     float[] scores = scratch.borrowFloats();
     if (scorer != null) {
@@ -146,6 +159,7 @@ public final class LeafRanker {
   private boolean takeTier() {
     for (; tierSourceIndex < tierSources.size() && !isComplete; tierSourceIndex++) {
       TierSource source = tierSources.get(tierSourceIndex);
+      tierCandidates = source.isMostlyUncompetitive() ? getCandidates() : null;
       IntBuffer tier = source.takeTier(this::estimateRankingNanos);
       if (tier != null) {
         if (collectedDocuments == null) {

@@ -22,4 +22,9 @@ public interface TierSource {
 
   /** Returns whether no document outside the tiers taken can be among the first hits. */
   boolean isRankingComplete();
+
+  /** Returns whether the threshold, as a matcher, would reject most of the next tier unscored. */
+  default boolean isMostlyUncompetitive() {
+    return false;
+  }
 }

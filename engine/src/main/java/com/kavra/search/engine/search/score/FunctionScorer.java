@@ -1,11 +1,13 @@
 package com.kavra.search.engine.search.score;
 
+import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.match.ColumnMatcher;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
+import com.kavra.search.model.mapping.EncodedRange;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -22,16 +24,18 @@ public final class FunctionScorer extends Scorer {
   private final Scorer scorer;
   private final FunctionSet functions;
   private final Matcher hitFilter;
+  private final Leaf leaf;
 
   /** The bound of the functions' result, which is infinite if nothing may be pruned. */
   private final double maxResult;
 
   private FunctionScorer(
-      Scorer scorer, FunctionSet functions, Matcher hitFilter, double maxResult) {
+      Scorer scorer, FunctionSet functions, Matcher hitFilter, Leaf leaf, double maxResult) {
     super(scorer.getMatcher());
     this.scorer = scorer;
     this.functions = functions;
     this.hitFilter = hitFilter;
+    this.leaf = leaf;
     this.maxResult = maxResult;
   }
 
@@ -41,7 +45,7 @@ public final class FunctionScorer extends Scorer {
    * @param hitFilter a superset of the search's hits. Other documents, deleted ones for example,
    *     are not evaluated, so that their values cannot fail the search.
    */
-  public static Scorer create(Scorer scorer, FunctionSet functions, Matcher hitFilter) {
+  public static Scorer create(Scorer scorer, FunctionSet functions, Matcher hitFilter, Leaf leaf) {
     if (scorer.getMatcher() == Matcher.NONE) {
       return ConstantScorer.EMPTY;
     }
@@ -49,7 +53,7 @@ public final class FunctionScorer extends Scorer {
         Float.isFinite(scorer.getUpperBound()) && functions.definition().maxBoost() >= 0;
     double maxResult =
         isBounded ? functions.computeMaxResult(null, Long.MAX_VALUE) : Double.POSITIVE_INFINITY;
-    Scorer result = new FunctionScorer(scorer, functions, hitFilter, maxResult);
+    Scorer result = new FunctionScorer(scorer, functions, hitFilter, leaf, maxResult);
     Float minScore = functions.definition().minScore();
     return minScore == null ? result : new FilteredScorer(result, matchAtLeast(result, minScore));
   }
@@ -74,7 +78,9 @@ public final class FunctionScorer extends Scorer {
   @Override
   public Scorer removeUncompetitive(float minScore) {
     Scorer reduced = scorer.removeUncompetitive(findMinQueryScore(minScore));
-    return reduced == scorer ? this : new FunctionScorer(reduced, functions, hitFilter, maxResult);
+    return reduced == scorer
+        ? this
+        : new FunctionScorer(reduced, functions, hitFilter, leaf, maxResult);
   }
 
   @Override
@@ -133,7 +139,7 @@ public final class FunctionScorer extends Scorer {
             input -> computeBound(functions.computeMaxResult(function, input)) >= minScore);
     return minInput == minimum
         ? Matcher.ALL
-        : ColumnMatcher.matchExtremeRange(column, minInput, Long.MAX_VALUE);
+        : ColumnMatcher.matchRange(leaf, column, new EncodedRange(minInput, Long.MAX_VALUE));
   }
 
   /**
