@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
+import com.kavra.search.acceptance.Documents;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.replication.files.DurableFiles;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.kavra.search.acceptance.Documents;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.cli.local.LocalCluster;
 import com.kavra.search.cli.local.LocalNode;

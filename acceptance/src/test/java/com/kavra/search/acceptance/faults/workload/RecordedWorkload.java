@@ -1,6 +1,5 @@
 package com.kavra.search.acceptance.faults.workload;
 
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.stream.Collectors.joining;
 import static org.awaitility.Awaitility.await;
 
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -56,14 +54,13 @@ public final class RecordedWorkload {
   private final AtomicLong lastWriteId = new AtomicLong();
   private final List<WriteClient> writeClients = new ArrayList<>();
   private final List<ReadClient> readClients = new ArrayList<>();
-  private final List<CompletableFuture<Void>> loops = new ArrayList<>();
+  private final ClientLoops loops = new ClientLoops();
   private final String indexName;
   private final SplittableRandom seedRandom;
   private final RandomOperator operator;
   private final FillerLoader fillerLoader;
   private final List<NameWorkload> nameWorkloads;
   private volatile int lastWrittenKey;
-  private volatile boolean isStopped;
 
   public RecordedWorkload(List<RestClient> nodeClients, String indexName, long seed) {
     this.indexName = indexName;
@@ -93,24 +90,23 @@ public final class RecordedWorkload {
       int nodeIndex = i % writeClients.size();
       RandomGenerator writeRandom = seedRandom.split();
       RandomGenerator readRandom = seedRandom.split();
-      startLoop(CLIENT_INTERVAL, () -> sendRandomWrite(nodeIndex, writeRandom));
-      startLoop(CLIENT_INTERVAL, () -> sendRandomRead(nodeIndex, readRandom));
+      loops.startLoop(CLIENT_INTERVAL, () -> sendRandomWrite(nodeIndex, writeRandom));
+      loops.startLoop(CLIENT_INTERVAL, () -> sendRandomRead(nodeIndex, readRandom));
     }
     for (WriteClient client : writeClients) {
       RandomGenerator random = seedRandom.split();
-      startLoop(CLIENT_INTERVAL, () -> sendWriteThenRead(client, random));
+      loops.startLoop(CLIENT_INTERVAL, () -> sendWriteThenRead(client, random));
     }
     RandomGenerator bulkRandom = seedRandom.split();
-    startLoop(LARGE_BULK_INTERVAL, () -> sendLargeBulk(bulkRandom));
-    startLoop(OPERATOR_INTERVAL, operator::runStep);
-    startLoop(FILLER_INTERVAL, fillerLoader::sendBulk);
+    loops.startLoop(LARGE_BULK_INTERVAL, () -> sendLargeBulk(bulkRandom));
+    loops.startLoop(OPERATOR_INTERVAL, operator::runStep);
+    loops.startLoop(FILLER_INTERVAL, fillerLoader::sendBulk);
     nameWorkloads.forEach(this::startNameWorkload);
   }
 
   /** Stops the clients, and waits for their last requests. */
   public void stop() {
-    isStopped = true;
-    loops.forEach(CompletableFuture::join);
+    loops.stop();
   }
 
   /**
@@ -146,22 +142,11 @@ public final class RecordedWorkload {
 
   private void startNameWorkload(NameWorkload workload) {
     RandomGenerator operatorRandom = seedRandom.split();
-    startLoop(NAME_OPERATOR_INTERVAL, () -> workload.runOperatorStep(operatorRandom));
+    loops.startLoop(NAME_OPERATOR_INTERVAL, () -> workload.runOperatorStep(operatorRandom));
     for (ReadClient client : readClients) {
       RandomGenerator random = seedRandom.split();
-      startLoop(NAME_CLIENT_INTERVAL, () -> workload.sendRequest(client.nodeIndex(), random));
+      loops.startLoop(NAME_CLIENT_INTERVAL, () -> workload.sendRequest(client.nodeIndex(), random));
     }
-  }
-
-  private void startLoop(Duration interval, Runnable step) {
-    Runnable loop =
-        () -> {
-          while (!isStopped) {
-            step.run();
-            sleepUninterruptibly(interval);
-          }
-        };
-    loops.add(CompletableFuture.runAsync(loop, Thread::startVirtualThread));
   }
 
   private void sendRandomWrite(int nodeIndex, RandomGenerator random) {

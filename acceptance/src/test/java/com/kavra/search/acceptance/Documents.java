@@ -1,4 +1,4 @@
-package com.kavra.search.acceptance.operations;
+package com.kavra.search.acceptance;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,11 +7,18 @@ import com.kavra.search.client.RestClient;
 import java.util.stream.IntStream;
 
 /** Numbered documents for tests that check which writes an index holds. */
-final class Documents {
+public final class Documents {
   private Documents() {}
 
   /** Writes the ids from {@code firstId} to before {@code endId}, each with its id as its price. */
-  static void writeRange(RestClient client, String index, int firstId, int endId) {
+  public static void writeRange(RestClient client, String index, int firstId, int endId) {
+    assertThat(tryWriteRange(client, index, firstId, endId))
+        .as("every write was acknowledged")
+        .isTrue();
+  }
+
+  /** Like {@link #writeRange}, but returns whether every write was acknowledged. */
+  public static boolean tryWriteRange(RestClient client, String index, int firstId, int endId) {
     String lines =
         IntStream.range(firstId, endId)
             .mapToObj(
@@ -19,13 +26,11 @@ final class Documents {
                     "{\"index\":{\"_id\":\"%d\"}}\n{\"title\":\"oak table %x\",\"price\":%d}\n"
                         .formatted(id, id * 2654435761L, id))
             .collect(joining());
-    assertThat(
-            client.post("/" + index + "/_bulk", lines).requireSuccess().get("errors").asBoolean())
-        .isFalse();
+    return !client.post("/" + index + "/_bulk", lines).requireSuccess().get("errors").asBoolean();
   }
 
   /** Returns the number of documents that a text search finds among the ids below {@code endId}. */
-  static int countBelow(RestClient client, String index, int endId) {
+  public static int countBelow(RestClient client, String index, int endId) {
     String query =
         "{\"query\":{\"bool\":{\"must\":{\"match\":{\"title\":\"oak\"}},\"filter\":{\"range\":{\"price\":{\"lt\":%d}}}}}}"
             .formatted(endId);

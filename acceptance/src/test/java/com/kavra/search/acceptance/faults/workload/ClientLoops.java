@@ -1,0 +1,31 @@
+package com.kavra.search.acceptance.faults.workload;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Clients that each repeat one step on a thread of their own. One thread calls the methods. */
+final class ClientLoops {
+  private final List<CompletableFuture<Void>> loops = new ArrayList<>();
+  private volatile boolean isStopped;
+
+  void startLoop(Duration interval, Runnable step) {
+    Runnable loop =
+        () -> {
+          while (!isStopped) {
+            step.run();
+            sleepUninterruptibly(interval);
+          }
+        };
+    loops.add(CompletableFuture.runAsync(loop, Thread::startVirtualThread));
+  }
+
+  /** Waits for the last step of each client, and throws if any step has. */
+  void stop() {
+    isStopped = true;
+    loops.forEach(CompletableFuture::join);
+  }
+}
