@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 /** Sends idempotent writes as fast as the cluster takes them, and retries until all are stored. */
 public final class BulkLoader {
   private static final int BATCH_SIZE = 1_000;
-  private static final int CONCURRENCY = 16;
+  private static final int MIN_CONCURRENCY = 16;
+  private static final int MAX_CONCURRENCY = 64;
   private static final int MAX_ATTEMPTS = 600;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
@@ -53,6 +54,8 @@ public final class BulkLoader {
   }
 
   private void sendBatches(int batchCount, IntFunction<List<Update>> batches) {
+    // A request waits for its slowest shard, so more shards need more requests in flight.
+    int concurrency = Math.clamp(client.getUrls().size() / 2, MIN_CONCURRENCY, MAX_CONCURRENCY);
     AtomicInteger nextBatch = new AtomicInteger();
     Runnable sender =
         () -> {
@@ -66,9 +69,9 @@ public final class BulkLoader {
             nextBatch.set(batchCount); // A failure stops the other senders too.
           }
         };
-    try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENCY)) {
+    try (ExecutorService executor = Executors.newFixedThreadPool(concurrency)) {
       Stream.generate(() -> CompletableFuture.runAsync(sender, executor))
-          .limit(CONCURRENCY)
+          .limit(concurrency)
           .toList()
           .forEach(CompletableFuture::join);
     }
