@@ -29,8 +29,8 @@ public final class ArrivalRate {
     baselineResumeNanos = nowNanos;
   }
 
-  /** Counts {@code count} requests, which may be 0 to let time pass. */
-  public void recordArrivals(int count, long nowNanos) {
+  /** Counts {@code count} requests or bytes, which may be 0 to let time pass. */
+  public void recordArrivals(long count, long nowNanos) {
     if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
       finishSample(nowNanos);
     }

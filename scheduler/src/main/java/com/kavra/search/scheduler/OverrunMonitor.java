@@ -1,5 +1,6 @@
 package com.kavra.search.scheduler;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.kavra.search.model.ErrorType;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
  * code it runs. The step continues on its {@linkplain WorkerThread detached thread}. If too many
  * do, the oldest is evicted with a 429. See journal/request-budgets.md.
  *
- * <p>Thread-safe. The monitor's thread parks while the workers are idle.
+ * <p>Thread-safe. The monitor sleeps for long, and a task that is queued behind a long step wakes it.
  */
 final class OverrunMonitor implements AutoCloseable {
   /** Beyond this many detached tasks, one that has used {@link #EVICTION_CPU_NANOS} is evicted. */
@@ -31,12 +32,12 @@ final class OverrunMonitor implements AutoCloseable {
   /** Includes the threads of evicted tasks, which run until their next poll. */
   private static final int MAX_DETACHED_THREAD_COUNT = 2 * MAX_DETACHED_TASK_COUNT;
 
-  private static final long PERIOD_NANOS = Duration.ofMillis(10).toNanos();
+  /** A step that has lasted this long has missed the end of its slice. */
+private static final long LONG_STEP_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** Applies while a step is long or a thread is detached, since such requests come in bursts. */
-  private static final long SHORT_PERIOD_NANOS = Duration.ofMillis(1).toNanos();
-
-  private static final int IDLE_PERIODS_BEFORE_PARKING = 20;
+private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+private static final long PERIOD_WITH_DETACHED_THREADS_NANOS = Duration.ofMillis(10).toNanos();
+private static final long MIN_SLEEP_NANOS = Duration.ofMillis(1).toNanos();
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** A worker whose thread can be replaced. */
@@ -56,7 +57,7 @@ final class OverrunMonitor implements AutoCloseable {
   /** Oldest first. Confined to the monitor's thread. */
   private final List<DetachedThread> detachedThreads = new ArrayList<>();
 
-  private volatile boolean isParked;
+  private final AtomicBoolean isWakeable = new AtomicBoolean();
   private volatile boolean isClosed;
 
   /** {@code pacerFactory} creates the action that a detached thread runs at each poll. */
@@ -73,9 +74,8 @@ final class OverrunMonitor implements AutoCloseable {
     observations.add(new Observation(worker, cpuLimit.toNanos()));
   }
 
-  /** Called by a worker that has begun a step. */
-  void wakeIfParked() {
-    if (isParked) {
+  /** Called when a task is queued for the worker that {@code workerThread} runs. */
+void wakeIfStepIsLong(WorkerThread workerThread, long nowNanos) { if (workerThread.getStepAgeNanos(nowNanos) > LONG_STEP_NANOS && isWakeable.getAndSet(false)) {
       LockSupport.unpark(thread);
     }
   }
@@ -92,26 +92,15 @@ final class OverrunMonitor implements AutoCloseable {
   }
 
   private void monitorWorkers() {
-    int idlePeriodCount = 0;
     while (!isClosed) {
-      // Announced before the workers are read, so that one of the two sides sees the other.
-      isParked = idlePeriodCount >= IDLE_PERIODS_BEFORE_PARKING;
-      detachedThreads.removeIf(detached -> !detached.thread().isAlive());
-      evictExcessTask();
-      detachedThreads.forEach(detached -> detached.thread().requestHeapCheck());
-      Activity highest = detachedThreads.isEmpty() ? Activity.IDLE : Activity.IN_LONG_STEP;
-      for (Observation observation : observations) {
-        Activity activity = observation.checkWorker();
-        highest = activity.compareTo(highest) > 0 ? activity : highest;
-      }
-      idlePeriodCount = highest == Activity.IDLE ? idlePeriodCount + 1 : 0;
-      if (isParked && highest == Activity.IDLE) {
-        LockSupport.park(this);
-      } else {
-        isParked = false;
-        LockSupport.parkNanos(highest == Activity.IN_LONG_STEP ? SHORT_PERIOD_NANOS : PERIOD_NANOS);
-      }
-    }
+ detachedThreads.removeIf(detached -> !detached.thread().isAlive());
+ evictExcessTask();
+ detachedThreads.forEach(detached -> detached.thread().requestHeapCheck());
+ long sleepNanos = detachedThreads.isEmpty() ? PERIOD_NANOS : PERIOD_WITH_DETACHED_THREADS_NANOS;
+ for (Observation observation : observations) { sleepNanos = Math.min(sleepNanos, observation.checkWorker()); }
+ isWakeable.set(sleepNanos >= PERIOD_WITH_DETACHED_THREADS_NANOS);
+ LockSupport.parkNanos(Math.max(MIN_SLEEP_NANOS, sleepNanos));
+}
   }
 
   private void evictExcessTask() {
@@ -139,11 +128,7 @@ final class OverrunMonitor implements AutoCloseable {
     }
   }
 
-  private enum Activity {
-    IDLE,
-    WORKING,
-    IN_LONG_STEP
-  }
+  
 
   /** What the monitor last saw of one worker. Confined to the monitor's thread. */
   private final class Observation {
@@ -158,29 +143,20 @@ final class OverrunMonitor implements AutoCloseable {
       this.cpuLimitNanos = cpuLimitNanos;
     }
 
-    /** Uses CPU time, since elapsed time would blame whatever ran during a pause or page fault. */
-    Activity checkWorker() {
-      WorkerThread workerThread = worker.getThread();
-      long stepNumber = workerThread.getStepNumber();
-      boolean isInStep = stepNumber % 2 != 0;
-      if (stepNumber != lastStepNumber) {
-        lastStepNumber = stepNumber;
-        startCpuNanos = isInStep ? THREADS.getThreadCpuTime(workerThread.threadId()) : 0;
-        return Activity.WORKING;
-      }
-      if (!isInStep) {
-        return Activity.IDLE;
-      }
-
-      if (THREADS.getThreadCpuTime(workerThread.threadId()) - startCpuNanos >= cpuLimitNanos
-          && detachedThreads.size() < MAX_DETACHED_THREAD_COUNT
-          && workerThread.tryDetach(stepNumber, pacerFactory.get())) {
-        worker.replaceThread();
-        lastStepNumber = 0;
-        detachedThreads.add(new DetachedThread(workerThread, startCpuNanos));
-        overrunCount.increment();
-      }
-      return Activity.IN_LONG_STEP;
+    /** Returns the time until the next check is due. Uses CPU time, since elapsed time would blame whatever ran during a pause or a page fault. */
+long checkWorker() {
+ WorkerThread workerThread = worker.getThread();
+ long stepNumber = workerThread.getStepNumber();
+ if (stepNumber % 2 == 0 || workerThread.getStepAgeNanos(System.nanoTime()) <= LONG_STEP_NANOS) { return PERIOD_NANOS; }
+ long cpuNanos = THREADS.getThreadCpuTime(workerThread.threadId());
+ if (stepNumber != lastStepNumber) { lastStepNumber = stepNumber; startCpuNanos = cpuNanos; }
+ long remainingNanos = cpuLimitNanos - (cpuNanos - startCpuNanos);
+ if (remainingNanos > 0) { return remainingNanos; }
+ if (detachedThreads.size() < MAX_DETACHED_THREAD_COUNT && workerThread.tryDetach(stepNumber, pacerFactory.get())) {
+  worker.replaceThread(); lastStepNumber = 0;
+  detachedThreads.add(new DetachedThread(workerThread, startCpuNanos)); overrunCount.increment(); }
+ // Such requests come in bursts, so the next step may be long too.
+ return LONG_STEP_NANOS + MIN_SLEEP_NANOS;
     }
   }
 }

@@ -175,7 +175,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       server
           .admission()
           .checkRequest(
-              checkedHead.endpoint().route(), BatchingEventLoopGroup.getLoad(channel.eventLoop()));
+              checkedHead, BatchingEventLoopGroup.getLoad(channel.eventLoop()));
 
       request.exchange =
           new Exchange(

@@ -12,23 +12,23 @@ import com.kavra.search.scheduler.Scheduler;
 final class RequestAdmission {
   private final Scheduler scheduler;
   private final LargeWriteExecutor largeWriteExecutor;
-  private final WriteShedder writeShedder = new WriteShedder(System.nanoTime());
+  private final WriteShedder writeShedder;
   private volatile long readSheddingEndNanos = System.nanoTime();
 
   RequestAdmission(Scheduler scheduler, LargeWriteExecutor largeWriteExecutor) {
-    this.scheduler = scheduler;
+    this.scheduler = scheduler; this.writeShedder = new WriteShedder(scheduler.getWorkerCount(), System.nanoTime());
     this.largeWriteExecutor = largeWriteExecutor;
   }
 
-  /** Throws a 429 unless a request to {@code route} on the calling event loop is admitted. */
-  void checkRequest(Route route, EventLoopLoad eventLoopLoad) {
+  /** Throws a 429 unless the request with {@code head} on the calling event loop is admitted. */
+  void checkRequest(RequestHead head, EventLoopLoad eventLoopLoad) { Route route = head.endpoint().route();
     long nowNanos = System.nanoTime();
     boolean isLoopOverloaded = eventLoopLoad.recordRequest(nowNanos);
     boolean isRefused =
         switch (route.role()) {
           case WRITE ->
               largeWriteExecutor.isOverloaded(nowNanos)
-                  || writeShedder.shouldReject(
+                  || writeShedder.shouldReject(head.bodyLength(), 
                       isLoopOverloaded
                           || scheduler.isSheddingLoad()
                           || nowNanos - readSheddingEndNanos < 0,

@@ -9,30 +9,37 @@ import java.time.Duration;
  * more; beyond that they are refused while searches are. Thread-safe.
  */
 final class WriteShedder {
-  private static final double GUARANTEED_MULTIPLE_OF_BASELINE = 1.5;
+  private static final double GUARANTEED_MULTIPLE_OF_BASELINE = 2;
 
-  /** Keeps occasional writes from counting as a surge. */
-  private static final double MIN_GUARANTEED_PER_SECOND = 20;
+  /** Writes at this rate take about a fifth of a core, so they are never what starves searches. */
+private static final double MIN_GUARANTEED_BYTES_PER_CORE_SECOND = 256 << 10;
+
+/** Stands for the fixed cost of a request. */
+private static final int REQUEST_BYTES = 256;
 
   static final long OVERLOAD_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final ArrivalRate acceptedRate;
+  private final double minGuaranteedBytesPerSecond;
 
-  WriteShedder(long nowNanos) {
+/** In bytes. */
+private final ArrivalRate acceptedRate;
+
+  WriteShedder(int coreCount, long nowNanos) { minGuaranteedBytesPerSecond = coreCount * MIN_GUARANTEED_BYTES_PER_CORE_SECOND;
     acceptedRate = new ArrivalRate(nowNanos);
   }
 
-  boolean shouldReject(boolean isNodeOverloaded, long nowNanos) {
+  /** {@code bodyLength} is -1 if it is unknown. */
+boolean shouldReject(long bodyLength, boolean isNodeOverloaded, long nowNanos) {
     boolean isRejected = false;
     if (isNodeOverloaded) {
       acceptedRate.freezeBaseline(nowNanos + OVERLOAD_MEMORY_NANOS);
       isRejected =
           acceptedRate.getRecentPerSecond()
               > Math.max(
-                  MIN_GUARANTEED_PER_SECOND,
+                  minGuaranteedBytesPerSecond,
                   GUARANTEED_MULTIPLE_OF_BASELINE * acceptedRate.getBaselinePerSecond());
     }
-    acceptedRate.recordArrivals(isRejected ? 0 : 1, nowNanos);
+    acceptedRate.recordArrivals(isRejected ? 0 : REQUEST_BYTES + bodyLength, nowNanos);
     return isRejected;
   }
 }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class RequestAdmissionTest {
   private static final long SECOND = 1_000_000_000;
 
-  private final WriteShedder writeShedder = new WriteShedder(0);
+  private final WriteShedder writeShedder = new WriteShedder(1, 0);
   private final EventLoopLoad eventLoopLoad = new EventLoopLoad(0);
   private long nowNanos;
 
@@ -15,7 +15,7 @@ class RequestAdmissionTest {
   void overloadedNodeKeepsTheUsualWritesAndRefusesASurge() {
     assertThat(countAcceptedWrites(200, false)).isEqualTo(2000);
     assertThat(countAcceptedWrites(200, true)).isEqualTo(2000);
-    assertThat(countAcceptedWrites(2000, true)).isBetween(2800, 3500);
+    assertThat(countAcceptedWrites(2000, true)).isBetween(3800, 4500);
     assertThat(countAcceptedWrites(2000, false)).isEqualTo(20_000);
   }
 
@@ -30,7 +30,7 @@ class RequestAdmissionTest {
     int acceptedCount = 0;
     for (int i = 0; i < 10 * perSecond; i++) {
       nowNanos += SECOND / perSecond;
-      acceptedCount += writeShedder.shouldReject(isOverloaded, nowNanos) ? 0 : 1;
+      acceptedCount += writeShedder.shouldReject( 8000, isOverloaded, nowNanos) ? 0 : 1;
     }
     return acceptedCount;
   }
