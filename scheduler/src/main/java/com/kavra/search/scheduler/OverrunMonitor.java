@@ -1,6 +1,5 @@
 package com.kavra.search.scheduler;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.kavra.search.model.ErrorType;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -17,7 +17,8 @@ import java.util.function.Supplier;
  * code it runs. The step continues on its {@linkplain WorkerThread detached thread}. If too many
  * do, the oldest is evicted with a 429. See journal/request-budgets.md.
  *
- * <p>Thread-safe. The monitor sleeps for long, and a task that is queued behind a long step wakes it.
+ * <p>Thread-safe. The monitor sleeps for long, and a task that is queued behind a long step wakes
+ * it.
  */
 final class OverrunMonitor implements AutoCloseable {
   /** Beyond this many detached tasks, one that has used {@link #EVICTION_CPU_NANOS} is evicted. */
@@ -33,11 +34,11 @@ final class OverrunMonitor implements AutoCloseable {
   private static final int MAX_DETACHED_THREAD_COUNT = 2 * MAX_DETACHED_TASK_COUNT;
 
   /** A step that has lasted this long has missed the end of its slice. */
-private static final long LONG_STEP_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long LONG_STEP_NANOS = Duration.ofMillis(2).toNanos();
 
-private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
-private static final long PERIOD_WITH_DETACHED_THREADS_NANOS = Duration.ofMillis(10).toNanos();
-private static final long MIN_SLEEP_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long PERIOD_WITH_DETACHED_THREADS_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MIN_SLEEP_NANOS = Duration.ofMillis(1).toNanos();
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** A worker whose thread can be replaced. */
@@ -75,7 +76,8 @@ private static final long MIN_SLEEP_NANOS = Duration.ofMillis(1).toNanos();
   }
 
   /** Called when a task is queued for the worker that {@code workerThread} runs. */
-void wakeIfStepIsLong(WorkerThread workerThread, long nowNanos) { if (workerThread.getStepAgeNanos(nowNanos) > LONG_STEP_NANOS && isWakeable.getAndSet(false)) {
+  void wakeIfStepIsLong(WorkerThread workerThread, long nowNanos) {
+    if (workerThread.getStepAgeNanos(nowNanos) > LONG_STEP_NANOS && isWakeable.getAndSet(false)) {
       LockSupport.unpark(thread);
     }
   }
@@ -93,14 +95,17 @@ void wakeIfStepIsLong(WorkerThread workerThread, long nowNanos) { if (workerThre
 
   private void monitorWorkers() {
     while (!isClosed) {
- detachedThreads.removeIf(detached -> !detached.thread().isAlive());
- evictExcessTask();
- detachedThreads.forEach(detached -> detached.thread().requestHeapCheck());
- long sleepNanos = detachedThreads.isEmpty() ? PERIOD_NANOS : PERIOD_WITH_DETACHED_THREADS_NANOS;
- for (Observation observation : observations) { sleepNanos = Math.min(sleepNanos, observation.checkWorker()); }
- isWakeable.set(sleepNanos >= PERIOD_WITH_DETACHED_THREADS_NANOS);
- LockSupport.parkNanos(Math.max(MIN_SLEEP_NANOS, sleepNanos));
-}
+      detachedThreads.removeIf(detached -> !detached.thread().isAlive());
+      evictExcessTask();
+      detachedThreads.forEach(detached -> detached.thread().requestHeapCheck());
+      long sleepNanos =
+          detachedThreads.isEmpty() ? PERIOD_NANOS : PERIOD_WITH_DETACHED_THREADS_NANOS;
+      for (Observation observation : observations) {
+        sleepNanos = Math.min(sleepNanos, observation.checkWorker());
+      }
+      isWakeable.set(sleepNanos >= PERIOD_WITH_DETACHED_THREADS_NANOS);
+      LockSupport.parkNanos(Math.max(MIN_SLEEP_NANOS, sleepNanos));
+    }
   }
 
   private void evictExcessTask() {
@@ -128,8 +133,6 @@ void wakeIfStepIsLong(WorkerThread workerThread, long nowNanos) { if (workerThre
     }
   }
 
-  
-
   /** What the monitor last saw of one worker. Confined to the monitor's thread. */
   private final class Observation {
 
@@ -143,20 +146,35 @@ void wakeIfStepIsLong(WorkerThread workerThread, long nowNanos) { if (workerThre
       this.cpuLimitNanos = cpuLimitNanos;
     }
 
-    /** Returns the time until the next check is due. Uses CPU time, since elapsed time would blame whatever ran during a pause or a page fault. */
-long checkWorker() {
- WorkerThread workerThread = worker.getThread();
- long stepNumber = workerThread.getStepNumber();
- if (stepNumber % 2 == 0 || workerThread.getStepAgeNanos(System.nanoTime()) <= LONG_STEP_NANOS) { return PERIOD_NANOS; }
- long cpuNanos = THREADS.getThreadCpuTime(workerThread.threadId());
- if (stepNumber != lastStepNumber) { lastStepNumber = stepNumber; startCpuNanos = cpuNanos; }
- long remainingNanos = cpuLimitNanos - (cpuNanos - startCpuNanos);
- if (remainingNanos > 0) { return remainingNanos; }
- if (detachedThreads.size() < MAX_DETACHED_THREAD_COUNT && workerThread.tryDetach(stepNumber, pacerFactory.get())) {
-  worker.replaceThread(); lastStepNumber = 0;
-  detachedThreads.add(new DetachedThread(workerThread, startCpuNanos)); overrunCount.increment(); }
- // Such requests come in bursts, so the next step may be long too.
- return LONG_STEP_NANOS + MIN_SLEEP_NANOS;
+    /**
+     * Returns the time until the next check is due. Uses CPU time, since elapsed time would blame
+     * whatever ran during a pause or a page fault.
+     */
+    long checkWorker() {
+      WorkerThread workerThread = worker.getThread();
+      long stepNumber = workerThread.getStepNumber();
+      if (stepNumber % 2 == 0
+          || workerThread.getStepAgeNanos(System.nanoTime()) <= LONG_STEP_NANOS) {
+        return PERIOD_NANOS;
+      }
+      long cpuNanos = THREADS.getThreadCpuTime(workerThread.threadId());
+      if (stepNumber != lastStepNumber) {
+        lastStepNumber = stepNumber;
+        startCpuNanos = cpuNanos;
+      }
+      long remainingNanos = cpuLimitNanos - (cpuNanos - startCpuNanos);
+      if (remainingNanos > 0) {
+        return remainingNanos;
+      }
+      if (detachedThreads.size() < MAX_DETACHED_THREAD_COUNT
+          && workerThread.tryDetach(stepNumber, pacerFactory.get())) {
+        worker.replaceThread();
+        lastStepNumber = 0;
+        detachedThreads.add(new DetachedThread(workerThread, startCpuNanos));
+        overrunCount.increment();
+      }
+      // Such requests come in bursts, so the next step may be long too.
+      return LONG_STEP_NANOS + MIN_SLEEP_NANOS;
     }
   }
 }

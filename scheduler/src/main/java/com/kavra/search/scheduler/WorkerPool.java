@@ -70,7 +70,8 @@ final class WorkerPool implements AutoCloseable {
    */
   void enqueue(TaskEntry entry, long toleratedBacklog) {
     int homeIndex = Math.floorMod(entry.getAffinityKey(), workers.length);
-    requeue(entry, homeIndex); monitor.wakeIfStepIsLong(workers[homeIndex].thread, entry.getSubmitNanos());
+    requeue(entry, homeIndex);
+    monitor.wakeIfStepIsLong(workers[homeIndex].thread, entry.getSubmitNanos());
     if (queuedCount.get() > toleratedBacklog * awakeCount.get()) {
       wakeWorker(homeIndex);
     }
@@ -179,7 +180,7 @@ final class WorkerPool implements AutoCloseable {
     /** Returns false if the thread was detached during the step. */
     private boolean runStep(WorkerThread ownThread) {
       long stepNumber = ownThread.beginStep();
-      
+
       try {
         work.runStep(index);
       } catch (RuntimeException | Error e) {

@@ -20,7 +20,8 @@ final class WorkerThread extends Thread {
   /** Odd during a step, even between steps, or {@link #DETACHED}. */
   private final AtomicLong stepNumber = new AtomicLong();
 
-  private volatile long stepStartNanos; private volatile int kernelThreadId;
+  private volatile long stepStartNanos;
+  private volatile int kernelThreadId;
   private volatile boolean isHeapCheckRequested;
   private volatile Runnable pacer = () -> {};
   private volatile @Nullable KavraException evictionError;
@@ -44,7 +45,8 @@ final class WorkerThread extends Thread {
 
   /** Returns the number of the step that starts. */
   long beginStep() {
-    stepStartNanos = System.nanoTime(); return stepNumber.incrementAndGet();
+    stepStartNanos = System.nanoTime();
+    return stepNumber.incrementAndGet();
   }
 
   /** Returns false if the thread was detached during the step with {@code number}. */
@@ -58,9 +60,11 @@ final class WorkerThread extends Thread {
   }
 
   /** Returns how long the step in progress has lasted, or 0 between steps. */
-long getStepAgeNanos(long nowNanos) { return getStepNumber() % 2 == 0 ? 0 : nowNanos - stepStartNanos; }
+  long getStepAgeNanos(long nowNanos) {
+    return getStepNumber() % 2 == 0 ? 0 : nowNanos - stepStartNanos;
+  }
 
-/** Detaches the thread unless the step with {@code number} has ended. */
+  /** Detaches the thread unless the step with {@code number} has ended. */
   boolean tryDetach(long number, Runnable newPacer) {
     if (!stepNumber.compareAndSet(number, DETACHED)) {
       return false;

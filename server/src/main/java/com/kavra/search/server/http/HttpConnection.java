@@ -174,8 +174,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       isAdmitted |= checkedHead.caller().role() != Role.PUBLIC;
       server
           .admission()
-          .checkRequest(
-              checkedHead, BatchingEventLoopGroup.getLoad(channel.eventLoop()));
+          .checkRequest(checkedHead, BatchingEventLoopGroup.getLoad(channel.eventLoop()));
 
       request.exchange =
           new Exchange(

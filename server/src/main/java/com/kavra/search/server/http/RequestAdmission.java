@@ -16,19 +16,22 @@ final class RequestAdmission {
   private volatile long readSheddingEndNanos = System.nanoTime();
 
   RequestAdmission(Scheduler scheduler, LargeWriteExecutor largeWriteExecutor) {
-    this.scheduler = scheduler; this.writeShedder = new WriteShedder(scheduler.getWorkerCount(), System.nanoTime());
+    this.scheduler = scheduler;
+    this.writeShedder = new WriteShedder(scheduler.getWorkerCount(), System.nanoTime());
     this.largeWriteExecutor = largeWriteExecutor;
   }
 
   /** Throws a 429 unless the request with {@code head} on the calling event loop is admitted. */
-  void checkRequest(RequestHead head, EventLoopLoad eventLoopLoad) { Route route = head.endpoint().route();
+  void checkRequest(RequestHead head, EventLoopLoad eventLoopLoad) {
+    Route route = head.endpoint().route();
     long nowNanos = System.nanoTime();
     boolean isLoopOverloaded = eventLoopLoad.recordRequest(nowNanos);
     boolean isRefused =
         switch (route.role()) {
           case WRITE ->
               largeWriteExecutor.isOverloaded(nowNanos)
-                  || writeShedder.shouldReject(head.bodyLength(), 
+                  || writeShedder.shouldReject(
+                      head.bodyLength(),
                       isLoopOverloaded
                           || scheduler.isSheddingLoad()
                           || nowNanos - readSheddingEndNanos < 0,

@@ -12,24 +12,25 @@ final class WriteShedder {
   private static final double GUARANTEED_MULTIPLE_OF_BASELINE = 2;
 
   /** Writes at this rate take about a fifth of a core, so they are never what starves searches. */
-private static final double MIN_GUARANTEED_BYTES_PER_CORE_SECOND = 256 << 10;
+  private static final double MIN_GUARANTEED_BYTES_PER_CORE_SECOND = 256 << 10;
 
-/** Stands for the fixed cost of a request. */
-private static final int REQUEST_BYTES = 256;
+  /** Stands for the fixed cost of a request. */
+  private static final int REQUEST_BYTES = 256;
 
   static final long OVERLOAD_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final double minGuaranteedBytesPerSecond;
 
-/** In bytes. */
-private final ArrivalRate acceptedRate;
+  /** In bytes. */
+  private final ArrivalRate acceptedRate;
 
-  WriteShedder(int coreCount, long nowNanos) { minGuaranteedBytesPerSecond = coreCount * MIN_GUARANTEED_BYTES_PER_CORE_SECOND;
+  WriteShedder(int coreCount, long nowNanos) {
+    minGuaranteedBytesPerSecond = coreCount * MIN_GUARANTEED_BYTES_PER_CORE_SECOND;
     acceptedRate = new ArrivalRate(nowNanos);
   }
 
   /** {@code bodyLength} is -1 if it is unknown. */
-boolean shouldReject(long bodyLength, boolean isNodeOverloaded, long nowNanos) {
+  boolean shouldReject(long bodyLength, boolean isNodeOverloaded, long nowNanos) {
     boolean isRejected = false;
     if (isNodeOverloaded) {
       acceptedRate.freezeBaseline(nowNanos + OVERLOAD_MEMORY_NANOS);

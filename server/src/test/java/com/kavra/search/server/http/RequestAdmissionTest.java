@@ -30,7 +30,7 @@ class RequestAdmissionTest {
     int acceptedCount = 0;
     for (int i = 0; i < 10 * perSecond; i++) {
       nowNanos += SECOND / perSecond;
-      acceptedCount += writeShedder.shouldReject( 8000, isOverloaded, nowNanos) ? 0 : 1;
+      acceptedCount += writeShedder.shouldReject(8000, isOverloaded, nowNanos) ? 0 : 1;
     }
     return acceptedCount;
   }
