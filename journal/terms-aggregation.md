@@ -17,6 +17,10 @@ Only the last was built.
 | One pass for each hash range of the values | Works for every order, and bounds the shards' memory too. It sends every bucket, in many scans. |
 | **The bound first, and hash ranges where it decides nothing** | Chosen. Each range gets the bound again. |
 
+A shard also leaves out the buckets with under a quarter of its own tenth count, for a `size` of 10. On 54 shards a brand
+facet had sent every brand of every shard to one coordinator, whose transport thread decoded them between the replies
+of simple searches.
+
 Candidates are named by their 64-bit hashes, which avoids turning keys of every type back into an `include` list. A
 collision only adds an exact bucket.
 

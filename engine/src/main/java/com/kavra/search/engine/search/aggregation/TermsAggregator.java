@@ -13,6 +13,7 @@ import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** Keys a value by itself. A root aggregator stops collecting when it has too many buckets. */
 final class TermsAggregator extends KeyedAggregator {
   private static final int IDS_PER_STEP = 1024;
+
+  /** By chance alone, a key with this count on one shard hardly has a quarter of it on another. */
+  private static final int MIN_RELIABLE_DOC_COUNT = 24;
+
+  private static final int NEGLIGIBLE_COUNT_DIVISOR = 4;
 
   private final Aggregation.Terms definition;
   private final TermKeys keys;
@@ -154,25 +160,60 @@ final class TermsAggregator extends KeyedAggregator {
     }
     int limit = selection == null ? Integer.MAX_VALUE : selection.bucketLimit();
     BucketOrder criterion = definition.order().getFirst();
-    if (buckets.size() > limit
-        && criterion instanceof BucketOrder.Count
-        && criterion.descending()) {
-      int missingCount = buckets.size() - limit;
-      PartialAggregation.Buckets first = buildFirstBuckets(buckets, limit, 0, isOnlyResult);
-      long lowestDocCount =
-          first.buckets().stream()
-              .mapToLong(PartialAggregation.PartialBucket::docCount)
-              .min()
-              .orElseThrow();
-      return new PartialAggregation.Buckets(
-          first.format(),
-          first.omittedDocCount(),
-          first.buckets(),
-          new MissingBuckets(missingCount, lowestDocCount));
+    if (selection != null && criterion instanceof BucketOrder.Count && criterion.descending()) {
+      return buildFrequentBuckets(buckets, selection, isOnlyResult);
     }
     return buckets.size() > (long) TermsSelection.UNRANKED_LIMIT_FACTOR * limit
         ? buildWithoutBuckets(buckets.size() / TermsSelection.UNRANKED_LIMIT_FACTOR)
         : buildBuckets(buckets, 0, isOnlyResult);
+  }
+
+  private PartialAggregation buildFrequentBuckets(
+      IntArrayList buckets, TermsSelection rootSelection, boolean isOnlyResult) {
+    int bucketCount = buckets.size();
+    // Only the first pass guesses, since a later one follows a guess that failed.
+    long maxMissingDocCount =
+        rootSelection.path().isEmpty() ? computeNegligibleDocCount(buckets) : 0;
+    if (maxMissingDocCount == 0 && bucketCount <= rootSelection.bucketLimit()) {
+      return buildBuckets(buckets, 0, isOnlyResult);
+    }
+    PartialAggregation.Buckets first =
+        buildFirstBuckets(buckets, rootSelection.bucketLimit(), maxMissingDocCount, isOnlyResult);
+    if (first.buckets().size() == rootSelection.bucketLimit()) {
+      maxMissingDocCount =
+          first.buckets().stream()
+              .mapToLong(PartialAggregation.PartialBucket::docCount)
+              .min()
+              .orElseThrow();
+    }
+    int missingCount = bucketCount - first.buckets().size();
+    return new PartialAggregation.Buckets(
+        first.format(),
+        first.omittedDocCount(),
+        first.buckets(),
+        missingCount == 0
+            ? MissingBuckets.NONE
+            : new MissingBuckets(missingCount, maxMissingDocCount));
+  }
+
+  /** Returns a count below which a bucket is very unlikely to be in the response, or 0. */
+  private long computeNegligibleDocCount(IntArrayList buckets) {
+    if (buckets.size() <= definition.size()) {
+      return 0;
+    }
+    LongHeapPriorityQueue highestCounts = new LongHeapPriorityQueue();
+    for (int i = 0; i < buckets.size(); i++) {
+      long docCount = getDocCount(buckets.getInt(i));
+      if (highestCounts.size() < definition.size()) {
+        highestCounts.enqueue(docCount);
+      } else if (docCount > highestCounts.firstLong()) {
+        highestCounts.dequeueLong();
+        highestCounts.enqueue(docCount);
+      }
+    }
+    return highestCounts.firstLong() < MIN_RELIABLE_DOC_COUNT
+        ? 0
+        : highestCounts.firstLong() / NEGLIGIBLE_COUNT_DIVISOR;
   }
 
   private boolean hasOverflowed() {

@@ -98,7 +98,7 @@ public final class Glob {
       } else if (retrySymbolIndex >= 0) {
         CurrentTask.pollPreemption();
         symbolIndex = retrySymbolIndex;
-        retryPosition = skipCharacter(term.bytes, retryPosition, end);
+        retryPosition = findNextStart(term.bytes, retryPosition, end, symbols[symbolIndex]);
         position = retryPosition;
       } else {
         return false;
@@ -124,6 +124,22 @@ public final class Glob {
   @Override
   public int hashCode() {
     return Arrays.hashCode(symbols);
+  }
+
+  /**
+   * Returns the first character after {@code position} that may match {@code symbol}, or {@code
+   * end}.
+   */
+  private int findNextStart(byte[] utf8, int position, int end, int symbol) {
+    if (symbol == ANY_CHARACTER || symbol == ANY_STRING || ignoresAsciiCase) {
+      return skipCharacter(utf8, position, end);
+    }
+    // The symbol is the first byte of a character, so it equals no continuation byte.
+    int next = position + 1;
+    while (next < end && utf8[next] != (byte) symbol) {
+      next++;
+    }
+    return next;
   }
 
   private static int skipCharacter(byte[] utf8, int position, int end) {
