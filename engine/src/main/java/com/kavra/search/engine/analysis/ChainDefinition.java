@@ -1,5 +1,7 @@
 package com.kavra.search.engine.analysis;
 
+import java.util.stream.Stream;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Lists;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.AnalysisSettings;
@@ -54,14 +56,17 @@ record ChainDefinition(
    * @param isSingleUse whether it serves one request, to which {@link ExpansionLimits} apply
    */
   TextAnalyzer createAnalyzer(boolean isSingleUse) {
-    List<UnaryOperator<Reader>> readers = new ArrayList<>();
+    ExpansionLimits limits =
+        ExpansionLimits.forChain(Streams.concat(charFilters.stream(), Stream.of(tokenizer), filters.stream()).filter(component -> component.hasParameter("pattern")).count());
+    UnaryOperator<Reader> charLimiter = isSingleUse ? limits::limitChars : UnaryOperator.identity();
+    List<UnaryOperator<Reader>> readers = new ArrayList<>(List.of(charLimiter));
     for (ComponentParameters charFilter : charFilters) {
       readers.add(CharFilters.createCharFilter(charFilter));
-      readers.add(isSingleUse ? ExpansionLimits::limitChars : UnaryOperator.identity());
+      readers.add(charLimiter);
     }
     Supplier<Tokenizer> tokenizerFactory = Tokenizers.createTokenizer(tokenizer);
     UnaryOperator<TokenStream> limiter =
-        isSingleUse ? ExpansionLimits::limitTokens : UnaryOperator.identity();
+        isSingleUse ? limits::limitTokens : UnaryOperator.identity();
     List<UnaryOperator<TokenStream>> stages = new ArrayList<>(List.of(limiter));
     // Synonym rules pass through the earlier filters, but cannot have two tokens at one position.
     List<UnaryOperator<TokenStream>> ruleStages = new ArrayList<>(stages);

@@ -12,12 +12,18 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
  * Bounds the output of each stage of a chain that a request defines. Stages multiply each other's
  * output, and a last one that drops it all would hide that from a limit on the result.
  */
-final class ExpansionLimits {
+record ExpansionLimits(int maxCharCount) {
   private static final int MAX_CHAR_COUNT = 256 << 10;
 
-  private ExpansionLimits() {}
+  /** Finding all matches of an expression can take time quadratic in the text. */
+  private static final int MAX_MATCHED_CHAR_COUNT = 512;
 
-  static Reader limitChars(Reader reader) {
+  /** Returns the limits of a chain that has {@code patternCount} regular expressions. */
+  static ExpansionLimits forChain(long patternCount) {
+    return new ExpansionLimits(patternCount == 0 ? MAX_CHAR_COUNT : (int) (MAX_MATCHED_CHAR_COUNT / Math.sqrt((double) patternCount)));
+  }
+
+  Reader limitChars(Reader reader) {
     return new CharFilter(reader) {
       private long charCount;
 
@@ -36,7 +42,7 @@ final class ExpansionLimits {
     };
   }
 
-  static TokenStream limitTokens(TokenStream stream) {
+  TokenStream limitTokens(TokenStream stream) {
     return new FilteringTokenFilter(stream) {
       private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
       private long charCount;
@@ -50,11 +56,10 @@ final class ExpansionLimits {
     };
   }
 
-  private static void checkCharCount(long charCount) {
-    if (charCount > MAX_CHAR_COUNT) {
+  private void checkCharCount(long charCount) {
+    if (charCount > maxCharCount) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "each tokenizer and filter of an analyze request may produce at most %d characters",
-          MAX_CHAR_COUNT);
+          "the text and each stage of this analyze request may produce at most %d characters", maxCharCount);
     }
   }
 }

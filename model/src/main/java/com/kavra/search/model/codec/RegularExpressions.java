@@ -12,8 +12,11 @@ import com.kavra.search.model.ErrorType;
 public final class RegularExpressions {
   private static final int MAX_LENGTH = 1000;
 
-  /** Bounds the compiled size, which grows with the product of nested repetitions. */
-  private static final int MAX_GROUP_REPETITIONS = 100;
+  /** Bounds the work of compiling, which grows with the product of nested repetitions. */
+  private static final int MAX_GROUP_REPETITIONS = 20;
+
+  /** Matching takes time in proportion to this size. */
+  private static final int MAX_INSTRUCTION_COUNT = 1000;
 
   private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(?:\\d+,)?(\\d{1,9}),?}");
 
@@ -31,7 +34,12 @@ public final class RegularExpressions {
           MAX_LENGTH, MAX_GROUP_REPETITIONS);
     }
     try {
-      return Pattern.compile(expression);
+      Pattern pattern = Pattern.compile(expression);
+      if (pattern.programSize() > MAX_INSTRUCTION_COUNT) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "a regular expression may expand to at most %d instructions, got %d for [%.100s]", MAX_INSTRUCTION_COUNT, pattern.programSize(), expression);
+      }
+      return pattern;
     } catch (PatternSyntaxException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "%s; the syntax is RE2's, without lookaround and backreferences", e.getMessage());

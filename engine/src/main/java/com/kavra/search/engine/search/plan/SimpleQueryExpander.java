@@ -33,6 +33,8 @@ final class SimpleQueryExpander extends SimpleQueryParser {
    */
   private static final int MAX_PARENTHESIS_COUNT = 256;
 
+ private static final int MAX_TEXT_LENGTH = 10_000;
+
   private final SearchQuery.SimpleQueryString query;
   private final MatchOptions options;
   private final Mapping mapping;
@@ -60,9 +62,9 @@ final class SimpleQueryExpander extends SimpleQueryParser {
 
   SearchQuery expandText() {
     String text = query.words().text();
-    if (CharMatcher.is('(').countIn(text) > MAX_PARENTHESIS_COUNT) {
+    if (text.length() > MAX_TEXT_LENGTH || CharMatcher.is('(').countIn(text) > MAX_PARENTHESIS_COUNT) {
       throw ErrorType.INVALID_QUERY.createException(
-          "[simple_query_string] may have at most %d parentheses", MAX_PARENTHESIS_COUNT);
+          "[simple_query_string] may have at most %d characters and %d parentheses", MAX_TEXT_LENGTH, MAX_PARENTHESIS_COUNT);
     }
     for (BoostedField boosted : query.words().fields()) {
       for (FieldMapping field : FieldPatterns.listFields(mapping, boosted.pattern())) {
