@@ -10,7 +10,7 @@ written from memory of OpenSearch only confirm that memory, so each check has an
 | Differential run on real products | A running OpenSearch | One-word `match_phrase_prefix` had a constant score, so type-ahead was unranked. Smaller score differences, listed in docs/compatibility.md. |
 | Timing of every feature | A running OpenSearch | The slow cases that the main benchmark does not have: sorts on a keyword with a value for each document, aggregations on a multi-valued keyword, queries on numbers alone, and metadata reads. |
 | About 350 requests with odd values (empty strings, nested arrays, fractional bounds), sent to both | A running OpenSearch | A `scaled_float` query value was not rounded like the stored one, so a query for 19.991 missed the document written with 19.991. |
-| Seeded random definitions, writes and requests, minimized | A running OpenSearch | `min_score` in a `function_score` ignored `boost` when nothing was ranked, so a count differed from its search. Zone offsets in date keys lacked their colon. The differences in `upsert`, `exists` and float bounds that docs/compatibility.md lists. |
+| Seeded random definitions, writes and requests, minimized | A running OpenSearch | `min_score` in a `function_score` ignored `boost` when nothing was ranked, so a count differed from its search. `score_mode: avg` cancelled the weight of a lone function. Zone offsets in date keys lacked their colon. The differences in `upsert`, `exists` and float bounds that docs/compatibility.md lists. |
 | Probing by hand | | `/_doc/caf%E9` and `/_doc/caf%E8` were the same document, because malformed UTF-8 was replaced instead of refused. |
 
 ## The YAML runner
@@ -65,12 +65,14 @@ slower than before, so its figures were discarded and the earlier ones kept.
 
 ## Where OpenSearch is the one that is wrong
 
-The random test also found these in version 3.5. The grammar avoids the first three; the last is rare and is still reported.
+The random test also found these in version 3.5. The grammar avoids them.
 
 - A `date_histogram` under `function_score` with `min_score` counts documents that do not match.
 - A `range` aggregation from 19.99 misses a `float` of 19.99 if it has a parent, a child or overlapping ranges.
 - `function_score` with `min_score` and `boost` matches other documents when `size` is 0.
-- `boosting` left a document undemoted that matched its negative `match_bool_prefix`, once another document preceded it.
+
+A `boosting` difference was first put on this list, wrongly. Another seed reduced it further: `match_bool_prefix` must
+not treat a word as a prefix if a stop word or a space follows it.
 
 ## Wrong guesses
 

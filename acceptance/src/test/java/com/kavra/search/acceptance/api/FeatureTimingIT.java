@@ -153,7 +153,8 @@ class FeatureTimingIT {
     addFeature(
         "update",
         count,
-        i -> new Request("POST", INDEX + "/_update/" + ID, "{\"doc\":{\"price\":" + (i + 1) + "}}"));
+        i ->
+            new Request("POST", INDEX + "/_update/" + ID, "{\"doc\":{\"price\":" + (i + 1) + "}}"));
     addFeature(
         "index",
         count,

@@ -1,8 +1,7 @@
 package com.kavra.search.engine.analysis;
 
-import java.util.stream.Stream;
-import com.google.common.collect.Streams;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
@@ -57,7 +57,10 @@ record ChainDefinition(
    */
   TextAnalyzer createAnalyzer(boolean isSingleUse) {
     ExpansionLimits limits =
-        ExpansionLimits.forChain(Streams.concat(charFilters.stream(), Stream.of(tokenizer), filters.stream()).filter(component -> component.hasParameter("pattern")).count());
+        ExpansionLimits.forChain(
+            Streams.concat(charFilters.stream(), Stream.of(tokenizer), filters.stream())
+                .filter(component -> component.hasParameter("pattern"))
+                .count());
     UnaryOperator<Reader> charLimiter = isSingleUse ? limits::limitChars : UnaryOperator.identity();
     List<UnaryOperator<Reader>> readers = new ArrayList<>(List.of(charLimiter));
     for (ComponentParameters charFilter : charFilters) {

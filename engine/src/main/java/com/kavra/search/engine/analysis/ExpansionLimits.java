@@ -20,7 +20,10 @@ record ExpansionLimits(int maxCharCount) {
 
   /** Returns the limits of a chain that has {@code patternCount} regular expressions. */
   static ExpansionLimits forChain(long patternCount) {
-    return new ExpansionLimits(patternCount == 0 ? MAX_CHAR_COUNT : (int) (MAX_MATCHED_CHAR_COUNT / Math.sqrt((double) patternCount)));
+    return new ExpansionLimits(
+        patternCount == 0
+            ? MAX_CHAR_COUNT
+            : (int) (MAX_MATCHED_CHAR_COUNT / Math.sqrt((double) patternCount)));
   }
 
   Reader limitChars(Reader reader) {
@@ -59,7 +62,8 @@ record ExpansionLimits(int maxCharCount) {
   private void checkCharCount(long charCount) {
     if (charCount > maxCharCount) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "the text and each stage of this analyze request may produce at most %d characters", maxCharCount);
+          "the text and each stage of this analyze request may produce at most %d characters",
+          maxCharCount);
     }
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds token filters from their OpenSearch definitions. */
 final class TokenFilters {
   private static final int MAX_SHINGLE_SIZE = 16;
- private static final int MAX_SUBWORD_LENGTH = 32;
+  private static final int MAX_SUBWORD_LENGTH = 32;
 
   /** The types without parameters whose name, less its underscores, is that of a Lucene factory. */
   private static final Pattern PLAIN_TYPE =
@@ -161,7 +161,8 @@ final class TokenFilters {
       case "dictionary_decompounder" ->
           arguments
               .passList("word_list", "dictionary")
-              .passStrings("min_word_size", "min_subword_size").passInt("max_subword_size", "maxSubwordSize", 15, MAX_SUBWORD_LENGTH)
+              .passStrings("min_word_size", "min_subword_size")
+              .passInt("max_subword_size", "maxSubwordSize", 15, MAX_SUBWORD_LENGTH)
               .passBoolean("only_longest_match", "onlyLongestMatch");
       default -> PLAIN_TYPE.matcher(type).matches() ? arguments : null;
     };

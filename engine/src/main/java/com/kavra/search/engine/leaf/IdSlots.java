@@ -1,5 +1,6 @@
 package com.kavra.search.engine.leaf;
 
+import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -51,6 +52,22 @@ public record IdSlots(int slotCount, int documentMask) {
         entry = entries.applyAsInt(slot);
       }
       documents[i] = getDocument(entry);
+    }
+  }
+
+  /** Implements {@code IdHashIndex} for a table whose slots {@code entries} reads. */
+  public void visitDocuments(
+      IntUnaryOperator entries, long minHash, long maxHash, IntConsumer visitor) {
+    int slot = getFirstSlot(minHash);
+    // Probing can have put a document anywhere up to the next empty slot.
+    for (int remainingCount = getFirstSlot(maxHash) - slot; ; remainingCount--) {
+      int entry = entries.applyAsInt(slot);
+      if (entry != EMPTY) {
+        visitor.accept(getDocument(entry));
+      } else if (remainingCount <= 0) {
+        return;
+      }
+      slot = getNextSlot(slot);
     }
   }
 

@@ -20,12 +20,14 @@ import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.Pruning;
 import com.kavra.search.engine.search.rank.ScorePruning;
+import com.kavra.search.engine.search.rank.TieKeyTierSource;
 import com.kavra.search.engine.search.rank.ValuePruning;
 import com.kavra.search.engine.search.rank.ValueTierSource;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
 import com.kavra.search.engine.search.sort.SortPlan;
+import com.kavra.search.model.search.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>a {@link CountingPass} or an {@link AggregationPass}, which may rank the blocks that it
  *       visits
  *   <li>a {@link RankingPass} over the other blocks
- *   <li>the keys of empty buckets, and the move of the leaf's buckets into the search's
+ *   <li>the live documents that aggregations read, and the move of the leaf's buckets into the
+ *       search's
  * </ol>
  */
 final class LeafPlanner {
@@ -85,7 +88,7 @@ final class LeafPlanner {
       filter = Conjunction.intersect(filter, binder.bindMatcher(state.query().scored()));
     }
     Matcher matches = scorer == null ? filter : Conjunction.intersect(scorer.getMatcher(), filter);
-    if (matches == Matcher.NONE && !state.aggregations().showsEmptyTerms()) {
+    if (matches == Matcher.NONE && !state.aggregations().readsLiveDocuments()) {
       return plan;
     }
     state.aggregations().startLeaf(binder);
@@ -168,6 +171,11 @@ final class LeafPlanner {
       return new ScorePruning(
           scorer, collector, cachedRanking == null ? null : cachedRanking.openTiers());
     }
+    if (!sort.needsAllScores()
+        && sort.keys().getFirst() instanceof SortKey.Doc(boolean descending)
+        && !descending) {
+      return TieKeyTierSource.createPruning(leaf, scorer, collector);
+    }
     if (sort.needsAllScores() || !(sort.columns().getFirst() instanceof NumericSortColumn order)) {
       return Pruning.keepAll(scorer);
     }
@@ -213,8 +221,12 @@ final class LeafPlanner {
     if (ranker != null) {
       plan.addPass(new RankingPass(ranker));
     }
-    if (aggregations.showsEmptyTerms()) {
-      plan.addPass(AggregationPass.collectEmptyTerms(visibleDocuments, maxDocument, aggregations));
+    if (aggregations.readsLiveDocuments()) {
+      plan.addPass(
+          AggregationPass.collectLiveDocuments(
+              aggregations.selectLiveDocuments(visibleDocuments, maxDocument),
+              maxDocument,
+              aggregations));
     }
     if (!aggregations.isEmpty()) {
       plan.addPass(_ -> aggregations.finishLeaf());

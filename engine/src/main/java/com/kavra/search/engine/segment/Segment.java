@@ -1,10 +1,12 @@
 package com.kavra.search.engine.segment;
 
+import com.kavra.search.engine.IdHashIndex;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.apache.lucene.store.DataAccessHint;
 import org.apache.lucene.store.Directory;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable, memory-mapped leaf: an inverted index, an id table and compressed source records.
  * It holds almost nothing on the heap. {@link SegmentMetadata} gives the layout. Thread-safe.
  */
-public final class Segment implements LeafContent {
+public final class Segment implements LeafContent, IdHashIndex {
   private final WorkingDirectory workingDirectory;
   private final LeafFiles files;
   private final List<Closeable> resources;
@@ -233,6 +236,11 @@ public final class Segment implements LeafContent {
   @Override
   public int getSourceRecordLength(int document) {
     return rows.readRow(document).recordLength();
+  }
+
+  @Override
+  public void visitDocuments(long minHash, long maxHash, IntConsumer visitor) {
+    idSlots.visitDocuments(this::readIdEntry, minHash, maxHash, visitor);
   }
 
   @Override

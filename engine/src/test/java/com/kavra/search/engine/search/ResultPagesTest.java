@@ -2,20 +2,25 @@ package com.kavra.search.engine.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,6 +116,23 @@ class ResultPagesTest {
             search(json.formatted(count, threshold)).aggregations().getFirst();
 
     assertThat(result.value()).isCloseTo(count, Percentage.withPercentage(errorPercentage));
+  }
+
+  @Test
+  void pagesInDocumentOrderCoverEveryMatchOnce() {
+    List<String> expectedIds =
+        IntStream.range(100, DOCUMENT_COUNT)
+            .mapToObj(Integer::toString)
+            .sorted(Comparator.comparingLong(DocumentIds::computeHash))
+            .toList();
+    long after = Long.MIN_VALUE;
+
+    for (List<String> page : Lists.partition(expectedIds, 250)) {
+      String json =
+          "{'size': 250, 'track_total_hits': false, 'query': {'range': {'price': {'gte': 100}}}, 'sort': '_doc', 'search_after': [%d]}";
+      assertThat(search(json.formatted(after)).listIds()).isEqualTo(page);
+      after = DocumentIds.computeHash(page.getLast()) >> 11;
+    }
   }
 
   private static SearchFixture.Response search(String json) {

@@ -37,7 +37,8 @@ public final class RegularExpressions {
       Pattern pattern = Pattern.compile(expression);
       if (pattern.programSize() > MAX_INSTRUCTION_COUNT) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
-            "a regular expression may expand to at most %d instructions, got %d for [%.100s]", MAX_INSTRUCTION_COUNT, pattern.programSize(), expression);
+            "a regular expression may expand to at most %d instructions, got %d for [%.100s]",
+            MAX_INSTRUCTION_COUNT, pattern.programSize(), expression);
       }
       return pattern;
     } catch (PatternSyntaxException e) {

@@ -59,6 +59,12 @@ final class FunctionScoreParser {
       throw createError(
           "[functions] may have at most %d entries, got %d", MAX_FUNCTION_COUNT, functions.size());
     }
+    if (functions.size() == 1
+        && requireNonNullElse(functions.getFirst().filter(), SearchQuery.MATCH_ALL)
+            instanceof SearchQuery.MatchAll) {
+      // There is nothing to combine, and an average would cancel the weight.
+      scoreMode = ScoreMode.MULTIPLY;
+    }
     return new SearchQuery.FunctionScore(
         query, functions, scoreMode, boostMode, maxBoost, minScore, boost);
   }

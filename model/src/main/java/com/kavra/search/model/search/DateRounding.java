@@ -47,7 +47,7 @@ public record DateRounding(long length, ChronoUnit unit, ZoneId zone, long offse
   /** Returns the start of the interval after the one that starts at {@code startMillis}. */
   public long getNextStart(long startMillis) {
     // Intervals differ in length, so this steps by a fraction of the usual one and then looks back.
-    long step = Math.max(1, length * unit.getDuration().toMillis() / 2);
+    long step = Math.max(1, estimateIntervalMillis() / 2);
     long next = startMillis;
     for (long probe = startMillis + step; next == startMillis; probe += step) {
       next = roundDown(probe);
@@ -56,6 +56,11 @@ public record DateRounding(long length, ChronoUnit unit, ZoneId zone, long offse
       next = roundDown(next - 1);
     }
     return next;
+  }
+
+  /** Returns the usual length of an interval. */
+  public long estimateIntervalMillis() {
+    return length * unit.getDuration().toMillis();
   }
 
   private long roundDownAt(long millis, ZoneOffset zoneOffset) {

@@ -39,11 +39,11 @@ public record AggregationPlan(
 
   /** Returns whether one of {@code plans} reads documents that do not match the query. */
   public static boolean readsAllDocuments(List<AggregationPlan> plans) {
-    return !plans.isEmpty() && plans.stream().anyMatch(AggregationPlan::showsEmptyTerms);
+    return !plans.isEmpty() && plans.stream().anyMatch(AggregationPlan::readsLiveDocuments);
   }
 
   /** Returns whether this or a descendant reads documents that do not match the query. */
-  boolean showsEmptyTerms() {
+  boolean readsLiveDocuments() {
     return definition instanceof Aggregation.Global
         || (definition instanceof Aggregation.Terms terms && terms.minDocCount() == 0)
         || readsAllDocuments(children);

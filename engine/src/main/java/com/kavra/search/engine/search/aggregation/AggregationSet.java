@@ -1,12 +1,15 @@
 package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.search.match.Disjunction;
+import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregators of sibling aggregations. Not thread-safe. */
@@ -15,7 +18,7 @@ public final class AggregationSet {
   static final int[] ROOT_PARENTS = new int[Scratch.BATCH_SIZE];
 
   private final Aggregator[] aggregators;
-  private final boolean showsEmptyTerms;
+  private final boolean readsLiveDocuments;
 
   /** Creates the top-level aggregators of one search. */
   public AggregationSet(List<AggregationPlan> plans, TermsSelection selection) {
@@ -30,13 +33,13 @@ public final class AggregationSet {
             ? allPlans
             : List.of(allPlans.get(selection.path().getFirst()));
     aggregators = new Aggregator[plans.size()];
-    boolean hasEmptyTerms = false;
+    boolean hasLiveReader = false;
     for (int i = 0; i < aggregators.length; i++) {
       AggregationPlan plan = plans.get(i);
-      hasEmptyTerms |= plan.showsEmptyTerms();
+      hasLiveReader |= plan.readsLiveDocuments();
       aggregators[i] = plan.factory().createAggregator(plan, budget, selection);
     }
-    showsEmptyTerms = hasEmptyTerms;
+    readsLiveDocuments = hasLiveReader;
   }
 
   public boolean isEmpty() {
@@ -47,9 +50,9 @@ public final class AggregationSet {
     return aggregators.length;
   }
 
-  /** Returns whether {@link #collectEmptyTerms} must be called with every live document. */
-  public boolean showsEmptyTerms() {
-    return showsEmptyTerms;
+  /** Returns whether {@link #collectLiveDocuments} must be called. */
+  public boolean readsLiveDocuments() {
+    return readsLiveDocuments;
   }
 
   /** Directs later calls to a leaf. It may be repeated after the leaf's context was suspended. */
@@ -71,10 +74,34 @@ public final class AggregationSet {
     }
   }
 
-  /** Notes the terms of a batch of live documents. */
-  public void collectEmptyTerms(int[] documents, int count, Scratch scratch) {
+  /**
+   * Returns the documents of the current leaf to pass to {@link #collectLiveDocuments}. Call it
+   * once.
+   */
+  public Matcher selectLiveDocuments(Matcher live, int maxDocument) {
+    return Disjunction.unite(
+        Stream.of(aggregators)
+            .map(aggregator -> aggregator.selectLiveDocuments(live, maxDocument))
+            .distinct()
+            .toArray(Matcher[]::new));
+  }
+
+  /** Returns the documents of the current leaf that can change a result. */
+  Matcher matchRelevantDocuments() {
+    return Disjunction.unite(
+        Stream.of(aggregators)
+            .map(
+                aggregator ->
+                    aggregator instanceof FilterAggregator filter && !readsLiveDocuments
+                        ? filter.matchAnyBucket()
+                        : Matcher.ALL)
+            .toArray(Matcher[]::new));
+  }
+
+  /** Adds a batch of live documents, whether or not they match the query. */
+  public void collectLiveDocuments(int[] documents, int count, Scratch scratch) {
     for (Aggregator aggregator : aggregators) {
-      aggregator.collectEmptyTerms(documents, count, scratch);
+      aggregator.collectLiveDocuments(documents, count, scratch);
     }
   }
 

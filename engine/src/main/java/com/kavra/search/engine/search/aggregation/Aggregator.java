@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.PartialAggregation;
 
@@ -21,8 +22,18 @@ abstract class Aggregator {
   /** Adds {@code documents[i]} to parent bucket {@code parents[i]}. It changes neither array. */
   abstract void collect(int[] documents, int[] parents, int count, Scratch scratch);
 
-  /** Notes the terms of live documents, whether or not they match the query. */
-  void collectEmptyTerms(int[] documents, int count, Scratch scratch) {}
+  /**
+   * Returns those of a leaf's {@code live} documents that it reads besides the matches. Called once
+   * a leaf.
+   */
+  Matcher selectLiveDocuments(Matcher live, int maxDocument) {
+    return plan.readsLiveDocuments() ? live : Matcher.NONE;
+  }
+
+  /**
+   * Adds live documents, whether or not they match the query. They include all that it selected.
+   */
+  void collectLiveDocuments(int[] documents, int count, Scratch scratch) {}
 
   /** Does one step of completing the current leaf, and returns whether it is complete. */
   boolean finishLeaf() {

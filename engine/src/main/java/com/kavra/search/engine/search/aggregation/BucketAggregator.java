@@ -29,8 +29,8 @@ abstract class BucketAggregator extends Aggregator {
   }
 
   @Override
-  void collectEmptyTerms(int[] documents, int count, Scratch scratch) {
-    children.collectEmptyTerms(documents, count, scratch);
+  void collectLiveDocuments(int[] documents, int count, Scratch scratch) {
+    children.collectLiveDocuments(documents, count, scratch);
   }
 
   final int getBucketCount() {

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.aggregation;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.math.LongMath;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.ValueFormat;
@@ -13,6 +14,10 @@ import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.model.search.DateRounding;
+import com.kavra.search.scheduler.CurrentTask;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.math.RoundingMode;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -26,10 +31,22 @@ final class DateHistogramAggregator extends KeyedAggregator {
    */
   private static final long MAX_MILLIS = 1L << 53;
 
+  private static final int MAX_SPAN_COUNT = 16_384;
+  private static final int SPAN_BYTES = 24;
+  private static final int SEVERAL_KEYS = EXCLUDED - 1;
+  private static final int UNKNOWN = EXCLUDED - 2;
+
   private final Aggregation.DateHistogram definition;
   private final long[] extendedKeys;
   private final EncodedRange keyRange;
   private final LongKeys keys = new LongKeys();
+
+  /**
+   * Rounding in a calendar is slow, so its result is kept for spans of about 1/16 of an interval.
+   */
+  private final Long2IntOpenHashMap keyIdsBySpan = new Long2IntOpenHashMap();
+
+  private final int spanShift;
 
   private DateHistogramAggregator(
       AggregationPlan plan,
@@ -41,6 +58,8 @@ final class DateHistogramAggregator extends KeyedAggregator {
     this.definition = definition;
     this.extendedKeys = extendedKeys;
     this.keyRange = keyRange;
+    this.spanShift =
+        LongMath.log2(1 + definition.rounding().estimateIntervalMillis() / 16, RoundingMode.FLOOR);
   }
 
   /** Returns the field's values with the format of the keys, or throws a 400. */
@@ -100,8 +119,21 @@ final class DateHistogramAggregator extends KeyedAggregator {
   int getKeyId(long value) {
     long millis =
         Math.clamp((long) plan.values().field().decodeValue(value), -MAX_MILLIS, MAX_MILLIS);
-    long key = definition.rounding().roundDown(millis);
-    return keyRange.contains(key) ? keys.getOrAssignId(key) : EXCLUDED;
+    long span = millis >> spanShift;
+    int keyId = keyIdsBySpan.getOrDefault(span, UNKNOWN);
+    if (keyId >= EXCLUDED) {
+      return keyId;
+    }
+    DateRounding rounding = definition.rounding();
+    long key = rounding.roundDown(millis);
+    int roundedId = keyRange.contains(key) ? keys.getOrAssignId(key) : EXCLUDED;
+    if (keyId == UNKNOWN && keyIdsBySpan.size() < MAX_SPAN_COUNT) {
+      CurrentTask.reserveMemory(SPAN_BYTES);
+      boolean hasOneKey =
+          key <= (span << spanShift) && rounding.roundDown(((span + 1) << spanShift) - 1) == key;
+      keyIdsBySpan.put(span, hasOneKey ? roundedId : SEVERAL_KEYS);
+    }
+    return roundedId;
   }
 
   @Override

@@ -44,6 +44,10 @@ final class FilterAggregator extends BucketAggregator {
     children.startLeaf(binder);
   }
 
+  Matcher matchAnyBucket() {
+    return Disjunction.unite(matchers.clone());
+  }
+
   @Override
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
     int[] marks = scratch.borrowInts();

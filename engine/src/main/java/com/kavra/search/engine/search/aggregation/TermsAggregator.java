@@ -122,7 +122,7 @@ final class TermsAggregator extends KeyedAggregator {
   }
 
   @Override
-  void collectEmptyTerms(int[] documents, int count, Scratch scratch) {
+  void collectLiveDocuments(int[] documents, int count, Scratch scratch) {
     if (definition.minDocCount() > 0 || hasOverflowed()) {
       return;
     }

@@ -73,9 +73,21 @@ abstract sealed class ValueReader {
 
     @Override
     void addRows(int[] documents, int[] parents, int count, RowBatch rows, Scratch scratch) {
-      for (int i = 0; i < count; i++) {
-        addDocumentRows(documents[i], parents[i], rows);
+      if (column == null || column.isMultiValued() || convertedField != null) {
+        for (int i = 0; i < count; i++) {
+          addDocumentRows(documents[i], parents[i], rows);
+        }
+        return;
       }
+      long[] values = scratch.borrowLongs();
+      column.gather(documents, count, values);
+      for (int i = 0; i < count; i++) {
+        boolean hasValue = values[i] != NumericColumn.ABSENT;
+        if (hasValue || hasMissingValue) {
+          rows.addRow(documents[i], parents[i], hasValue ? values[i] : missingValue);
+        }
+      }
+      scratch.release(values);
     }
 
     private void addDocumentRows(int document, int parent, RowBatch rows) {

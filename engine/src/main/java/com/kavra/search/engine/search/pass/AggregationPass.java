@@ -38,15 +38,15 @@ public final class AggregationPass implements LeafPass {
     this.ranker = ranker;
   }
 
-  /** Returns the pass that finds the keys of empty buckets among the {@code visible} documents. */
-  public static LeafPass collectEmptyTerms(
+  /** Returns the pass that shows {@code visible} documents to aggregations, whatever the query. */
+  public static LeafPass collectLiveDocuments(
       Matcher visible, int maxDocument, AggregationSet aggregations) {
     StepCursor steps = new StepCursor(maxDocument);
     return scratch -> {
       visible.scan(
           steps.takeStep(visible, AGGREGATION_NANOS),
           scratch,
-          (documents, count) -> aggregations.collectEmptyTerms(documents, count, scratch));
+          (documents, count) -> aggregations.collectLiveDocuments(documents, count, scratch));
       return !steps.hasMore();
     };
   }

@@ -33,7 +33,7 @@ final class SimpleQueryExpander extends SimpleQueryParser {
    */
   private static final int MAX_PARENTHESIS_COUNT = 256;
 
- private static final int MAX_TEXT_LENGTH = 10_000;
+  private static final int MAX_TEXT_LENGTH = 10_000;
 
   private final SearchQuery.SimpleQueryString query;
   private final MatchOptions options;
@@ -62,9 +62,11 @@ final class SimpleQueryExpander extends SimpleQueryParser {
 
   SearchQuery expandText() {
     String text = query.words().text();
-    if (text.length() > MAX_TEXT_LENGTH || CharMatcher.is('(').countIn(text) > MAX_PARENTHESIS_COUNT) {
+    if (text.length() > MAX_TEXT_LENGTH
+        || CharMatcher.is('(').countIn(text) > MAX_PARENTHESIS_COUNT) {
       throw ErrorType.INVALID_QUERY.createException(
-          "[simple_query_string] may have at most %d characters and %d parentheses", MAX_TEXT_LENGTH, MAX_PARENTHESIS_COUNT);
+          "[simple_query_string] may have at most %d characters and %d parentheses",
+          MAX_TEXT_LENGTH, MAX_PARENTHESIS_COUNT);
     }
     for (BoostedField boosted : query.words().fields()) {
       for (FieldMapping field : FieldPatterns.listFields(mapping, boosted.pattern())) {

@@ -177,7 +177,9 @@ final class TextQueryCompiler {
           ? first.boost().scoreConstantly(new QueryPlan.All())
           : new QueryPlan.None();
     }
-    if (matching.type() == MultiMatchType.BOOL_PREFIX) {
+    // A word that a space or a stop word follows is complete.
+    if (matching.type() == MultiMatchType.BOOL_PREFIX
+        && analyzer.listTokens(List.of(text)).getLast().endOffset() == text.length()) {
       analyzed = analyzed.endWithPrefix(/* isRoot= */ true);
     }
     return compilePart(

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ValueQueryCompiler {
   private static final String ID_FIELD = "_id";
 
-  /** Up to this many keywords are looked up one by one, so that each is cached for other lists. */
+  /** Up to this many values are looked up one by one, in cached postings or a range index. */
   private static final int MAX_SEPARATE_TERMS = 8;
 
   private final Mapping mapping;
@@ -189,10 +189,10 @@ final class ValueQueryCompiler {
     List<QueryPlan> alternatives = new ArrayList<>();
     for (String text : texts) {
       EncodedRange range = encodeRange(field, text, true, text, true);
-      if (range.min() == range.max()) {
+      if (range.min() == range.max() && texts.size() > MAX_SEPARATE_TERMS) {
         singleValues.add(range.min());
       } else if (!range.isEmpty()) {
-        clauses.addClauses(1);
+        clauses.addClauses(range.min() == range.max() ? 0 : 1);
         alternatives.add(matchRange(field, range));
       }
     }

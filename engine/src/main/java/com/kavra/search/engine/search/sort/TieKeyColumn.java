@@ -10,7 +10,9 @@ import java.io.Reader;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts by the hash of {@code _id}, which is the {@code _doc} order. */
-record TieKeyColumn(boolean descending) implements SortColumn {
+public record TieKeyColumn(boolean descending) implements SortColumn {
+  private static final int DROPPED_BIT_COUNT = 11;
+
   @Override
   public Reader openReader(LeafContext context) {
     Leaf leaf = context.getLeaf();
@@ -41,8 +43,16 @@ record TieKeyColumn(boolean descending) implements SortColumn {
     return new SortValue.OfLong(Long.parseLong(value.asText()));
   }
 
+  /**
+   * Returns the lowest tie key of the value of this column that is nearest to {@code orderValue}.
+   */
+  public static long toTieKey(long orderValue) {
+    return Math.clamp(orderValue, toOrderValue(Long.MIN_VALUE), toOrderValue(Long.MAX_VALUE))
+        << DROPPED_BIT_COUNT;
+  }
+
   /** Keeps 53 bits, so that a JavaScript client can return the value in {@code search_after}. */
   private static long toOrderValue(long tieKey) {
-    return tieKey >> 11;
+    return tieKey >> DROPPED_BIT_COUNT;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.IdHashIndex;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.buffer.BufferField;
@@ -121,6 +122,11 @@ public final class LeafView implements Leaf {
   @Override
   public long getTieKey(int document) {
     return content.getIdHash(document);
+  }
+
+  @Override
+  public @Nullable IdHashIndex findIdHashIndex() {
+    return content instanceof IdHashIndex index ? index : null;
   }
 
   @Override

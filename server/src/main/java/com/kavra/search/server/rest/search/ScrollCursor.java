@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableSortedMap;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
-import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
@@ -35,7 +34,8 @@ import tools.jackson.databind.node.ObjectNode;
  * one and none keeps anything. See journal/shop-features.md.
  *
  * @param indexIds the searched indices by name, so that a later change of an alias has no effect
- * @param body the search for the next page. Its last sort key is {@code _doc}.
+ * @param body the search for the next page. The client's sort keys are followed by {@code _doc} and
+ *     {@code _id}.
  * @param shownKeyCount the sort keys that the client asked for
  * @param totalHitCount the count at the first page, or -1 before that
  */
@@ -69,10 +69,14 @@ record ScrollCursor(
     if (request.sort().isEmpty() || !(request.sort().getLast() instanceof SortKey.Doc)) {
       keys.add("_doc");
     }
+    keys.add("_id");
+    if (request.sort().isEmpty()) {
+      // Unlike track_scores, a last key has only the hits of the page scored.
+      keys.add("_score");
+    }
     body.put(
         "size", indices.size() > 1 ? Math.max(request.size(), indices.size() + 1) : request.size());
-    body.put("track_total_hits", true)
-        .put("track_scores", request.trackScores() || request.sort().isEmpty());
+    body.put("track_total_hits", true);
     SortedMap<String, Long> indexIds = new TreeMap<>();
     indices.forEach(index -> indexIds.put(index.name(), index.id().value()));
     return new ScrollCursor(indexIds, body, request.sort().size(), -1);
@@ -120,17 +124,25 @@ record ScrollCursor(
     List<SearchResponse.Hit> hits = response.hits();
     if (indexIds.size() > 1 && hits.size() == search.request().size()) {
       // Documents with one id in several indices tie, so a page must not end between them.
-      List<SortValue> lastValues = hits.getLast().rank().sortValues();
-      hits = hits.stream().filter(hit -> !hit.rank().sortValues().equals(lastValues)).toList();
+      String lastId = hits.getLast().document().id();
+      hits =
+          hits.reversed().stream()
+              .dropWhile(hit -> hit.document().id().equals(lastId))
+              .toList()
+              .reversed();
     }
     ObjectNode nextBody =
         body.deepCopy().put("track_total_hits", false).without(List.of("aggs", "aggregations"));
-    if (!hits.isEmpty()) {
+    if (!hits.isEmpty() && !search.request().sort().isEmpty()) {
       ArrayNode after = nextBody.putArray("search_after");
       hits.getLast()
           .rank()
           .sortValues()
           .forEach(value -> after.add(SearchResponseWriter.toJson(value)));
+      if (search.request().sort().getLast() instanceof SortKey.Score) {
+        // No score is lower, so the last hit is not repeated if its score falls.
+        after.set(after.size() - 1, 0);
+      }
     }
     long count = response.totalHits() == null ? totalHitCount : response.totalHits().value();
     List<SearchResponse.Hit> shownHits =
