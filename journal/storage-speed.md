@@ -188,3 +188,49 @@ Updates alone kept pace in every run, with no error, but missed the p99 of 50 ms
 About half of it is the reindexing that a title change causes, which only an overlay of the changed field would remove.
 
 A load ends with a merge in flight, whose output is the difference between the two disk rows. Under updates alone the disk cycled between 9 and 17 GB, because each replica rewrote its largest segment about every 30 s.
+
+## Third round: title changes and short listings
+
+Profiles of one node on a machine with a load average of 35 to 60. Each is one run, so only shares within a profile are evidence.
+
+### Why a title change still rewrites the document
+
+At 200,000 updates a second, rewriting took about 40% of the CPU without the large merges: patching, parsing and analysis 10%, the
+buffer's terms and postings 12%, storing 2%, and flushes 15%. Three designs would keep the other fields where they are. None was
+built, and the costs below are estimates.
+
+| Design | Why not |
+|---|---|
+| The document stays, and an overlay holds its title postings | A title change would cost about a fifth. But every search needs a second pass over each segment, the quarter that reads descriptions does that work twice, and block bounds and cached rankings no longer hold. |
+| The document moves, and borrows its description postings from its old segment | Each description term must be intersected with the borrowed documents and renumbered: 100 µs or more a term. |
+| A flush writes only the title field of the old segments again | For 2M listings and a chunk of 100,000, that is 10 µs a document, as much as the flush it replaces. |
+
+Each charges searches for a gain in a workload without them. Applying writes, flushes and merges together are 16% of the main job.
+
+### What was built
+
+| Change | Before, µs | After, µs |
+|---|---|---|
+| Flat ASCII documents and patches are parsed without Jackson. Bulk load of 340-byte listings, µs a listing on the replica | 3.0 | 2.0 |
+| A Bloom filter of each segment's ids; the same load | 2.7 | 0.8 |
+| One prefetch loop for the tokens of all fields, with hashes computed in advance; the same load | 3.2 | 2.8 |
+| [Collector options](pauses.md); the same load | 5.4 | 1.3 |
+| All four, CPU of the whole node, coordinator included | 46 | 36 |
+
+We expected three times from the scanner. What remains is creating two strings and a value for each member.
+
+Ids are now looked up from the newest leaf to the oldest. Largest first had been right without filters, but it reads a dead document
+of each hot id in most leaves. Slices are 64 writes whatever their kind: six documents were too few to overlap their lookups. Neither
+was timed by itself.
+
+### Checkpoints of a large shard
+
+A bulk load fills the log's 256 MB every few seconds, and each checkpoint wrote all columns, about a gigabyte on a full shard. A
+segment whose columns have not changed now gets a hard link to its last file.
+
+Under updates every segment changes. A file of changed documents on top of a base was considered. At 6,250 updates a second a
+checkpoint is due only every six minutes or so, which makes the rewrite 3 MB a second, so the remaining harm is the burst. Column files
+are written at 96 MiB a second instead.
+
+A node with 12M short listings and a 4 GB heap answered 10 s after `kill -9`, with its files in the page cache. Opening the checkpoint took 3 s
+of CPU, of which columns were a third.
