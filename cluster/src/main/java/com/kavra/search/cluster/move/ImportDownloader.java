@@ -10,6 +10,7 @@ import com.kavra.search.cluster.shard.state.ImportStore.DamagedExportException;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.FileDownload;
+import com.kavra.search.replication.files.FileSet;
 import com.kavra.search.replication.files.FileTransfer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -62,7 +63,11 @@ final class ImportDownloader {
       return new Progress(StageMessage.State.DAMAGED, 0, 0);
     }
     StageMessage.State state = StageMessage.State.READY;
-    if (!imports.isPrepared(export)) {
+    if (imports.isPrepared(export)) {
+      fileTransfer.share(
+          getShareName(export, /* isAtSource= */ false),
+          new FileSet(imports.getPath(export), request.fileNames(), () -> {}));
+    } else {
       if (!staging.isRunning) {
         startAttempt(source, request, staging);
       }
@@ -97,7 +102,10 @@ final class ImportDownloader {
                 request.export(),
                 directory -> {
                   FileDownload download =
-                      fileTransfer.download(source, request.getShareName(), directory);
+                      fileTransfer.download(
+                          request.origin(),
+                          getShareName(request.export(), request.origin().equals(source)),
+                          directory);
                   staging.download = download;
                   return download.getCompletion();
                 })
@@ -137,8 +145,13 @@ final class ImportDownloader {
   /** A replica that has closed keeps its partial files, and resumes when it opens again. */
   private void discardStaging(ExportId export) {
     stagings.remove(export);
+    fileTransfer.unshare(getShareName(export, /* isAtSource= */ false));
     if (!replica.isClosed()) {
       imports.deletePartialExport(export);
     }
+  }
+
+  private String getShareName(ExportId export, boolean isAtSource) {
+    return StageMessage.getShareName(replica.getShardId(), export, isAtSource);
   }
 }

@@ -24,6 +24,7 @@ import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.replication.files.AsyncSemaphore;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,7 @@ final class MoveDriver {
   private final ShardReplica source;
   private final MoveContext context;
   private final ExportBatcher batcher;
+  private final AsyncSemaphore uploads;
   private final OutgoingMove outgoing;
   private final MoveId move;
   private final ShardLocation target;
@@ -88,11 +90,13 @@ final class MoveDriver {
       ShardReplica source,
       MoveContext context,
       ExportBatcher batcher,
+      AsyncSemaphore uploads,
       OutgoingMove outgoing,
       long term) {
     this.source = source;
     this.context = context;
     this.batcher = batcher;
+    this.uploads = uploads;
     this.outgoing = outgoing;
     this.move = outgoing.getId();
     this.term = term;
@@ -177,7 +181,7 @@ final class MoveDriver {
     }
     targetSequenceNumber = getEngine().getNextSequenceNumber(move.partition());
     ExportId id = new ExportId(move, term, source.getGroup().getAppliedIndex());
-    export = new PartitionExport(source, context, id, target, filesWritten);
+    export = new PartitionExport(source, context, id, target, filesWritten, uploads);
     pollWhenShared(export);
     return export;
   }

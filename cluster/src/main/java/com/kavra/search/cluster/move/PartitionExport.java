@@ -12,8 +12,10 @@ import com.kavra.search.cluster.shard.state.ShardDirectory;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.replication.files.AsyncSemaphore;
 import com.kavra.search.replication.files.FileSet;
 import com.kavra.search.scheduler.SerialExecutor;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copy phase of a move: one export on the source's leader, and its download by each voter of
@@ -39,12 +42,15 @@ final class PartitionExport {
   private final MoveContext context;
   private final SerialExecutor executor;
   private final ShardLocation target;
-  private final StageMessage.Request request;
+  private final ExportId id;
+  private final CopyRoutes routes;
+  private final AsyncSemaphore uploads;
   private final Path directory;
   private final IndexSchema schema;
   private final CompletableFuture<Void> filesShared;
   private final Map<NodeId, Long> failingSinceNanos = new HashMap<>();
   private final Set<NodeId> damageReporters = new HashSet<>();
+  private List<String> fileNames = List.of();
   private boolean isDamaged;
   private long copyStartNanos;
   private long copiedBytes;
@@ -56,11 +62,15 @@ final class PartitionExport {
       MoveContext context,
       ExportId id,
       ShardLocation target,
-      CompletableFuture<Void> filesWritten) {
+      CompletableFuture<Void> filesWritten,
+      AsyncSemaphore uploads) {
     this.context = context;
     this.executor = source.getWriterExecutor();
     this.target = target;
-    request = new StageMessage.Request(target.shardId(), id);
+    this.id = id;
+    this.uploads = uploads;
+    routes =
+        new CopyRoutes(context.transport().getLocalNodeId(), HashCommon.mix(id.move().epoch()));
     // A failed attempt with the same id may still be deleting its directory.
     directory =
         source
@@ -75,7 +85,7 @@ final class PartitionExport {
   }
 
   PartitionId getPartition() {
-    return request.export().move().partition();
+    return id.move().partition();
   }
 
   Path getDirectory() {
@@ -106,12 +116,7 @@ final class PartitionExport {
                       .listReplicas(target, leader.orElse(null));
               List<CompletableFuture<Progress>> replies =
                   replicas.stream()
-                      .map(
-                          replica ->
-                              context
-                                  .transport()
-                                  .send(replica, StageMessage.TYPE, request, STAGE_TIMEOUT)
-                                  .exceptionally(_ -> Progress.FAILING))
+                      .map(replica -> pollReplica(replica, routes.findOrigin(replica, replicas)))
                       .toList();
               return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
                   .thenApplyAsync(
@@ -157,21 +162,40 @@ final class PartitionExport {
 
   /** Deletes the files, as soon as they are no longer written or read. */
   void discard() {
+    routes.endUpload();
     var _ =
         filesShared.whenComplete(
             (_, failure) -> {
               if (failure == null) {
-                context.fileTransfer().unshare(request.getShareName());
+                context.fileTransfer().unshare(getShareName());
               } else {
                 deleteFiles();
               }
             });
   }
 
-  private void shareFiles(List<String> fileNames) {
+  private CompletableFuture<Progress> pollReplica(NodeId replica, @Nullable NodeId origin) {
+    if (origin == null) {
+      return CompletableFuture.completedFuture(Progress.WAITING);
+    }
+    StageMessage.Request request =
+        new StageMessage.Request(target.shardId(), id, fileNames, origin);
+    return context
+        .transport()
+        .send(replica, StageMessage.TYPE, request, STAGE_TIMEOUT)
+        .exceptionally(_ -> Progress.FAILING);
+  }
+
+  private String getShareName() {
+    return StageMessage.getShareName(target.shardId(), id, /* isAtSource= */ true);
+  }
+
+  private void shareFiles(List<String> names) {
+    fileNames = names;
+    routes.requestUpload(uploads);
     context
         .fileTransfer()
-        .share(request.getShareName(), new FileSet(directory, fileNames, this::deleteFiles));
+        .share(getShareName(), new FileSet(directory, fileNames, this::deleteFiles));
     copyStartNanos = executor.getMonotonicNanos();
   }
 
@@ -186,6 +210,7 @@ final class PartitionExport {
     boolean isWaiting = false;
     for (int i = 0; i < replicas.size(); i++) {
       NodeId replica = replicas.get(i);
+      routes.recordProgress(replica, replies.get(i), replicas);
       StageMessage.State state = replies.get(i).state();
       if (state == StageMessage.State.DAMAGED && voters.contains(replica)) {
         damageReporters.add(replica);
@@ -204,15 +229,10 @@ final class PartitionExport {
       }
       totalBytes = Math.max(totalBytes, replies.get(i).totalBytes());
     }
-    copiedBytes =
-        replies.stream()
-            .filter(reply -> reply.state() == StageMessage.State.RUNNING)
-            .mapToLong(Progress::copiedBytes)
-            .min()
-            .orElse(readyVoters.isEmpty() ? 0 : totalBytes);
+    copiedBytes = replies.stream().mapToLong(Progress::copiedBytes).sum() / replies.size();
     return isWaiting || readyVoters.size() * 2 <= voters.size()
         ? Optional.empty()
-        : Optional.of(new ShardCommand.Import(request.export(), readyVoters, schema));
+        : Optional.of(new ShardCommand.Import(id, readyVoters, schema));
   }
 
   private long getElapsedMillis() {

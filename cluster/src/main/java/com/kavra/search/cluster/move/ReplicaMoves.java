@@ -13,6 +13,7 @@ import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages.MoveRequest;
 import com.kavra.search.cluster.shard.state.OutgoingMove;
 import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.files.AsyncSemaphore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class ReplicaMoves {
   private final MoveContext context;
   private final ImportDownloader downloader;
   private final ExportBatcher batcher;
+  private final AsyncSemaphore uploads = new AsyncSemaphore(1);
   private final Map<MoveId, MoveDriver> drivers = new LinkedHashMap<>();
 
   ReplicaMoves(ShardReplica replica, MoveContext context) {
@@ -54,7 +56,8 @@ final class ReplicaMoves {
     }
     for (OutgoingMove outgoing : replica.getStateMachine().getMetadata().getOutgoingMoves()) {
       if (!drivers.containsKey(outgoing.getId())) {
-        MoveDriver driver = new MoveDriver(replica, context, batcher, outgoing, status.term());
+        MoveDriver driver =
+            new MoveDriver(replica, context, batcher, uploads, outgoing, status.term());
         drivers.put(outgoing.getId(), driver);
         driver.start();
       }

@@ -1,9 +1,11 @@
 package com.kavra.search.cluster.move;
 
 import com.kavra.search.cluster.shard.ownership.ExportId;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.MessageType;
+import java.util.List;
 
 /** The message by which a source's leader has each replica of the target download an export. */
 final class StageMessage {
@@ -14,14 +16,19 @@ final class StageMessage {
 
   private StageMessage() {}
 
-  /** The sender shares the files under {@link #getShareName}. */
-  record Request(ShardId targetId, ExportId export) {
-    String getShareName() {
-      return "export-" + targetId + "-" + export;
-    }
+  /**
+   * Asks a replica of shard {@code targetId} to download from {@code origin}, which is the sender
+   * or a replica that is ready.
+   */
+  record Request(ShardId targetId, ExportId export, List<String> fileNames, NodeId origin) {}
+
+  /** Returns the name under which the source, or else a replica of the target, shares an export. */
+  static String getShareName(ShardId targetId, ExportId export, boolean isAtSource) {
+    return (isAtSource ? "export-" : "import-") + targetId + "-" + export;
   }
 
   record Progress(State state, long copiedBytes, long totalBytes) {
+    static final Progress WAITING = new Progress(State.RUNNING, 0, 0);
     static final Progress FAILING = new Progress(State.FAILING, 0, 0);
   }
 

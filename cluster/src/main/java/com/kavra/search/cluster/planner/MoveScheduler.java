@@ -30,8 +30,14 @@ public final class MoveScheduler {
 
   private record Batch(ShardId source, long startEpochMillis) {}
 
-  /** A batch has at most a sixth of its source, which needs that much disk space for it. */
-  private static final int BATCH_SHARE_DIVISOR = 6;
+  /** A batch has at most a quarter of its source, which needs that much disk space for it. */
+  private static final int BATCH_SHARE_DIVISOR = 4;
+
+  /** Unless it is this small: a pass costs about as much as exporting a tenth of the source. */
+  private static final int MIN_BATCH_PARTITION_COUNT = 3;
+
+  /** Keeps two batches out of one pass, so that one is copied while the other is exported. */
+  private static final long MIN_BATCH_INTERVAL_MILLIS = 500;
 
   /** A batch may always be this large, since smaller ones wait for round trips and not for data. */
   private static final long MIN_BATCH_BYTES = 32 << 20;
@@ -108,6 +114,14 @@ public final class MoveScheduler {
   private boolean fitsBatch(List<PartitionId> partitions, Batch batch) {
     List<PartitionId> members = partitionsByBatch.get(batch);
     if (members == null) {
+      return partitionsByBatch.keySet().stream()
+          .noneMatch(
+              other ->
+                  other.source.equals(batch.source)
+                      && Math.abs(batch.startEpochMillis - other.startEpochMillis)
+                          < MIN_BATCH_INTERVAL_MILLIS);
+    }
+    if (members.size() + partitions.size() <= MIN_BATCH_PARTITION_COUNT) {
       return true;
     }
     if (members.size() + partitions.size() > MAX_BATCH_PARTITION_COUNT) {

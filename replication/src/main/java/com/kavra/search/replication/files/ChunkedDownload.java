@@ -28,7 +28,8 @@ final class ChunkedDownload implements FileDownload {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
-  record Source(NodeId node, String setName) {}
+  /** All downloads from {@code node} share {@code requests}. */
+  record Source(NodeId node, String setName, AsyncSemaphore requests) {}
 
   private record Range(String fileName, long offset, int length) {}
 
@@ -192,8 +193,9 @@ final class ChunkedDownload implements FileDownload {
 
   private <Q, R> CompletableFuture<R> sendWithRetries(
       MessageType<Q, R> type, Q request, int attempt) {
-    return transport
-        .send(source.node(), type, request, REQUEST_TIMEOUT)
+    return source
+        .requests
+        .runWithPermit(() -> transport.send(source.node(), type, request, REQUEST_TIMEOUT))
         .exceptionallyCompose(
             cause -> {
               boolean isTransient = KavraException.unwrap(cause) instanceof TransportException;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The local side of a copy. Methods block, and may run concurrently for different chunks. */
 final class DownloadDirectory {
   /** Dirty data is flushed this often, so that the final fsync does not stall the logs' fsyncs. */
-  private static final long SYNC_INTERVAL_BYTES = 8L * FileMessages.CHUNK_BYTES;
+  private static final long SYNC_INTERVAL_BYTES = 32L * FileMessages.CHUNK_BYTES;
 
   /** Leaves space for the logs, which grow during a copy. */
   private static final double REQUIRED_SPACE_FACTOR = 1.1;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages of a file copy. The receiver pulls, so the source keeps no state for it. */
 final class FileMessages {
-  static final int CHUNK_BYTES = 1 << 20;
+  static final int CHUNK_BYTES = 256 << 10;
 
   record FileInfo(String name, long sizeBytes) {}
 

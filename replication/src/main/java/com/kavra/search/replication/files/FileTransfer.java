@@ -27,12 +27,16 @@ import java.util.concurrent.Executor;
  * target directory already holds, so it is right whatever an earlier attempt or a crash left there.
  */
 public final class FileTransfer {
-  private static final int RELEASE_INTERVAL_BYTES = 8 * FileMessages.CHUNK_BYTES;
+  private static final int RELEASE_INTERVAL_BYTES = 32 * FileMessages.CHUNK_BYTES;
+
+  /** More chunks would queue on a slow link, ahead of searches and log entries. */
+  private static final int MAX_REQUESTS_PER_PEER = 3;
 
   private final Transport transport;
   private final SerialExecutor timerExecutor;
   private final Executor fileExecutor;
   private final ByteRateLimiter rateLimiter;
+  private final Map<NodeId, AsyncSemaphore> requestsByPeer = new ConcurrentHashMap<>();
   private final Map<String, FileSet> sharedSets = new ConcurrentHashMap<>();
 
   /** {@code bytesPerSecond} limits all downloads of this node together. */
@@ -83,7 +87,11 @@ public final class FileTransfer {
             timerExecutor,
             fileExecutor,
             rateLimiter,
-            new ChunkedDownload.Source(source, name),
+            new ChunkedDownload.Source(
+                source,
+                name,
+                requestsByPeer.computeIfAbsent(
+                    source, _ -> new AsyncSemaphore(MAX_REQUESTS_PER_PEER))),
             new DownloadDirectory(directory));
     download.start();
     return download;

@@ -179,7 +179,8 @@ public final class ImportStore {
     ShardDirectory.deleteInBackground(getPath(export), fileExecutor);
   }
 
-  private Path getPath(ExportId export) {
+  /** Returns the directory of a complete download. */
+  public Path getPath(ExportId export) {
     return directory.resolve(export.toString());
   }
 

@@ -40,6 +40,9 @@ public final class ExportWriter implements SnapshotWriter {
   /** The rest of the free disk space is for the log and for flushes. */
   private static final double MAX_FREE_SPACE_SHARE = 0.75;
 
+  /** Several partitions can be exported again in smaller passes. */
+  private static final double MAX_BATCH_FREE_SPACE_SHARE = 0.5;
+
   private final EngineContext context;
   private final List<Request> requests;
   private final List<CheckpointDirectory> directories;
@@ -151,7 +154,8 @@ public final class ExportWriter implements SnapshotWriter {
     long estimatedBytes =
         inputBytes / Math.max(1, inputCount) * documents.getPermutation().getDocumentCount();
     long freeBytes = context.workingDirectory().readFreeBytes();
-    if (estimatedBytes > (long) (MAX_FREE_SPACE_SHARE * (double) freeBytes)) {
+    double maxShare = requests.size() == 1 ? MAX_FREE_SPACE_SHARE : MAX_BATCH_FREE_SPACE_SHARE;
+    if (estimatedBytes > (long) (maxShare * (double) freeBytes)) {
       throw new IOException(
           "the export needs about %d bytes, and the disk has only %d free"
               .formatted(estimatedBytes, freeBytes));
