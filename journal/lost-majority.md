@@ -35,6 +35,8 @@ which an unsealed partition accepts ids that exist elsewhere. The repair is ther
 | The only metadata replica left had just begun to join | Seed 81 | It is forced too, and takes the map from its node. |
 | The planner removed an empty shard while the recovery waited for it | Seed 504 | It is skipped. |
 | The planner removed a search replica of a shard without a majority, which could be its last copy | Seed 1256 | Such a shard keeps its search replicas. |
+| A moving partition was left as it was, and so missed its seal: 7 ids twice | Seed 651 | It keeps only its phase. |
+| A silent node that only the metadata log knew became a voter of the recovered group | Seed 163 | The plan is made again until the metadata group has a majority. |
 | The only survivor was draining, so no index could be created | Seed 14 of `LostMajorityRun` | Drains are cancelled if no node is active. |
 
 Not handled: a shard that keeps its majority and is ahead of every remaining copy of the map. That needs a map change that

@@ -60,13 +60,7 @@ public final class RecoveryAdmin {
                     "[%s] is not the confirmation code of the current plan; request the plan again",
                     confirmationCode);
               }
-              return runPlan(plan, surveys)
-                  .thenCompose(
-                      _ ->
-                          plan.findMetadataGroup().isPresent()
-                              ? recoverShardsOfNewMap(surveys.keySet())
-                              : completedFuture(null))
-                  .thenApply(_ -> plan);
+              return runPlan(plan, surveys).thenApply(_ -> plan);
             },
             environment.executor())
         .whenComplete((_, _) -> isRecovering.set(false));
@@ -87,7 +81,13 @@ public final class RecoveryAdmin {
   }
 
   private CompletableFuture<Void> runPlan(RecoveryPlan plan, Map<NodeId, Survey> surveys) {
-    return new RecoveryRun(environment, mapSource, admin, shardClient, plan, surveys).start();
+    return new RecoveryRun(environment, mapSource, admin, shardClient, plan, surveys)
+        .start()
+        .thenCompose(
+            _ ->
+                plan.findMetadataGroup().isPresent()
+                    ? recoverShardsOfNewMap(surveys.keySet())
+                    : completedFuture(null));
   }
 
   /** Asks every member, and gives this node the newest map that any of them has. */

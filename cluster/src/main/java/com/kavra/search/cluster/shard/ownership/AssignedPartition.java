@@ -48,7 +48,10 @@ public record AssignedPartition(
         isRetired || state.phase() == PartitionPhase.RETIRED
             ? PartitionPhase.RETIRED
             : PartitionPhase.ACTIVE;
-    return (state.isSealed() ? state : state.withNextGeneration(nextGeneration))
-        .withPhase(phase, null);
+    return applySealTo(state).withPhase(phase, null);
+  }
+
+  public PartitionState applySealTo(PartitionState state) {
+    return state.isSealed() ? state : state.withNextGeneration(nextGeneration);
   }
 }

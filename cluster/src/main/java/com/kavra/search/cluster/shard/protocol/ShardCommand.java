@@ -67,7 +67,7 @@ public sealed interface ShardCommand {
    * Makes {@code partitions} the only ones of a shard that has lost the end of its log. Not
    * idempotent: it is appended once, with the forced change of voters.
    *
-   * @param moves those in progress; the partition of one that this shard has seen is left as it is
+   * @param moves those in progress; the partition of one that this shard has seen keeps its phase
    */
   record ResetPartitions(List<AssignedPartition> partitions, List<MoveId> moves)
       implements ShardCommand {}

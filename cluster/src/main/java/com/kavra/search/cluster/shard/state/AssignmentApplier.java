@@ -27,7 +27,7 @@ record AssignmentApplier(ShardMetadata metadata, ShardEngine engine, MoveApplier
     restore.droppedPartitions().forEach(engine::dropPartition);
     metadata.putPartitionState(
         marker.partition(), PartitionState.UNKNOWN.withEpoch(marker.epoch()));
-    assignPartitions(restore.partitions());
+    assignPartitions(restore.partitions(), Set.of());
   }
 
   void resetPartitions(ShardCommand.ResetPartitions reset) {
@@ -55,17 +55,22 @@ record AssignmentApplier(ShardMetadata metadata, ShardEngine engine, MoveApplier
                 }
               }
             });
-    assignPartitions(
-        reset.partitions().stream().filter(partition -> !moving.contains(partition.id())).toList());
+    assignPartitions(reset.partitions(), moving);
   }
 
-  private void assignPartitions(List<AssignedPartition> partitions) {
+  /** A partition of {@code moving} keeps its phase, and gets only its seal. */
+  private void assignPartitions(List<AssignedPartition> partitions, Set<PartitionId> moving) {
     PartitionTable table = metadata.getPartitions();
     metadata.putPartitionStates(
         partitions.stream()
             .collect(
                 Collectors.toMap(
                     AssignedPartition::id,
-                    partition -> partition.applyTo(table.getState(partition.id())))));
+                    partition -> {
+                      PartitionState state = table.getState(partition.id());
+                      return moving.contains(partition.id())
+                          ? partition.applySealTo(state)
+                          : partition.applyTo(state);
+                    })));
   }
 }
