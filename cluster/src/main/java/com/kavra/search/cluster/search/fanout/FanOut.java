@@ -346,7 +346,7 @@ final class FanOut<Q, R> {
           "not every partition of index [%s] is available: %s", plan.index().name(), lastFailure);
     }
     backoffPending = true;
-    dispatcher.scheduleWithFreshMap(delay, this::endBackoff);
+    dispatcher.scheduleWithFreshMap(delay, () -> scope.execute(this::endBackoff));
   }
 
   private void endBackoff() {
