@@ -23,6 +23,11 @@ TCP hides loss, and the transport has no portable count of retransmissions. A re
 the heartbeat interval, so the leader counts heartbeats whose answer is still missing at the next one. Counting every
 late answer would make a pause or a long round trip look like loss, so a run of them counts once.
 
+The first version moved the leadership of a healthy shard three times in 16 s of a bulk load. Its log did not name the
+cause; heartbeats that queue behind entries are the likely one. Those no longer count, nor does an interval in which the
+leader's own timer was late, and a node hands over at most once in 2 minutes unless its disk hangs for over 3 s. The run
+below preceded that change.
+
 One client wrote in a loop through a follower, on three virtual machines, from the moment that the leader began to lose
 20% of its packets. One run:
 

@@ -391,10 +391,12 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   /**
    * Returns whether this replica has a backlog for which the leader must not refuse writes: it is
-   * no voter, or its disk has stalled. It then stops applying, and reports none.
+   * no voter, is catching up after a restart, or its disk has stalled. It then stops applying, and
+   * reports none.
    */
   private boolean isPausedByBacklog() {
-    return stateMachine.getBacklogBytes() > 0 && (!isLogVoter() || log.isStalled());
+    boolean isCatchingUp = leader == null && !appliedLog.getPublishedState().isRecovered();
+    return stateMachine.getBacklogBytes() > 0 && (!isLogVoter() || isCatchingUp || log.isStalled());
   }
 
   private boolean isLogVoter() {

@@ -50,7 +50,6 @@ final class Leader implements Role {
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
   private final LearnerReplicators learners;
   private long round;
-  private long lastHeartbeatRound;
 
   private @Nullable VoterChange voterChange;
   private @Nullable Transfer transfer;
@@ -177,15 +176,27 @@ final class Leader implements Role {
   }
 
   private void handOverIfImpaired(long nowNanos) {
-    boolean losesPackets = areAllLinksLossy(nowNanos) && member.mayHandOverForPacketLoss();
-    if (!losesPackets && !store.isDiskAlmostFull() && !member.isStalled()) {
+    String impairment = findImpairment(nowNanos);
+    if (impairment == null) {
       return;
     }
     replicators.values().stream()
         .filter(replicator -> canHandOverTo(replicator, nowNanos))
         .max(Comparator.comparingLong(Replicator::getMatchIndex))
         .ifPresent(
-            replicator -> startTransfer(replicator, nowNanos).thenRun(member::recordHandover));
+            replicator ->
+                startTransfer(replicator, nowNanos)
+                    .thenRun(() -> member.recordHandover(impairment)));
+  }
+
+  private @Nullable String findImpairment(long nowNanos) {
+    if (store.isDiskAlmostFull()) {
+      return "its disk is almost full";
+    }
+    if (member.isStalled() && (member.mayHandOverAgain() || member.isHung())) {
+      return "its disk or writer thread has stalled";
+    }
+    return member.mayHandOverAgain() && areAllLinksLossy(nowNanos) ? "it loses packets" : null;
   }
 
   /** Loss on a single link may be the follower's fault. On several, it is likely this node's. */
@@ -237,12 +248,8 @@ final class Leader implements Role {
       member.changeRole(new Follower(member, null), null);
       return 0;
     }
-    for (Replicator replicator : replicators.values()) {
-      replicator
-          .getLinkQuality()
-          .recordHeartbeat(replicator.getAcknowledgedRound() < lastHeartbeatRound);
-    }
-    lastHeartbeatRound = ++round;
+    round++;
+    replicators.values().forEach(replicator -> replicator.recordPeriodicHeartbeat(round));
     sendHeartbeats();
     learners.sendHeartbeats();
     learners.updateLearners(replicators.keySet());

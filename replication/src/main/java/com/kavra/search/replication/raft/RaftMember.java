@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 final class RaftMember implements LogStore.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
 
-  /** Limits the handovers of a group in which every node loses packets. */
-  private static final long MIN_HANDOVER_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+  /** Limits the handovers of a group in which every node loses packets or stalls briefly. */
+  private static final long MIN_HANDOVER_INTERVAL_NANOS = Duration.ofMinutes(2).toNanos();
 
   private final RaftContext context;
   private final LogStore store;
@@ -127,18 +127,21 @@ final class RaftMember implements LogStore.Listener {
     learners = newLearners;
   }
 
-  boolean mayHandOverForPacketLoss() {
+  boolean mayHandOverAgain() {
     return context.getMonotonicNanos() - lastHandoverNanos >= MIN_HANDOVER_INTERVAL_NANOS;
   }
 
-  void recordHandover() {
+  void recordHandover(String impairment) {
     lastHandoverNanos = context.getMonotonicNanos();
-    LOGGER.warn(
-        "Handed over {} because of a full or stalled disk, or packet loss", context.groupId());
+    LOGGER.warn("This node handed over {} because {}", context.groupId(), impairment);
   }
 
   boolean isStalled() {
     return stallDetector.isStalled();
+  }
+
+  boolean isHung() {
+    return stallDetector.isHung();
   }
 
   /** Returns whether a leader may hand over to this member. */

@@ -38,7 +38,7 @@ final class Replicator {
   private final boolean isLearner;
   private final long term;
   private final Deque<SentRange> window = new ArrayDeque<>();
-  private final LinkQuality linkQuality = new LinkQuality();
+  private final LinkQuality linkQuality;
 
   private long nextIndex;
   private long matchIndex;
@@ -65,6 +65,7 @@ final class Replicator {
     this.store = member.getStore();
     this.outline = store.getOutline();
     this.follower = follower;
+    this.linkQuality = new LinkQuality(context.settings().heartbeatInterval());
     this.term = member.getTerm();
     this.nextIndex = getLastSendableIndex() + 1;
     this.lastContactNanos = context.getMonotonicNanos();
@@ -101,6 +102,10 @@ final class Replicator {
 
   void stop() {
     isStopped = true;
+  }
+
+  void recordPeriodicHeartbeat(long round) {
+    linkQuality.recordHeartbeat(round, acknowledgedRound, windowBytes, context.getMonotonicNanos());
   }
 
   /** Asks for a response that echoes {@code round}. */

@@ -16,6 +16,7 @@ final class StallDetector {
   static final Duration CHECK_INTERVAL = Duration.ofMillis(800);
 
   private static final int CHECKS_UNTIL_STALLED = 2;
+  private static final int CHECKS_UNTIL_HUNG = 4;
 
   /** Keeps the leadership away from a disk that stalls repeatedly. */
   private static final int CHECKS_UNTIL_RELIABLE = 12;
@@ -51,6 +52,11 @@ final class StallDetector {
 
   boolean isStalled() {
     return Math.max(diskWaitCheckCount, listenerWaitCheckCount) >= CHECKS_UNTIL_STALLED;
+  }
+
+  /** Returns whether the stall has lasted longer than a busy disk usually takes. */
+  boolean isHung() {
+    return Math.max(diskWaitCheckCount, listenerWaitCheckCount) >= CHECKS_UNTIL_HUNG;
   }
 
   boolean hasStalledRecently() {
