@@ -48,6 +48,9 @@ public interface Leaf {
   /** Returns {@code DocumentIds.computeHash} of the document's id. */
   long getTieKey(int document);
 
+  /** Loads a tie key into the processor's cache. The result has no meaning. */
+  long touchTieKey(int document);
+
   /** Returns the index of {@link #getTieKey}, or null if the leaf has none. */
   @Nullable IdHashIndex findIdHashIndex();
 

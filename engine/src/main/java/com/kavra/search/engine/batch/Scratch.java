@@ -1,6 +1,5 @@
 package com.kavra.search.engine.batch;
 
-import com.kavra.search.engine.io.Prefetch;
 import java.util.Arrays;
 import java.util.function.Supplier;
 
@@ -14,7 +13,6 @@ public final class Scratch {
 
   private static final ThreadLocal<Scratch> INSTANCES = ThreadLocal.withInitial(Scratch::new);
 
-  private final long[] lineBuffer = new long[(BATCH_SIZE + 1) * Prefetch.LINE_BYTES / Long.BYTES];
   private int[][] intArrays = {};
   private long[][] longArrays = {};
   private float[][] floatArrays = {};
@@ -55,11 +53,6 @@ public final class Scratch {
       floatArrays = appendArrays(floatArrays, () -> new float[BATCH_SIZE]);
     }
     return floatArrays[borrowedFloatCount++];
-  }
-
-  /** Returns the one array with room for a cache line for each element of a batch. */
-  public long[] getLineBuffer() {
-    return lineBuffer;
   }
 
   /** Releases the int array that was borrowed last. */

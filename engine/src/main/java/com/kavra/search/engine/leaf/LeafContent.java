@@ -41,6 +41,11 @@ public interface LeafContent {
     return getPartitionOrdinal(document);
   }
 
+  /** Loads the hash of an id into the cache. See {@link Prefetch}. */
+  default long touchIdHash(int document) {
+    return 0;
+  }
+
   /** Loads a source record into the cache. See {@link Prefetch}. */
   long touchSourceRecord(int document);
 

@@ -1,7 +1,9 @@
 package com.kavra.search.engine.postings;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The exact number of tokens that each document of a leaf has in one field. Thread-safe. */
 public interface FieldLengths {
@@ -45,5 +47,10 @@ public interface FieldLengths {
   /** Returns a partition of the leaf's blocks, in ascending order of their shortest documents. */
   default List<LengthStratum> getStrata() {
     return LengthStratum.UNKNOWN_LENGTHS;
+  }
+
+  /** Returns the documents that lack the field, or null if only their lengths tell. */
+  default @Nullable DocumentSet findMissingDocuments() {
+    return null;
   }
 }

@@ -5,6 +5,7 @@ import com.kavra.search.engine.postings.file.CheckedFile;
 import com.kavra.search.engine.postings.file.LineInts;
 import com.kavra.search.engine.postings.file.RecordReader;
 import com.kavra.search.engine.postings.file.RecordWriter;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ public final class StoredField implements FieldTerms, FieldLengths {
 
   /** Null unless this is a text field that many documents have. */
   private final @Nullable FieldNorms norms;
+
+  /** Null unless many documents have the field. */
+  private final @Nullable DocumentSet missingDocuments;
 
   /**
    * Locates a field in the two files.
@@ -63,10 +67,10 @@ public final class StoredField implements FieldTerms, FieldLengths {
     this.dictionary = new TermDictionary(termsFile, description.dictionary);
     this.lengths = new LineInts(postingsFile, description.lengthsOffset, description.lengthBits);
     int maxDocument = layout.sets().maxDocument();
-    this.norms =
-        layout.hasPositions() && description.documentCount >= maxDocument / 4
-            ? FieldNorms.load(this, maxDocument)
-            : null;
+    boolean isFrequent = description.documentCount >= maxDocument / 4;
+    this.norms = isFrequent && layout.hasPositions() ? FieldNorms.load(this, maxDocument) : null;
+    this.missingDocuments =
+        isFrequent ? listMissingDocuments(maxDocument - description.documentCount) : null;
   }
 
   @Override
@@ -110,6 +114,11 @@ public final class StoredField implements FieldTerms, FieldLengths {
     return norms == null ? LengthStratum.UNKNOWN_LENGTHS : norms.strata();
   }
 
+  @Override
+  public @Nullable DocumentSet findMissingDocuments() {
+    return missingDocuments;
+  }
+
   TermDictionary getDictionary() {
     return dictionary;
   }
@@ -123,6 +132,22 @@ public final class StoredField implements FieldTerms, FieldLengths {
     PostingsBuffer buffer = new PostingsBuffer(layout.hasPositions());
     InlinePostings.read(record, inlineSize, layout, buffer);
     return buffer.createView(layout.sets().maxDocument(), this);
+  }
+
+  private DocumentSet listMissingDocuments(int missingCount) {
+    int maxDocument = layout.sets().maxDocument();
+    int[] missing = new int[missingCount];
+    int[] tokenCounts = new int[Scratch.BATCH_SIZE];
+    for (int start = 0, size = 0; size < missingCount; start += tokenCounts.length) {
+      int count = Math.min(tokenCounts.length, maxDocument - start);
+      copyLengths(start, tokenCounts, count);
+      for (int i = 0; i < count; i++) {
+        if (tokenCounts[i] == MISSING) {
+          missing[size++] = start + i;
+        }
+      }
+    }
+    return DocumentSet.fromSortedArray(missing, missingCount, maxDocument);
   }
 
   private static void decrementAll(int[] values, int count) {

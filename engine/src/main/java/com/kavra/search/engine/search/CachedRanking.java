@@ -87,7 +87,7 @@ final class CachedRanking {
   /** Returns a collector of the matches for a new ranking. */
   HitCollector createCollector() {
     CompiledSearch search = state.search();
-    int size = RankedMatches.chooseSize(context.getLeaf(), collector.getLimit());
+    int size = RankedMatches.chooseSize(context.getLeaf(), query, collector.getLimit());
     return new TopHits(
         search.getSort(), size, null, search.getIndexId(), context.getSnapshot().getLeaves());
   }

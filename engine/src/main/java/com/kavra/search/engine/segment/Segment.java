@@ -213,6 +213,11 @@ public final class Segment implements LeafContent, IdHashIndex {
   }
 
   @Override
+  public long touchIdHash(int document) {
+    return longs.touch(document);
+  }
+
+  @Override
   public long getIdHash(int document) {
     return longs.get(document);
   }

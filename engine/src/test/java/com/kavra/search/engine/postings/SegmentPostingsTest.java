@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.io.DamageRecorder;
+import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.postings.PostingsMerger.FieldInput;
 import com.kavra.search.engine.postings.set.BlockSet;
@@ -11,6 +12,7 @@ import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +29,7 @@ import java.util.stream.IntStream;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,7 +37,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Writes random postings of every encoding, merges them, and compares them with plain maps. */
 class SegmentPostingsTest {
   private static final int FIELD = 3;
-  private static final int[] TERM_SIZES = {1, 2, 20, 48, 49, 255, 256, 900, 5_000, 12_000, 150_000};
+  private static final int[] TERM_SIZES = {
+    1, 2, 8, 9, 49, 255, 256, 257, 1_025, 5_000, 12_000, 150_000
+  };
 
   @TempDir Path path;
 
@@ -84,6 +89,78 @@ class SegmentPostingsTest {
     verifyField(writeField(permutation, inputs), expected, keptNumbers.size(), random);
   }
 
+  @Test
+  void damagedByteIsDetectedOrUnread() throws IOException {
+    SplittableRandom random = new SplittableRandom(5);
+    int documentCount = 7_000;
+    Model model = generateModel(random, documentCount, 10);
+    FieldLengths lengths = document -> model.lengths[document];
+    StoredField field =
+        writeField(
+            createPermutation(IntStream.range(0, documentCount).boxed().toList(), documentCount),
+            List.of(new FieldInput(0, new ModelTerms(model.terms), lengths)));
+    int expectedHash = hashContent(field, documentCount);
+    for (String extension : SegmentPostings.EXTENSIONS) {
+      int detectedCount = 0;
+      try (RandomAccessFile file =
+          new RandomAccessFile(path.resolve("segment0." + extension).toFile(), "rw")) {
+        for (int round = 0; round < 500; round++) {
+          long offset = random.nextLong(file.length());
+          int flippedBits = random.nextInt(1, 256);
+          flipBits(file, offset, flippedBits);
+          try {
+            assertThat(hashContent(field, documentCount))
+                .as("%s at %d", extension, offset)
+                .isEqualTo(expectedHash);
+          } catch (DamagedFileException e) {
+            detectedCount++;
+          }
+          flipBits(file, offset, flippedBits);
+        }
+      }
+      assertThat(detectedCount).isGreaterThan(400);
+    }
+  }
+
+  private static void flipBits(RandomAccessFile file, long offset, int bits) throws IOException {
+    file.seek(offset);
+    int value = file.read();
+    file.seek(offset);
+    file.write(value ^ bits);
+  }
+
+  /** Reads every part of a field, through both indexes of its dictionary. */
+  private static int hashContent(StoredField field, int documentCount) {
+    int[] lengths = new int[documentCount];
+    field.copyLengths(0, lengths, documentCount);
+    List<Object> parts = new ArrayList<>(List.of(lengths));
+    TermIterator iterator = field.openIterator();
+    for (BytesRef term = iterator.nextTerm(); term != null; term = iterator.nextTerm()) {
+      TermPostings postings = field.findPostings(term);
+      PostingsBuffer buffer = new PostingsBuffer(/* hasPositions= */ true);
+      buffer.appendPostings(postings);
+      ImpactTiers tiers = postings.getTiers(new Bm25(1, 1));
+      int[] tierDocuments = new int[tiers.getDocumentCount()];
+      if (tierDocuments.length > 0) {
+        tiers.documents().get().copyTo(0, tierDocuments, 0, tierDocuments.length);
+      }
+      int[] probes = IntStream.range(0, documentCount / 50).map(i -> i * 50).toArray();
+      int[] flags = new int[probes.length];
+      postings.getDocuments().flagMembers(probes, probes.length, flags, Scratch.acquireForThread());
+      Collections.addAll(
+          parts,
+          field.openIterator().seekCeiling(term),
+          buffer.documents,
+          buffer.firstPositions,
+          buffer.repeatingDocuments,
+          buffer.laterStarts,
+          buffer.laterPositions,
+          tierDocuments,
+          flags);
+    }
+    return Arrays.deepHashCode(parts.toArray());
+  }
+
   /** Selects documents of two inputs of {@code inputSize}, which are numbered consecutively. */
   private static DocumentPermutation createPermutation(List<Integer> numbers, int inputSize) {
     DocumentPermutation.Builder builder =
@@ -107,7 +184,7 @@ class SegmentPostingsTest {
     }
   }
 
-  /** Half of the terms are spread evenly, and half lie in one run, which overfills its buckets. */
+  /** Half of the terms are spread evenly, and half lie in one run, as in a cluster. */
   private static Model generateModel(
       SplittableRandom random, int documentCount, int averageLength) {
     Model model =

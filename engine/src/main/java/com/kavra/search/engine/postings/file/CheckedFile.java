@@ -1,6 +1,5 @@
 package com.kavra.search.engine.postings.file;
 
-import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.io.DamageRecorder;
 import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.engine.io.FileFormat;
@@ -60,9 +59,9 @@ public record CheckedFile(
     return (offset + LINE_BYTES - 1) & -LINE_BYTES;
   }
 
-  /** Returns the 64 bits from {@code bitOffset} of the line at {@code words[start]}. */
-  public static long extractBits(long[] words, int start, int bitOffset) {
-    int index = start + (bitOffset >>> 6);
+  /** Returns the 64 bits from {@code bitOffset} of a line. */
+  public static long extractBits(long[] words, int bitOffset) {
+    int index = bitOffset >>> 6;
     return words[index] >>> bitOffset | words[index + 1] << 1 << ~bitOffset;
   }
 
@@ -90,54 +89,34 @@ public record CheckedFile(
     return start + length + CHECKSUM_BYTES;
   }
 
-  /** Copies the line at {@code offset} to {@code target}, from index {@code start} on. */
-  public void readLine(long offset, long[] target, int start) {
+  /** Copies the line at {@code offset} to {@code target}. */
+  public void readLine(long offset, long[] target) {
     MemorySegment line = bytes.asSlice(offset, LINE_BYTES);
     long state = Checksums.createState(seed, offset);
     // Constant offsets in a slice of constant length need no further bounds checks.
-    state = copyWord(line, 0, target, start, state);
-    state = copyWord(line, 1, target, start, state);
-    state = copyWord(line, 2, target, start, state);
-    state = copyWord(line, 3, target, start, state);
-    state = copyWord(line, 4, target, start, state);
-    state = copyWord(line, 5, target, start, state);
-    state = copyWord(line, 6, target, start, state);
+    state = copyWord(line, 0, target, state);
+    state = copyWord(line, 1, target, state);
+    state = copyWord(line, 2, target, state);
+    state = copyWord(line, 3, target, state);
+    state = copyWord(line, 4, target, state);
+    state = copyWord(line, 5, target, state);
+    state = copyWord(line, 6, target, state);
     long lastWord = line.get(LONG, LINE_BYTES - Long.BYTES);
-    target[start + LINE_WORDS - 1] = lastWord;
+    target[LINE_WORDS - 1] = lastWord;
     if (Checksums.finishChecksum(state, (int) lastWord) != (int) (lastWord >>> Integer.SIZE)) {
       throw recordDamage(offset);
     }
   }
 
   /**
-   * Reads a batch of lines with their cache misses overlapped, and a run of equal ones once.
-   *
-   * @param lines indexes of lines from {@code firstOffset}; each is replaced by the index at which
-   *     that line starts in the result
-   * @return the line buffer of {@code scratch}
+   * Loads lines, given by their indexes from {@code firstOffset}, with the cache misses overlapped.
    */
-  public long[] gatherLines(long firstOffset, int[] lines, int count, Scratch scratch) {
-    int[] distinctLines = scratch.borrowInts();
-    int lastIndex = -1;
-    int previousLine = -1;
-    for (int i = 0; i < count; i++) {
-      int difference = lines[i] ^ previousLine;
-      previousLine = lines[i];
-      lastIndex += (difference | -difference) >>> 31;
-      distinctLines[lastIndex] = previousLine;
-      lines[i] = lastIndex * LINE_WORDS;
-    }
+  public void touchLines(long firstOffset, int[] lines, int count) {
     long sum = 0;
-    for (int i = 0; i <= lastIndex; i++) {
-      sum += touchByte(firstOffset + (long) distinctLines[i] * LINE_BYTES);
+    for (int i = 0; i < count; i++) {
+      sum += touchByte(firstOffset + (long) lines[i] * LINE_BYTES);
     }
     Prefetch.consume(sum);
-    long[] words = scratch.getLineBuffer();
-    for (int i = 0; i <= lastIndex; i++) {
-      readLine(firstOffset + (long) distinctLines[i] * LINE_BYTES, words, i * LINE_WORDS);
-    }
-    scratch.release(distinctLines);
-    return words;
   }
 
   /** Returns an int that has no checksum. The caller must validate it against verified data. */
@@ -171,10 +150,9 @@ public record CheckedFile(
     }
   }
 
-  private static long copyWord(
-      MemorySegment line, int index, long[] target, int start, long state) {
+  private static long copyWord(MemorySegment line, int index, long[] target, long state) {
     long word = line.get(LONG, (long) index * Long.BYTES);
-    target[start + index] = word;
+    target[index] = word;
     return Checksums.addWord(state, word);
   }
 }

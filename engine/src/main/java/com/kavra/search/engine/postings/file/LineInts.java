@@ -60,8 +60,8 @@ public final class LineInts implements IntSequence {
 
   public long getLong(int index) {
     long[] words = CheckedFile.createLineBuffer();
-    file.readLine(getLineOffset(index), words, 0);
-    return extractValue(words, 0, index % valuesPerLine);
+    file.readLine(getLineOffset(index), words);
+    return extractValue(words, index % valuesPerLine);
   }
 
   /** Loads the line of a value into the cache. The result has no meaning. */
@@ -78,11 +78,11 @@ public final class LineInts implements IntSequence {
   public void copyTo(int start, int[] target, int offset, int count) {
     long[] words = CheckedFile.createLineBuffer();
     for (int copiedCount = 0; copiedCount < count; ) {
-      file.readLine(getLineOffset(start + copiedCount), words, 0);
+      file.readLine(getLineOffset(start + copiedCount), words);
       int first = (start + copiedCount) % valuesPerLine;
       int length = Math.min(count - copiedCount, valuesPerLine - first);
       for (int i = 0; i < length; i++) {
-        target[offset + copiedCount + i] = (int) extractValue(words, 0, first + i);
+        target[offset + copiedCount + i] = (int) extractValue(words, first + i);
       }
       copiedCount += length;
     }
@@ -95,10 +95,16 @@ public final class LineInts implements IntSequence {
       lines[i] = indexes[i] / valuesPerLine;
       values[i] = indexes[i] - lines[i] * valuesPerLine;
     }
-    long[] words = file.gatherLines(firstOffset, lines, count, scratch);
-    for (int i = 0; i < count; i++) {
-      values[i] = (int) extractValue(words, lines[i], values[i]);
+    file.touchLines(firstOffset, lines, count);
+    long[] words = scratch.borrowLongs();
+    for (int i = 0, line = -1; i < count; i++) {
+      if (lines[i] != line) {
+        line = lines[i];
+        file.readLine(firstOffset + (long) line * CheckedFile.LINE_BYTES, words);
+      }
+      values[i] = (int) extractValue(words, values[i]);
     }
+    scratch.release(words);
     scratch.release(lines);
   }
 
@@ -106,8 +112,7 @@ public final class LineInts implements IntSequence {
     return firstOffset + (long) (index / valuesPerLine) * CheckedFile.LINE_BYTES;
   }
 
-  private long extractValue(long[] words, int lineStart, int indexInLine) {
-    return CheckedFile.extractBits(words, lineStart, indexInLine * bitWidth)
-        & ((1L << bitWidth) - 1);
+  private long extractValue(long[] words, int indexInLine) {
+    return CheckedFile.extractBits(words, indexInLine * bitWidth) & ((1L << bitWidth) - 1);
   }
 }

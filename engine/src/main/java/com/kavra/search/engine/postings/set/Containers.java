@@ -129,7 +129,7 @@ final class Containers {
     int bitOffset = Long.SIZE;
     for (long bits = words[0]; bits != 0; bits &= bits - 1) {
       int high = Long.numberOfTrailingZeros(bits) - (end - count);
-      int low = (int) CheckedFile.extractBits(words, 0, bitOffset) & lowMask;
+      int low = (int) CheckedFile.extractBits(words, bitOffset) & lowMask;
       target[end++] = firstDocument + (high << width | low);
       bitOffset += width;
     }
@@ -172,7 +172,7 @@ final class Containers {
     long pattern = (distance & ((1L << width) - 1)) * ones;
     while (true) {
       // Compares a word of members at once. The lowest set bit marks the first equal lane.
-      long difference = CheckedFile.extractBits(words, 0, Long.SIZE + index * width) ^ pattern;
+      long difference = CheckedFile.extractBits(words, Long.SIZE + index * width) ^ pattern;
       long equalLanes = (difference - ones) & ~difference & signs;
       int found = index + Long.bitCount(signs & (equalLanes - 1) & ~equalLanes);
       index += Long.bitCount(ones);

@@ -3,7 +3,6 @@ package com.kavra.search.engine.postings.set;
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.postings.file.CheckedFile;
 import com.kavra.search.engine.postings.file.RecordReader;
 
@@ -219,10 +218,11 @@ final class LineSet extends DocumentSet {
   private void probeContainers(
       int[] documents, int count, int[] results, boolean needsRanks, Scratch scratch) {
     int[] containers = scratch.borrowInts();
+
     for (int i = 0; i < count; i++) {
       containers[i] = findContainer(Containers.getCell(documents[i]));
     }
-    touchContainers(containers, count);
+    file.touchLines(containersOffset, containers, count);
     long[] words = scratch.borrowLongs();
     int firstDocument = 0;
     int length = 0;
@@ -253,16 +253,7 @@ final class LineSet extends DocumentSet {
     for (int run = 0; run < window.getRunCount(); run++) {
       containers[run] = findContainer(Math.min(firstCells[run], cellCount - 1));
     }
-    touchContainers(containers, window.getRunCount());
-  }
-
-  /** A loop of its own, so that the cache misses overlap. */
-  private void touchContainers(int[] containers, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += file.touchByte(containersOffset + (long) containers[i] * CheckedFile.LINE_BYTES);
-    }
-    Prefetch.consume(sum);
+    file.touchLines(containersOffset, containers, window.getRunCount());
   }
 
   /** Returns the index of the container that covers {@code cell}, if the directory is intact. */
@@ -281,7 +272,7 @@ final class LineSet extends DocumentSet {
   }
 
   private void readContainer(int container, int expectedCell, long[] words) {
-    file.readLine(containersOffset + (long) container * CheckedFile.LINE_BYTES, words, 0);
+    file.readLine(containersOffset + (long) container * CheckedFile.LINE_BYTES, words);
     if (!Containers.coversCell(words, expectedCell)) {
       throw file.recordDamage(directoryOffset);
     }

@@ -4,6 +4,7 @@ import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.postings.FieldLengths;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.match.ColumnMatcher;
 import com.kavra.search.engine.search.match.Complement;
@@ -11,6 +12,7 @@ import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
+import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermResolver;
@@ -146,7 +148,11 @@ public final class LeafBinder {
     };
   }
 
-  private static Matcher matchPresent(FieldLengths lengths) {
+  private Matcher matchPresent(FieldLengths lengths) {
+    DocumentSet missing = lengths.findMissingDocuments();
+    if (missing != null) {
+      return Complement.negate(SetMatcher.matchSet(missing, context.getLeaf().getMaxDocument()));
+    }
     return new ProbeMatcher(0.9f, 3) {
       @Override
       public int retain(int[] documents, int count, Scratch scratch) {

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.postings.FieldTerms;
+import java.util.BitSet;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class AutomatonCursor extends TermCursor {
   private static final int INITIAL_STATE = 0;
   private static final int REJECTED = -1;
+  private static final int LABEL_COUNT = 1 << Byte.SIZE;
 
   /** A seek costs about as much as visiting this many terms. */
   private static final int MAX_TERMS_BEFORE_SEEK = 8;
@@ -26,11 +28,15 @@ final class AutomatonCursor extends TermCursor {
   /** The state after each prefix of the last term visited. */
   private int[] states = {INITIAL_STATE};
 
+  /** The bytes that each state has a transition for, once they were needed. */
+  private final BitSet[] labelsByState;
+
   private boolean isExhausted;
 
   AutomatonCursor(FieldTerms terms, ByteRunnable automaton) {
     super(terms);
     this.automaton = automaton;
+    this.labelsByState = new BitSet[automaton.getSize()];
   }
 
   @Override
@@ -76,15 +82,27 @@ final class AutomatonCursor extends TermCursor {
   /** Sets the target past every term that shares the rejected prefix; returns false if none is. */
   private boolean findNextPrefix(BytesRef term, int rejectedIndex) {
     for (int index = rejectedIndex; index >= 0; index--) {
-      for (int label = getByte(term, index) + 1; label <= 0xFF; label++) {
-        if (automaton.step(states[index], label) != REJECTED) {
-          target.copyBytes(term.bytes, term.offset, index);
-          target.append((byte) label);
-          return true;
-        }
+      int label = getAcceptedLabels(states[index]).nextSetBit(getByte(term, index) + 1);
+      if (label >= 0) {
+        target.copyBytes(term.bytes, term.offset, index);
+        target.append((byte) label);
+        return true;
       }
     }
     return false;
+  }
+
+  private BitSet getAcceptedLabels(int state) {
+    if (labelsByState[state] == null) {
+      BitSet labels = new BitSet(LABEL_COUNT);
+      for (int label = 0; label < LABEL_COUNT; label++) {
+        if (automaton.step(state, label) != REJECTED) {
+          labels.set(label);
+        }
+      }
+      labelsByState[state] = labels;
+    }
+    return labelsByState[state];
   }
 
   private static int getByte(BytesRef term, int index) {

@@ -23,12 +23,20 @@ public final class Glob {
 
   private final boolean ignoresAsciiCase;
 
+  /** A bit for the low five bits of each literal byte, which ASCII case does not change. */
+  private final int literalBits;
+
   private Glob(IntArrayList symbols, boolean ignoresAsciiCase) {
     this.symbols = symbols.toIntArray();
     this.ignoresAsciiCase = ignoresAsciiCase;
     for (int i = 0; ignoresAsciiCase && i < this.symbols.length; i++) {
       this.symbols[i] = toLowerCase(this.symbols[i]);
     }
+    this.literalBits =
+        symbols
+            .intStream()
+            .filter(symbol -> symbol >= 0)
+            .reduce(0, (bits, symbol) -> bits | 1 << symbol);
   }
 
   /** Parses a pattern with {@code *}, {@code ?} and backslash escapes. */
@@ -74,6 +82,14 @@ public final class Glob {
 
   /** Returns whether the whole of {@code term} matches. */
   public boolean matches(BytesRef term) {
+    int termBits = 0;
+    for (int i = term.offset; i < term.offset + term.length; i++) {
+      termBits |= 1 << term.bytes[i];
+    }
+    return (literalBits & ~termBits) == 0 && matchesSymbols(term);
+  }
+
+  private boolean matchesSymbols(BytesRef term) {
     int end = term.offset + term.length;
     int position = term.offset;
     int symbolIndex = 0;

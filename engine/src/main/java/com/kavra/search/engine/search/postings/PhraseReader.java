@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.postings;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.TermPostings;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -22,24 +24,20 @@ import org.apache.lucene.util.BytesRef;
  * the positions of the terms in those.
  */
 final class PhraseReader implements FrequencyReader {
+  /** Every expansion of a prefix probes the other terms, which is cheaper in copies on the heap. */
+  private static final int MAX_COPIED_POSTINGS = 1 << 17;
+
   private final PhraseEvaluator evaluator;
   private final Matcher candidates;
   private final StepCursor steps;
   private final IntArrayList stepCandidates = new IntArrayList();
 
-  private PhraseReader(PostingsKey.Phrase phrase, List<List<TermPostings>> slots, int maxDocument) {
-
-    Matcher[] slotMatchers = new Matcher[slots.size()];
-    for (int slot = 0; slot < slotMatchers.length; slot++) {
-      slotMatchers[slot] = Matcher.NONE;
-      for (TermPostings postings : slots.get(slot)) {
-
-        slotMatchers[slot] =
-            Disjunction.unite(
-                slotMatchers[slot], SetMatcher.matchSet(postings.getDocuments(), maxDocument));
-      }
-    }
-    this.candidates = Conjunction.intersect(slotMatchers);
+  private PhraseReader(
+      PostingsKey.Phrase phrase,
+      List<List<TermPostings>> slots,
+      Matcher candidates,
+      int maxDocument) {
+    this.candidates = candidates;
     this.evaluator = new PhraseEvaluator(phrase, slots);
     this.steps = new StepCursor(maxDocument);
   }
@@ -63,19 +61,64 @@ final class PhraseReader implements FrequencyReader {
       }
       slots.add(alternatives);
     }
+    Matcher slotMatches = matchSlots(slots, /* isProbedOften= */ phrase.isPrefix(), maxDocument);
     if (!phrase.isPrefix()) {
-      return new PhraseReader(phrase, slots, maxDocument);
+      return new PhraseReader(phrase, slots, slotMatches, maxDocument);
     }
     TermCursor cursor = phrase.getSlotPattern(lastIndex).openCursor(terms);
-    return new SummingReader(
-        cursor,
+    Function<TermPostings, FrequencyReader> openExpansion =
         expansion -> {
           List<List<TermPostings>> expanded = new ArrayList<>(slots);
           expanded.add(List.of(expansion));
+          Matcher candidates =
+              Conjunction.intersect(
+                  slotMatches, SetMatcher.matchSet(expansion.getDocuments(), maxDocument));
           return new PhraseReader(
-              phrase.expandPrefix(cursor.getTerm().utf8ToString()), expanded, maxDocument);
-        },
+              phrase.expandPrefix(cursor.getTerm().utf8ToString()),
+              expanded,
+              candidates,
+              maxDocument);
+        };
+    return new SummingReader(
+        cursor,
+        (expansion, scratch) ->
+            mayIntersect(expansion, slotMatches, scratch) ? openExpansion.apply(expansion) : EMPTY,
         maxDocument);
+  }
+
+  /** Rejects most rare expansions of a prefix, for less than it costs to plan their phrases. */
+  private static boolean mayIntersect(
+      TermPostings expansion, Matcher slotMatches, Scratch scratch) {
+    int count = expansion.getDocumentCount();
+    if (count > Scratch.BATCH_SIZE) {
+      return true;
+    }
+    int[] documents = scratch.borrowInts();
+    expansion.getDocuments().copyMembers(0, documents, 0, count);
+    int matchCount = slotMatches.retain(documents, count, scratch);
+    scratch.release(documents);
+    return matchCount > 0;
+  }
+
+  private static Matcher matchSlots(
+      List<List<TermPostings>> slots, boolean isProbedOften, int maxDocument) {
+    Matcher[] slotMatchers = new Matcher[slots.size()];
+    int copyBudget = isProbedOften ? MAX_COPIED_POSTINGS : 0;
+    for (int slot = 0; slot < slotMatchers.length; slot++) {
+      slotMatchers[slot] = Matcher.NONE;
+      for (TermPostings postings : slots.get(slot)) {
+        DocumentSet documents = postings.getDocuments();
+        if (documents.getSize() <= copyBudget) {
+          copyBudget -= documents.getSize();
+          int[] members = new int[documents.getSize()];
+          documents.copyMembers(0, members, 0, members.length);
+          documents = DocumentSet.fromSortedArray(members, members.length, maxDocument);
+        }
+        slotMatchers[slot] =
+            Disjunction.unite(slotMatchers[slot], SetMatcher.matchSet(documents, maxDocument));
+      }
+    }
+    return Conjunction.intersect(slotMatchers);
   }
 
   @Override

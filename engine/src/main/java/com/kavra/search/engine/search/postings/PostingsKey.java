@@ -71,7 +71,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
       FrequencyReader reader =
           new SummingReader(
               pattern.openCursor(terms),
-              term -> FrequencyReader.forPostings(new IndexedPostings(term)),
+              (term, _) -> FrequencyReader.forPostings(new IndexedPostings(term)),
               leaf.getMaxDocument());
       return new PostingsLoader(reader, context, field);
     }

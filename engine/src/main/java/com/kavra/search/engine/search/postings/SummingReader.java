@@ -3,8 +3,8 @@ package com.kavra.search.engine.search.postings;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.scheduler.CurrentTask;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,18 +16,25 @@ final class SummingReader implements FrequencyReader {
   private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
 
   private final TermCursor cursor;
-  private final Function<TermPostings, FrequencyReader> readerFactory;
+  private final BiFunction<TermPostings, Scratch, FrequencyReader> readerFactory;
   private final float[][] pages;
+
+  /** For each page, the documents that have a frequency. */
+  private final long[] pageMasks;
+
   private @Nullable FrequencyReader termReader;
   private boolean isSumComplete;
   private int nextPageIndex;
 
   SummingReader(
-      TermCursor cursor, Function<TermPostings, FrequencyReader> readerFactory, int maxDocument) {
+      TermCursor cursor,
+      BiFunction<TermPostings, Scratch, FrequencyReader> readerFactory,
+      int maxDocument) {
     this.cursor = cursor;
     this.readerFactory = readerFactory;
-    CurrentTask.reserveMemory((long) (maxDocument >>> PAGE_SHIFT) * Integer.BYTES);
+    CurrentTask.reserveMemory((long) (maxDocument >>> PAGE_SHIFT) * (Integer.BYTES + Long.BYTES));
     this.pages = new float[(maxDocument >>> PAGE_SHIFT) + 1][];
+    this.pageMasks = new long[pages.length];
   }
 
   @Override
@@ -40,7 +47,9 @@ final class SummingReader implements FrequencyReader {
       TermCursor.Step step = cursor.advance();
       isSumComplete = step == TermCursor.Step.END;
       termReader =
-          step == TermCursor.Step.MATCH ? readerFactory.apply(cursor.openPostings()) : null;
+          step == TermCursor.Step.MATCH
+              ? readerFactory.apply(cursor.openPostings(), scratch)
+              : null;
     }
     return nextPageIndex < pages.length;
   }
@@ -53,6 +62,7 @@ final class SummingReader implements FrequencyReader {
         pages[pageIndex] = new float[PAGE_SIZE];
       }
       pages[pageIndex][documents[i] & (PAGE_SIZE - 1)] += frequencies[i];
+      pageMasks[pageIndex] |= 1L << documents[i];
     }
   }
 
@@ -62,10 +72,10 @@ final class SummingReader implements FrequencyReader {
     int count = 0;
     for (; nextPageIndex < pages.length && count <= documents.length - PAGE_SIZE; nextPageIndex++) {
       float[] page = pages[nextPageIndex];
-      for (int offset = 0; page != null && offset < PAGE_SIZE; offset++) {
+      for (long bits = pageMasks[nextPageIndex]; bits != 0; bits &= bits - 1) {
+        int offset = Long.numberOfTrailingZeros(bits);
         documents[count] = nextPageIndex << PAGE_SHIFT | offset;
-        frequencies[count] = page[offset];
-        count += page[offset] > 0 ? 1 : 0;
+        frequencies[count++] = page[offset];
       }
     }
     consumer.accept(documents, frequencies, count);

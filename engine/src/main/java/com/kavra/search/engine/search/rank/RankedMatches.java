@@ -25,15 +25,16 @@ public record RankedMatches(int[] documents, float[] scores, boolean isComplete,
     implements LeafValue {
   private static final long MATCHES_PER_HIT = 12;
   private static final int MIN_SIZE = 24;
-  private static final int MAX_SIZE = 512;
+  private static final int MAX_SIZE = Scratch.BATCH_SIZE;
 
   /**
    * Returns how many matches to keep for searches of about {@code hitLimit} hits, of which filters
    * reject most. A small leaf supplies a small share of a search's hits.
    */
-  public static int chooseSize(Leaf leaf, int hitLimit) {
-    return Math.clamp(
-        Math.min(leaf.getMaxDocument() / 1024, hitLimit * MATCHES_PER_HIT), MIN_SIZE, MAX_SIZE);
+  public static int chooseSize(Leaf leaf, RankingQuery query, int hitLimit) {
+    // A query without terms has one ranking for all its filters, many of which are selective.
+    long size = query.weights().isEmpty() ? MAX_SIZE : hitLimit * MATCHES_PER_HIT;
+    return Math.clamp(Math.min(leaf.getMaxDocument() / 1024, size), MIN_SIZE, MAX_SIZE);
   }
 
   /** Returns the matches of {@code query} that {@code collector} selected from one leaf. */

@@ -103,14 +103,31 @@ public final class MaxScorer extends Scorer {
 
   @Override
   public Matcher matchCompetitive(float minScore) {
-    if (tieBreaker != 0) {
+    double boundSum = 0;
+    for (Scorer clause : clauses) {
+      boundSum += clause.getUpperBound();
+    }
+    if (tieBreaker != 0 && (Double.isInfinite(boundSum) || getUpperBound() < minScore)) {
       return super.matchCompetitive(minScore);
     }
     Matcher[] matchers = new Matcher[clauses.length];
     for (int i = 0; i < clauses.length; i++) {
-      matchers[i] = clauses[i].matchCompetitive(minScore);
+      matchers[i] =
+          clauses[i].matchCompetitive(
+              tieBreaker == 0
+                  ? minScore
+                  : computeMinBestScore(minScore, boundSum - clauses[i].getUpperBound()));
     }
     return Disjunction.unite(matchers);
+  }
+
+  /** Returns what the best clause of a document must score; each other scores no more than that. */
+  private float computeMinBestScore(float minScore, double otherBoundSum) {
+    double target = minScore / ROUNDING_FACTOR;
+    return (float)
+        Math.max(
+            target - tieBreaker * otherBoundSum,
+            target / (1 + (double) tieBreaker * (clauses.length - 1)));
   }
 
   @Override

@@ -122,9 +122,7 @@ public final class SumScorer extends Scorer {
     for (Scorer clause : required) {
       addConditions(clause, /* isRequired= */ true, slack, conditions);
     }
-    for (Scorer clause : optional) {
-      addConditions(clause, clause.getUpperBound() > slack, slack, conditions);
-    }
+    addOptionalConditions(slack, conditions);
     Matcher competitive = WeightedUnion.create(conditions, SLACK_UNITS);
     if (competitive == Matcher.ALL) {
       return getMatcher();
@@ -162,6 +160,19 @@ public final class SumScorer extends Scorer {
       }
     }
     return best;
+  }
+
+  /** A nested sum is replaced by its clauses, which gives tighter conditions. */
+  private void addOptionalConditions(double slack, List<WeightedUnion.Clause> conditions) {
+    for (Scorer clause : optional) {
+      if (clause instanceof SumScorer nested
+          && nested.required.length == 0
+          && nested.minimumOptionalCount == 1) {
+        nested.addOptionalConditions(slack, conditions);
+      } else {
+        addConditions(clause, clause.getUpperBound() > slack, slack, conditions);
+      }
+    }
   }
 
   /**

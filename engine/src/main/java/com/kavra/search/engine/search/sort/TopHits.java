@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.sort;
 
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
@@ -9,6 +10,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,11 @@ public final class TopHits implements HitCollector {
 
   private int leafIndex;
   private long threshold = Long.MAX_VALUE;
+
+  // The threshold at which ties were last broken, and the highest tie key that survived.
+  private long tiedKey = Long.MIN_VALUE;
+  private long maxTieKeyOfTiedKey = Long.MAX_VALUE;
+  private long[] batchTieKeys = {};
 
   /** The key of the last of {@link #hits} once they are complete. */
   private long lastHitKey = Long.MAX_VALUE;
@@ -114,6 +121,7 @@ public final class TopHits implements HitCollector {
     if (!firstColumn.hasGlobalKeys()) {
       resolveCandidates();
       heap.clear();
+      maxTieKeyOfTiedKey = Long.MAX_VALUE;
       threshold = Long.MAX_VALUE;
     }
     leafIndex = context.getLeafIndex();
@@ -151,8 +159,30 @@ public final class TopHits implements HitCollector {
 
   @Override
   public void collectHits(int[] documents, long[] keys, float[] scores, int count) {
+    long batchTiedKey = tiedKey;
+    long maxTieKey = maxTieKeyOfTiedKey;
+    if (maxTieKey != Long.MAX_VALUE) {
+      readTieKeys(documents, keys, count);
+    }
     for (int i = 0; i < count; i++) {
-      collectHit(documents[i], keys[i], scores[i]);
+      if (keys[i] != batchTiedKey || maxTieKey == Long.MAX_VALUE || batchTieKeys[i] <= maxTieKey) {
+        collectHit(documents[i], keys[i], scores[i]);
+      }
+    }
+  }
+
+  private void readTieKeys(int[] documents, long[] keys, int count) {
+    Leaf leaf = leaves.get(leafIndex);
+    batchTieKeys = ArrayUtil.growNoCopy(batchTieKeys, count);
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += leaf.touchTieKey(documents[i]);
+    }
+    Prefetch.consume(sum);
+    for (int i = 0; i < count; i++) {
+      if (keys[i] == tiedKey) {
+        batchTieKeys[i] = leaf.getTieKey(documents[i]);
+      }
     }
   }
 
@@ -219,18 +249,23 @@ public final class TopHits implements HitCollector {
 
   /** Reads the missing tie keys, and removes the candidates that lose a tie at the threshold. */
   private void breakTies() {
-    // A loop of its own, so that its cache misses overlap.
-    while (tieKeyCount < candidateCount) {
-      int runLeafIndex = getLeafIndex(candidateAddresses[tieKeyCount]);
-      Leaf leaf = leaves.get(runLeafIndex);
-      int i = tieKeyCount;
-      for (; i < candidateCount && getLeafIndex(candidateAddresses[i]) == runLeafIndex; i++) {
-        candidateTieKeys[i] = leaf.getTieKey(getDocument(candidateAddresses[i]));
-      }
-      tieKeyCount = i;
+    long sum = 0;
+    for (int i = tieKeyCount; i < candidateCount; i++) {
+      sum +=
+          leaves
+              .get(getLeafIndex(candidateAddresses[i]))
+              .touchTieKey(getDocument(candidateAddresses[i]));
+    }
+    Prefetch.consume(sum);
+    for (; tieKeyCount < candidateCount; tieKeyCount++) {
+      long address = candidateAddresses[tieKeyCount];
+      candidateTieKeys[tieKeyCount] =
+          leaves.get(getLeafIndex(address)).getTieKey(getDocument(address));
     }
     if (hasOneKey && candidateCount > limit) {
-      removeCandidates(findMaxTieKeyAtThreshold());
+      tiedKey = threshold;
+      maxTieKeyOfTiedKey = findMaxTieKeyAtThreshold();
+      removeCandidates(maxTieKeyOfTiedKey);
     }
   }
 

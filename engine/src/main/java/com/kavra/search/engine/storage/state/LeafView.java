@@ -125,6 +125,11 @@ public final class LeafView implements Leaf {
   }
 
   @Override
+  public long touchTieKey(int document) {
+    return content.touchIdHash(document);
+  }
+
+  @Override
   public @Nullable IdHashIndex findIdHashIndex() {
     return content instanceof IdHashIndex index ? index : null;
   }
