@@ -243,7 +243,10 @@ public final class BufferChunk implements LeafContent {
   @Override
   public void verifyChecksums() {}
 
-  /** An estimate while tokens are being added. */
+  /** Returns whether one term occurs so often that the chunk should take no more documents. */
+public boolean hasLongPostingsList() { return pool.hasLongList(); }
+
+/** An estimate while tokens are being added. */
   @Override
   public long getMemoryBytes() {
     long totalBytes = documents.getMemoryBytes() + pool.getMemoryBytes();
