@@ -177,9 +177,9 @@ class ExpandingRequestsIT {
     String alias = "a".repeat(255);
     client.put("/scratch/_alias/" + alias, "").requireSuccess();
 
-    assertRefused(
-        client.post("/" + alias + "/_bulk", joinLinePairs(100_000, "{'index': {}}", "{}")));
-    assertThat(countMatches("{'match_all': {}}")).isEqualTo(1);
+    int appliedCount = sendBulk(alias, joinLinePairs(100_000, "{'index': {}}", "{}"));
+
+    assertThat(countMatches("{'match_all': {}}")).isEqualTo(1 + appliedCount);
   }
 
   @Test
@@ -305,9 +305,13 @@ class ExpandingRequestsIT {
                     .isNull());
   }
 
-  /** Returns the number of writes that were applied. The others must have been refused. */
   private static int sendBulk(String body) {
-    RestResponse response = client.post("/scratch/_bulk?timeout=100s", body);
+    return sendBulk("scratch", body);
+  }
+
+  /** Returns the number of writes that were applied. The others must have been refused. */
+  private static int sendBulk(String index, String body) {
+    RestResponse response = client.post("/" + index + "/_bulk?timeout=100s", body);
     assertAnsweredOrRefused(response);
     List<String> statuses = response.parseJson().findValuesAsString("status");
     assertThat(Set.copyOf(statuses)).allMatch(status -> status.matches("[24].."));

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,10 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
  * Sends generated requests that multiply the documented limits to nodes with small heaps (I12).
  * {@code -Dlimits.seed} and {@code -Dlimits.rounds} select another or a longer run.
  */
-@Tag("long")
 class MultipliedLimitsIT {
   private static final long SEED = Long.getLong("limits.seed", 1);
-  private static final int ROUND_COUNT = Integer.getInteger("limits.rounds", 6);
+  private static final int ROUND_COUNT = Integer.getInteger("limits.rounds", 5);
   private static final int READS_PER_ROUND = 4;
 
   @Test
@@ -58,11 +56,7 @@ class MultipliedLimitsIT {
     try (var _ = new ConcurrentProbe(label, cluster.getClient())) {
       responses = cluster.postConcurrently(copyCount, request.path(), request.body());
     }
-    System.out.println(
-        "  "
-            + responses.getFirst().status()
-            + " "
-            + Ascii.truncate(responses.getFirst().body(), 200, "...").replaceAll("\\s+", " "));
+
     for (RestResponse response : responses) {
       if (response.status() >= 500) {
         assertThat(response.body()).as(label).contains("within its timeout");

@@ -244,9 +244,11 @@ public final class BufferChunk implements LeafContent {
   public void verifyChecksums() {}
 
   /** Returns whether one term occurs so often that the chunk should take no more documents. */
-public boolean hasLongPostingsList() { return pool.hasLongList(); }
+  public boolean hasLongPostingsList() {
+    return pool.hasLongList();
+  }
 
-/** An estimate while tokens are being added. */
+  /** An estimate while tokens are being added. */
   @Override
   public long getMemoryBytes() {
     long totalBytes = documents.getMemoryBytes() + pool.getMemoryBytes();

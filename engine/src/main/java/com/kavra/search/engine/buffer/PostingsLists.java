@@ -19,8 +19,8 @@ final class PostingsLists {
 
   private static final int PREFETCH_DISTANCE = 128;
 
-/** A search or a flush decodes a list into one array, which needs contiguous heap. */
-private static final int LONG_LIST_ENTRY_COUNT = 2_000_000;
+  /** A search or a flush decodes a list into one array, which needs contiguous heap. */
+  private static final int LONG_LIST_ENTRY_COUNT = 2_000_000;
 
   private static final int FIRST_ADDRESS = 0;
   private static final int WRITE_ADDRESS = 1;
@@ -73,7 +73,10 @@ private static final int LONG_LIST_ENTRY_COUNT = 2_000_000;
     int entryCount = current[header + ENTRY_COUNT];
     int address = current[header + WRITE_ADDRESS];
     if (address == current[header + LINK_ADDRESS]) {
-      address = addSlice(current, header, entryCount); if (entryCount >= LONG_LIST_ENTRY_COUNT) { pool.markLongList(); }
+      address = addSlice(current, header, entryCount);
+      if (entryCount >= LONG_LIST_ENTRY_COUNT) {
+        pool.markLongList();
+      }
     }
     pool.set(address, entry);
     current[header + WRITE_ADDRESS] = address + 1;

@@ -16,7 +16,8 @@ final class SlicePool {
   private volatile int[][] pages = {new int[INITIAL_SIZE]};
 
   private int addressLimit = INITIAL_SIZE;
-  private int nextAddress; private volatile boolean hasLongList;
+  private int nextAddress;
+  private volatile boolean hasLongList;
 
   /** Returns the address of {@code length} uninitialized ints, at most {@link #INITIAL_SIZE}. */
   int allocate(int length) {
@@ -28,12 +29,16 @@ final class SlicePool {
     return address;
   }
 
-  void markLongList() { hasLongList = true; }
+  void markLongList() {
+    hasLongList = true;
+  }
 
-/** Returns whether a list has so many entries that the chunk should take no more documents. */
-boolean hasLongList() { return hasLongList; }
+  /** Returns whether a list has so many entries that the chunk should take no more documents. */
+  boolean hasLongList() {
+    return hasLongList;
+  }
 
-int get(int address) {
+  int get(int address) {
     return pages[address >>> PAGE_SHIFT][address & OFFSET_MASK];
   }
 

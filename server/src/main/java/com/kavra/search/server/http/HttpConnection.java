@@ -45,9 +45,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_PIPELINED_COUNT = 128;
 
-  /** A request that holds less may always take the whole transfer timeout to arrive. */
-  private static final int MIN_EVICTED_REQUEST_BYTES = 64 << 10;
-
   /** A position in the order of responses. It has an exchange until it has a response. */
   private final class PendingRequest {
     final MemoryAccount memoryAccount = server.budget().openAccount();
@@ -62,6 +59,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final ServerContext server;
   private final Channel channel;
+  private final RequestDecoder decoder;
+  private final MemoryAccount decoderAccount;
   private final ArrayDeque<PendingRequest> unanswered = new ArrayDeque<>(2);
 
   /** The request whose body is arriving. If it was refused, the body is read and dropped. */
@@ -82,7 +81,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Whether the last request that this connection will answer has arrived. */
   private boolean isClosing;
 
-  HttpConnection(ServerContext server, Channel channel) {
+  HttpConnection(ServerContext server, Channel channel, RequestDecoder decoder) {
+    this.decoder = decoder;
+    this.decoderAccount = server.budget().openAccount();
     this.server = server;
     this.channel = channel;
     this.isAdmitted = server.config().access().apiKeys() == null;
@@ -102,7 +103,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         abortReceiving(
             ErrorType.ILLEGAL_ARGUMENT.createException(
                 "malformed HTTP request, or request line or headers longer than %d bytes (%s)",
-                HttpServer.MAX_HEAD_BYTES, decodeFailure.getClass().getSimpleName()));
+                RequestDecoder.MAX_HEAD_BYTES, decodeFailure.getClass().getSimpleName()));
       } else if (message instanceof HttpRequest request) {
         receiveHead(request);
       } else {
@@ -115,6 +116,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    reserveIncompleteHead();
     advance();
   }
 
@@ -133,6 +135,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    decoderAccount.close();
     isClosing = true;
     receiving = null;
     cancelReceiveTimer();
@@ -155,6 +158,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       LOGGER.warn("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
     }
     channel.close();
+  }
+
+  private void reserveIncompleteHead() {
+    long pendingBytes = decoder.estimatePendingBytes();
+    decoderAccount.releaseAbove(pendingBytes);
+    try {
+      decoderAccount.reserve(pendingBytes - decoderAccount.getReservedBytes());
+    } catch (KavraException e) {
+      abortReceiving(e);
+    }
   }
 
   private void receiveHead(HttpRequest head) {
@@ -364,15 +377,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** A request that arrives in one read, as nearly all do, never starts a timer. */
   private void updateReceiveTimer() {
-    if (receiving == null && isAdmitted) {
+    if (receiving == null && isAdmitted && decoderAccount.getReservedBytes() == 0) {
       cancelReceiveTimer();
     } else if (receiveTimer == null) {
       receiveTimer =
           startTransferTimer(
               () -> receivedBytes,
-              () ->
-                  receiving != null
-                      && receiving.memoryAccount.getReservedBytes() >= MIN_EVICTED_REQUEST_BYTES,
+              () -> receiving != null || decoderAccount.getReservedBytes() > 0,
               this::expireReceiving);
     }
   }

@@ -17,8 +17,6 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -30,8 +28,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Serves a {@link Router} over HTTP/1.1. Its threads start when they are first needed. */
 public final class HttpServer implements AutoCloseable {
-  /** The longest request line, and the most bytes of headers. */
-  static final int MAX_HEAD_BYTES = 16 << 10;
 
   /** How long an idle connection may still send a request after draining has begun. */
   private static final Duration IDLE_CONNECTION_GRACE = Duration.ofMillis(500);
@@ -150,16 +146,9 @@ public final class HttpServer implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
-    HttpDecoderConfig decoderConfig =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_HEAD_BYTES)
-            .setMaxHeaderSize(MAX_HEAD_BYTES)
-            .setMaxChunkSize(Integer.MAX_VALUE);
+    RequestDecoder decoder = new RequestDecoder();
     channel
         .pipeline()
-        .addLast(
-            new HttpRequestDecoder(decoderConfig),
-            new HttpResponseEncoder(),
-            new HttpConnection(context, channel));
+        .addLast(decoder, new HttpResponseEncoder(), new HttpConnection(context, channel, decoder));
   }
 }

@@ -282,6 +282,15 @@ class HttpServerTest {
   }
 
   @Test
+  void incompleteHeadIsChargedToTheBudget() throws IOException {
+    Response response =
+        connection.send("GET /name/a HTTP/1.1\r\n" + "a:b\r\n".repeat(3000)).readResponse();
+
+    assertThat(response.status()).isEqualTo(408);
+    assertThat(connection.isClosedByServer()).isTrue();
+  }
+
+  @Test
   void clientThatDoesNotReadLosesContendedMemory() throws IOException {
     stopServer();
     budget = new MemoryBudget(64 << 20);

@@ -144,7 +144,8 @@ public final class LeafSet {
     int documentLimit =
         Math.min(scale * settings.chunkDocumentCount(), BufferChunk.MAX_DOCUMENT_COUNT);
     return chunk.getDocumentCount() >= documentLimit
-        || growingBytes >= scale * settings.chunkBytes() || chunk.hasLongPostingsList();
+        || growingBytes >= scale * settings.chunkBytes()
+        || chunk.hasLongPostingsList();
   }
 
   private boolean isChunkYoung() {
