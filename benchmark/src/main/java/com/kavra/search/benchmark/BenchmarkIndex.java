@@ -1,5 +1,7 @@
 package com.kavra.search.benchmark;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.check.ExpectedStateFile;
 import com.kavra.search.benchmark.deployment.SearchSystem;
@@ -16,6 +18,7 @@ import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class BenchmarkIndex {
 
   private static final int MAX_COPY_COUNT = 3;
+  private static final Duration MERGE_TIMEOUT = Duration.ofMinutes(4);
+  private static final Duration MERGE_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final String SETTLED_HEALTH_PATH =
       "/_cluster/health?wait_for_status=green&wait_for_no_relocating_shards=true&timeout=240s";
 
@@ -136,7 +141,20 @@ final class BenchmarkIndex {
             .orElseThrow();
     BulkLoad load = new BulkLoad(seconds, missingCount / seconds, usage);
     progress.accept(TextReport.formatBulkLoad(load));
+    progress.accept("Waited %d s for merges".formatted(waitForMerges(monitor).toSeconds()));
     return load;
+  }
+
+  /** Waits for the merges that a load defers, and returns how long that took. */
+  private Duration waitForMerges(ServerMonitor monitor) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (target
+        .getGroup()
+        .isTrueInAnyProcess(
+            monitor.hasPendingMerges() && stopwatch.elapsed().compareTo(MERGE_TIMEOUT) < 0)) {
+      Uninterruptibles.sleepUninterruptibly(MERGE_POLL_INTERVAL);
+    }
+    return stopwatch.elapsed();
   }
 
   void refreshIndex() {

@@ -57,6 +57,12 @@ public final class ServerMonitor {
     }
   }
 
+  /** Takes a sample, and returns whether a node has a merge running or waiting. */
+  public boolean hasPendingMerges() {
+    takeSample();
+    return sumOverNodes(node -> node.sumOverReplicas("pending_merges")) > 0;
+  }
+
   public ServerUsage finishMonitoring() {
     takeSample();
     return new ServerUsage(
