@@ -85,7 +85,7 @@ final class FanOut<Q, R> {
     return result;
   }
 
-  private void advance() {
+  private void advance() { scope.checkOwnership();
     if (result.isDone() || scope.isClosed()) {
       return;
     }

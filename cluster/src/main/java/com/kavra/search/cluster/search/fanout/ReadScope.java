@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import static com.google.common.base.Preconditions.checkState;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
@@ -40,6 +41,7 @@ public final class ReadScope implements Executor {
   private final Duration timeout;
   private final long deadlineNanos;
   private volatile boolean expensive;
+private @Nullable Thread ownerThread;
 
   @GuardedBy("this")
   private final List<SubRequest> requests = new ArrayList<>(2);
@@ -68,13 +70,11 @@ public final class ReadScope implements Executor {
   public void execute(Runnable task) {
     owner.execute(
         () -> {
-          try {
-            task.run();
-          } catch (RuntimeException e) {
-            result.completeExceptionally(KavraException.from(e));
-          }
-        });
-  }
+          ownerThread = Thread.currentThread();
+try { task.run(); } catch (RuntimeException e) { result.completeExceptionally(KavraException.from(e)); } finally { ownerThread = null; } }); }
+
+/** Throws unless the caller is a task of this scope. */
+void checkOwnership() { checkState(Thread.currentThread().equals(ownerThread), "the read's state was used outside its scope"); }
 
   /**
    * Runs {@code operation} on every partition of {@code plan}, and of any later generation of its
