@@ -33,8 +33,8 @@ second protocol.
 
 A node keeps its snapshots from the query to the fetch. Of 53 nodes at most 10 have a hit on a page of 10, so a
 release message to each of the others would nearly double the messages. Releases ride on the next sub-request
-to that node, and a 2 s lease covers a coordinator that is idle or dead. A search that outlives its lease runs
-again with a long one.
+to that node, and a 2 s lease covers a coordinator that is idle or dead. A search that outlives a lease
+searches that node's shards again, with a long one.
 
 ## Bugs that the tests found
 
@@ -67,3 +67,64 @@ these and arrive from many coordinators, on separate connections.
 In the main job, where one local shard holds the index, the code of this layer is about 3% of a node's CPU, spread
 thinly; the largest single item is the statistics lookup, at 0.6%. A local read used to set a transport timer, which
 woke an event loop for each search, and now relies on the watchdog's deadline.
+
+## One owner, and repeats of one node
+
+The first coordinator raced up to eight whole runs for one future, under locks. An undecided count or a slow fetch
+started another run, which happened to 1 to 19% of wide searches. The count was often undecided after a rollover,
+because its limit was shared by partitions and the new ones were empty.
+
+A search now belongs to its `ReadScope`, which runs one task at a time on whichever thread finds it idle. A fixed thread
+was rejected: replies arrive on the transport's threads, and a hand-off costs a wake-up. One timer was missed in that
+change, and the fault test found it as a `ConcurrentModificationException`. The fan-out now checks its owner.
+
+## Asking each shard for less
+
+A result carries a *cutoff*: the hit up to which it is complete. A limit on the hits and a threshold both produce one,
+so one comparison with the last merged hit verifies both. Shares follow document counts.
+
+| Choice | Reason |
+|---|---|
+| The hit limit allows a repeat in at most 5% of searches | Measured: 2.1 to 2.8% at 16 shards, counts included |
+| The count limit is the even share plus three standard deviations | Only a total just below the limit is then undecided |
+| The threshold comes from a first wave | A threshold from an earlier equal search was not built. It needs equal filters too, on the same one of 160 coordinators, and those searches have cached rankings already. |
+| Documents come with the query's reply if at most 24 KB is wasted for each fetch message saved | See below. The first guess was 12 KB. |
+
+## 48 machines
+
+3 cores each, 16 shards, 12M listings, 5,000 searches and 10,000 updates a second. Traffic passed through a user-space
+tunnel with a round trip of 3 ms or more. The variants ran in one cluster for 12 s each, once, in this order. Latency
+drifted between periods, as the first and last rows show. Compact plans and polling came later.
+
+| Variant | p50 / p99, ms | CPU a search, ms | Of which query and fetch |
+|---|---|---|---|
+| Default | 22 / 45 | 7.20 | 2.91 |
+| Eight barrier rounds in a round trip, as before | 35 / 111 | 7.43 | 2.94 |
+| One round in a round trip | 35 / 121 | 7.15 | 2.87 |
+| Two waves and a fetch, forced on these small shards | 51 / 101 | 7.29 | 2.56 |
+| A fetch in place of documents with the reply | 36 / 78 | 7.38 | 2.76 |
+| Default | 28 / 56 | 7.24 | 2.98 |
+| Default at 9,000 a second | 49 / 103 | 5.10 | 2.43 |
+
+- Outside query and fetch that is 267 µs a sub-request, and 167 at the higher rate. The expectation was that removing
+  the fetch round would save a third. It saved 2%, and a third of the latency.
+- The transport thread was 33% of a node: 11% handling frames, 9% sending, and the rest mostly sleeping and waking.
+  Parsing and compiling the request again was 6%, far more than in a loop, because its code is out of the caches.
+- The tunnel used about 1.05 cores of each machine, and the node 0.77.
+- The slowest sub-request of a median search took 18.5 ms: 9.4 in the barrier, 0.8 in the queue, 0.2 searching.
+  Searches over 100 ms occurred in the first two minutes of traffic, in the queues of six nodes.
+- Hedges were 14 for every 100 searches once the nodes were warm, against 36 to 47 before.
+
+### Not built
+
+| Option | Estimate |
+|---|---|
+| Send the sub-request through a second voter, which adds its applied index | Saves half a round trip. It adds an unshared message where rounds are shared by four reads or more, and doubles the nodes whose pause stalls a search. |
+| Relay nodes, each batching for seven shards | At 56 shards and 10,000 searches a second, 45 messages in place of 112, for about 7% of the CPU. It adds a round trip to each wave. |
+| Search during the barrier | Hides 0.2 ms of 9. |
+
+## Compact plans
+
+`CompactSearch` encodes the plan of an ordinary search. A search qualifies if decoding its options gives an equal
+request, so a new option falls back to JSON by itself. A cache of compiled requests on each node was not built: few
+requests are equal in their filters too.

@@ -56,3 +56,12 @@ barrier involves a peer, docs/distributed-search.md has the figures: five of six
 Killing the nodes in turn missed by far (162 and 885 ms). Each kill came seconds after the previous node's restart, so a JVM
 that had compiled nothing received half the traffic, and once also the leadership. With a warm-up before each kill the same
 faults gave 27 to 49 ms. Hedging cannot help there, because the cold node is the coordinator.
+
+## Fewer probes, and smaller hedges
+
+A probe at two ticks reached every sub-request that was somewhat slower than the median, and in a wide search each is a
+message to a different node. Wide searches now probe only stragglers, or at four ticks. A straggling node is avoided until
+it answers something, for at most a second; with a fixed 50 ms, a coordinator of few searches met a paused node again
+and again.
+
+The hedge of a fetch is no longer a whole run: see fan-out.md.

@@ -90,3 +90,5 @@ The variants ran in one cluster (2M listings, 12 cores), which switched between 
 | Twice the queue delay, from 0.5 to 4 ms | 6,550 / 11,690 / 30,510 | 420, 6.6 |
 
 Spacing saves CPU only where CPU is scarce, and then a search waits in the queue anyway. So the interval is now twice the queue delay, at most 3 ms. Its floor is an eighth of the median answer time, 0.125 ms on loopback, because 16 open rounds would otherwise be used up within one slow round trip. The expected gain on the main job was 4%; what was measured is within the noise. The gain is for clients with few connections, and 1 ms may still be better at 48.
+
+On a slow network that floor sent eight rounds in each round trip. It is now half the median answer time, and still 0.125 ms on loopback. On 48 machines that saved 3% of the CPU, in one comparison (fan-out.md).

@@ -37,3 +37,10 @@ read-barrier.md.
   a slow search would then fail every other request on the connection.
 - The first frame is limited to 512 bytes, so a stray HTTP client cannot make a node allocate the
   hundreds of megabytes that `GET ` means as a length.
+
+## Polling at intervals
+
+In a wide cluster each connection carries a few hundred messages a second, so nothing batches on a connection, and the
+loop wakes for every message. A busy loop now sleeps between polls for a quarter of a delay that its messages have anyway:
+the round trip of the fastest eighth of calls, or the workers' queue. The limit is 1 ms. On loopback with idle workers the
+interval is 0.

@@ -85,7 +85,8 @@ final class FanOut<Q, R> {
     return result;
   }
 
-  private void advance() { scope.checkOwnership();
+  private void advance() {
+    scope.checkOwnership();
     if (result.isDone() || scope.isClosed()) {
       return;
     }

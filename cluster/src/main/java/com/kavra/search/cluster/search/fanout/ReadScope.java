@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.fanout;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
@@ -41,7 +42,7 @@ public final class ReadScope implements Executor {
   private final Duration timeout;
   private final long deadlineNanos;
   private volatile boolean expensive;
-private @Nullable Thread ownerThread;
+  private @Nullable Thread ownerThread;
 
   @GuardedBy("this")
   private final List<SubRequest> requests = new ArrayList<>(2);
@@ -71,10 +72,21 @@ private @Nullable Thread ownerThread;
     owner.execute(
         () -> {
           ownerThread = Thread.currentThread();
-try { task.run(); } catch (RuntimeException e) { result.completeExceptionally(KavraException.from(e)); } finally { ownerThread = null; } }); }
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            result.completeExceptionally(KavraException.from(e));
+          } finally {
+            ownerThread = null;
+          }
+        });
+  }
 
-/** Throws unless the caller is a task of this scope. */
-void checkOwnership() { checkState(Thread.currentThread().equals(ownerThread), "the read's state was used outside its scope"); }
+  /** Throws unless the caller is a task of this scope. */
+  void checkOwnership() {
+    checkState(
+        Thread.currentThread().equals(ownerThread), "the read's state was used outside its scope");
+  }
 
   /**
    * Runs {@code operation} on every partition of {@code plan}, and of any later generation of its

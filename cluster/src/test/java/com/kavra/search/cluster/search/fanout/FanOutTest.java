@@ -139,10 +139,11 @@ class FanOutTest {
     node.server.setServingShare(0.2);
 
     for (int i = 0; i < 200; i++) {
-      readAndCheck(node);
+      readAndCheck(coordinator);
     }
 
-    assertThat(node.sliceCount).isBetween(20, 60);
+    // Its full share is a third of the reads.
+    assertThat(node.sliceCount).isBetween(7, 20);
   }
 
   @Test
