@@ -25,18 +25,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeywordOrdinals implements LeafValue, TermIds {
   private static final KeywordOrdinals EMPTY =
-      new KeywordOrdinals(new byte[0], new int[] {0}, new int[0], new int[0], 0);
+      new KeywordOrdinals(new byte[0], new int[] {0}, new PackedEntries(0), new int[0]);
 
   private final byte[] termBytes;
   private final int[] termStarts;
 
   /**
-   * Each document's entry in {@code 2^entryShift} bits: 0 for no value, 1 plus the only ordinal, or
-   * the complement of a list index. Narrow entries keep more of a facet in the processor's caches.
+   * For each document, 0 for no value, 1 plus the only ordinal, or the complement of a list index.
    */
-  private final int[] packedEntries;
-
-  private final int entryShift;
+  private final PackedEntries entries;
 
   /** List nodes of two elements: an ordinal, and the entry for the document's lower ordinals. */
   private final int[] listNodes;
@@ -67,12 +64,11 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
   }
 
   private KeywordOrdinals(
-      byte[] termBytes, int[] termStarts, int[] packedEntries, int[] listNodes, int entryShift) {
+      byte[] termBytes, int[] termStarts, PackedEntries entries, int[] listNodes) {
     this.termBytes = termBytes;
     this.termStarts = termStarts;
-    this.packedEntries = packedEntries;
+    this.entries = entries;
     this.listNodes = listNodes;
-    this.entryShift = entryShift;
   }
 
   public boolean isMultiValued() {
@@ -104,7 +100,7 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
   @Override
   public void gatherIds(int[] documents, int count, int[] ids) {
     for (int i = 0; i < count; i++) {
-      ids[i] = getEntry(documents[i]) - 1;
+      ids[i] = entries.get(documents[i]) - 1;
     }
   }
 
@@ -129,7 +125,7 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
 
   /** Returns the highest or lowest ordinal of {@code document}, or {@link #NONE}. */
   public int getOrdinal(int document, boolean isHighest) {
-    int entry = getEntry(document);
+    int entry = entries.get(document);
     if (entry < 0 && isHighest) {
       return listNodes[~entry];
     }
@@ -141,7 +137,7 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
 
   /** Passes the distinct ordinals of {@code document} to {@code consumer}, in descending order. */
   public void visitOrdinals(int document, IntConsumer consumer) {
-    int entry = getEntry(document);
+    int entry = entries.get(document);
     for (; entry < 0; entry = listNodes[~entry + 1]) {
       consumer.accept(listNodes[~entry]);
     }
@@ -153,54 +149,36 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
   @Override
   public long getMemoryBytes() {
     return termBytes.length
-        + ((long) termStarts.length + packedEntries.length + listNodes.length) * Integer.BYTES;
+        + entries.getMemoryBytes()
+        + ((long) termStarts.length + listNodes.length) * Integer.BYTES;
   }
 
-  private int getEntry(int document) {
-    int index = document >>> (5 - entryShift);
-    // Shifts count modulo 32.
-    return index < packedEntries.length
-        ? packedEntries[index] >>> (document << entryShift) & -1 >>> -(1 << entryShift)
-        : 0;
-  }
-
-  /** Reads every posting of the field once, then packs the entries. */
+  /** Reads every posting of the field once. */
   private static final class Inverter implements LeafKey.Loader<KeywordOrdinals> {
     private static final int POSTINGS_PER_STEP = 8192;
     private static final int POSTINGS_PER_TERM = 32;
-    private static final int PACKED_ENTRIES_PER_STEP = 65_536;
 
     private final TermIterator terms;
-    private final int[] entries;
+    private final PackedEntries entries;
     private final BytesRefBuilder termBytes = new BytesRefBuilder();
     private final IntArrayList termStarts = IntArrayList.of(0);
     private final IntArrayList listNodes = new IntArrayList();
     private DocumentSetReader postings = new DocumentSetReader(DocumentSet.getEmptySet());
-    private @Nullable KeywordOrdinals result;
-    private int packedCount;
 
     Inverter(TermIterator terms, int maxDocument) {
       this.terms = terms;
-      // The entries, and at most as much again for their packed copy.
-      CurrentTask.reserveMemory(2L * maxDocument * Integer.BYTES);
-      this.entries = new int[maxDocument];
+      this.entries = new PackedEntries(maxDocument);
     }
 
     @Override
     public @Nullable KeywordOrdinals advance(Scratch scratch) {
-      if (result == null) {
-        int[] documents = scratch.borrowInts();
-        result = readPostings(documents) ? createUnfilledResult() : null;
-        scratch.release(documents);
-        return null;
-      }
-      int end = Math.min(entries.length, packedCount + PACKED_ENTRIES_PER_STEP);
-      for (int document = packedCount; document < end; document++) {
-        result.packedEntries[document >>> (5 - result.entryShift)] |=
-            entries[document] << (document << result.entryShift);
-      }
-      packedCount = end;
-      return end == entries.length ? result : null;
+      int[] documents = scratch.borrowInts();
+      boolean isComplete = readPostings(documents);
+      scratch.release(documents);
+      return isComplete
+          ? new KeywordOrdinals(
+              termBytes.bytes(), termStarts.toIntArray(), entries, listNodes.toIntArray())
+          : null;
     }
 
     /** Reads some postings through {@code documents}, and returns whether they were the last. */
@@ -230,27 +208,14 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
     }
 
     private void addOrdinal(int document, int ordinal) {
-      if (entries[document] == 0) {
-        entries[document] = ordinal + 1;
+      int entry = entries.get(document);
+      if (entry == 0) {
+        entries.set(document, ordinal + 1);
       } else {
         listNodes.add(ordinal);
-        listNodes.add(entries[document]);
-        entries[document] = ~(listNodes.size() - 2);
+        listNodes.add(entry);
+        entries.set(document, ~(listNodes.size() - 2));
       }
-    }
-
-    private KeywordOrdinals createUnfilledResult() {
-      int entryBits =
-          listNodes.isEmpty()
-              ? Integer.SIZE - Integer.numberOfLeadingZeros(termStarts.size())
-              : Integer.SIZE;
-      int entryShift = Integer.SIZE - Integer.numberOfLeadingZeros(entryBits - 1);
-      return new KeywordOrdinals(
-          termBytes.bytes(),
-          termStarts.toIntArray(),
-          new int[(entries.length >>> (5 - entryShift)) + 1],
-          listNodes.toIntArray(),
-          entryShift);
     }
   }
 }

@@ -1,0 +1,67 @@
+package com.kavra.search.engine.search.postings;
+
+import com.kavra.search.scheduler.CurrentTask;
+
+/**
+ * One int for each document, initially 0, in the fewest of 4, 8, 16 or 32 bits that hold every
+ * value. Narrow entries keep more of a facet in the processor's caches. Not thread-safe while it is
+ * written.
+ */
+final class PackedEntries {
+  private static final int MIN_ENTRY_SHIFT = 2;
+  private static final int MAX_ENTRY_SHIFT = 5;
+
+  private final int size;
+  private int[] words;
+
+  /** An entry has {@code 2^entryShift} bits. */
+  private int entryShift;
+
+  PackedEntries(int size) {
+    this(size, MIN_ENTRY_SHIFT);
+  }
+
+  private PackedEntries(int size, int entryShift) {
+    int wordCount = Math.ceilDiv(size, 1 << (MAX_ENTRY_SHIFT - entryShift));
+    CurrentTask.reserveMemory((long) wordCount * Integer.BYTES);
+    this.size = size;
+    this.entryShift = entryShift;
+    this.words = new int[wordCount];
+  }
+
+  /** Returns the entry of {@code document}, which is 0 beyond the size. */
+  int get(int document) {
+    int index = document >>> (MAX_ENTRY_SHIFT - entryShift);
+    // Shifts count modulo 32.
+    return index < words.length ? words[index] >>> (document << entryShift) & getMask() : 0;
+  }
+
+  void set(int document, int value) {
+    while ((value & ~getMask()) != 0) {
+      widenEntries();
+    }
+    words[document >>> (MAX_ENTRY_SHIFT - entryShift)] ^=
+        (get(document) ^ value) << (document << entryShift);
+  }
+
+  long getMemoryBytes() {
+    return (long) words.length * Integer.BYTES;
+  }
+
+  private int getMask() {
+    return -1 >>> -(1 << entryShift);
+  }
+
+  private void widenEntries() {
+    PackedEntries wider = new PackedEntries(size, entryShift + 1);
+    for (int document = 0; document < size; document++) {
+      int value = get(document);
+      if (value != 0) {
+        wider.set(document, value);
+      }
+    }
+    CurrentTask.releaseMemory(getMemoryBytes());
+    words = wider.words;
+    entryShift = wider.entryShift;
+  }
+}
