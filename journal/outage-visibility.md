@@ -17,3 +17,18 @@ would not alert.
 
 The slow log uses OpenSearch's index setting, so it changes without a restart. A search pays one comparison with the lowest
 threshold of any index. Under overload every search is slow, hence the limit of 10 lines a second.
+
+## Measured
+
+Three local processes on a busy shared machine. With two nodes killed, the survivor logged the outage after 5.4 s.
+`AlertsIT` with Prometheus 2.42, seconds from the start of each fault until its conditions were true:
+
+| Fault | Alerts | Seconds |
+|---|---|---|
+| A restore from a repository without its blobs | `SnapshotJobFailed`, `RequestsFailing` | 2.9 |
+| Two nodes killed, and a write | `NodeDown`, `NoController`, `ShardUnavailable`, `WritesFailing`, `WritesSlow` | 7.0 |
+| One of them started again | `CopiesMissing` | 8.9 |
+| Four leaders paused in turn | `LeadersChanging` | 17.6 |
+| Indexing paused | `IndexingBehind` | 34.1 |
+| 400 clients for 10 s | `SearchesSlow`, `SearchesRejected` | 18.3 |
+| A 2 GB file system filled | `DiskLow` | 8.2 |

@@ -44,8 +44,10 @@ the price is that emptying a majority of the seeds while the rest are down can s
 | Test | On a4a4688 | With the fix |
 |---|---|---|
 | `IndexNameRun`, seeds 0 to 59 | 13 fail: 7 of 20 with deletion, 6 of 20 with `remove_index`, 0 of 20 with a plain swap | 0 fail |
-| `FaultToleranceIT`, the cut of a shard's majority | 34 violations in the first round | See below |
+| `FaultToleranceIT`, the cut of a shard's majority | 34 violations in the first round | 0 in 3 rounds |
 
 The first version of the process test passed on a4a4688. Its operator chose nodes at random, and spent nearly all of the cut
 waiting for 503s from the cut side: 1 to 3 replacements a round. It now skips nodes that reach no metadata group. The fault
 test with random faults cannot find this bug, because its cuts are shorter than the repair delay.
+
+The first run with the fix failed for another reason: `FanOut` ended its backoff on the timer thread, outside its scope.

@@ -252,6 +252,12 @@ final class DiskEpochMonitor {
     if (peers.contains(sender) && !confirmations.getOrDefault(sender, false)) {
       announceUnlessInFlight(sender);
     }
+    ClusterMap map = mapExchange.getMap();
+    if (announcement.mapVersion() > map.getVersion() && map.findNode(sender) == null) {
+      // This node announces nothing to a member that it does not know, so it would never get its
+      // map.
+      mapExchange.fetchFromPeer(sender);
+    }
     return new Acknowledgement(remembered.epoch(), mapExchange.getMap().getVersion());
   }
 }
