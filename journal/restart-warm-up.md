@@ -1,0 +1,34 @@
+# Warming up a restarted node
+
+## The problem
+
+A restarted node opened HTTP at once and interpreted its read path. Its p99 reached 7 s, and the manual told operators
+to leave a minute between restarts.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Synthetic searches on a built-in index | Rejected: they fill no cache, train the compiler on other branches, and delay every start. |
+| Store recent searches on disk | Rejected: keeps users' queries, and delays a start when nobody is searching. |
+| Replay sub-requests, as for a move | Leaves the HTTP server and the coordinator cold. |
+| Run the peers' current searches through the node's own HTTP code | Chosen. It costs nothing if the peers are idle, and new nodes skip it unless they get a search replica. |
+
+The first version ran as many searches as a peer serves in 10 to 20 s. That added 6 to 12 s to each restart of the fault
+test, so the count now starts from 200 searches a second.
+
+The write endpoints are not warmed, because a write has effects.
+
+## Result
+
+Three nodes of 2 cores on an idle machine (0f20e15), 2M listings, 2,900 searches and 5,800 updates a second, which was 60% of the
+peak. Clients used HAProxy with a TCP check. The leader and then a follower were restarted, with no wait beyond green.
+One run; there is no run without the warm-up in this set-up.
+
+| | |
+|---|---|
+| SIGTERM to open HTTP port, and to green | 36 s and 51 s, for each node |
+| Searches of the warm-up | 19,044, ended by the limit of 30 s |
+| Search p99 of each 5 s window | 5 to 12 ms, and 47 ms in the window in which the first node opened HTTP |
+| Slowest write | 87 ms |
+| Failed requests | 0 |
