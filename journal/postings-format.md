@@ -43,3 +43,7 @@ An earlier pair of runs had 103 µs for the old format and 133 for the new one i
 - **`MemorySegment` checks were expected to cost.** A cached bitmap probe took 1.37 ns on a `long[]`, 1.43 on a `LongBuffer`, 1.63 on a segment and 1.70 on an unchecked global segment. The checked form stayed, so a damaged file or a late read throws instead of crashing the JVM.
 - **`ByteBuffer` was expected to be faster before C2 compiles a loop**, as on a new node or one with C1 alone. With windows of 1 GiB (87bb198) queries took 384 µs against 345 under C1, and 151, 159 and 165 against 144, 143 and 148 under C2.
 - **A constant for the empty set could deadlock.** `DocumentSet` created a subclass in its static initializer. Error Prone said so, and the warning was first suppressed by mistake.
+
+## Version 2
+
+The sets described here were replaced by [block postings](block-postings.md). Repeats, positions and tiers kept their design.
