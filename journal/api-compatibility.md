@@ -69,6 +69,7 @@ The random test also found these in version 3.5. The grammar avoids them.
 
 - A `date_histogram` under `function_score` with `min_score` counts documents that do not match.
 - A `range` aggregation from 19.99 misses a `float` of 19.99 if it has a parent, a child or overlapping ranges.
+- A sort on a `scaled_float` skips documents, and a `range` aggregation on an integer can truncate its bounds.
 - `function_score` with `min_score` and `boost` matches other documents when `size` is 0.
 
 A `boosting` difference was first put on this list, wrongly. Another seed reduced it further: `match_bool_prefix` must

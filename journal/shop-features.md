@@ -31,6 +31,9 @@ that would be a committed entry that cannot be applied, so they are written over
 Thirty `keyword_repeat` filters followed by `unique` return one token after 2^30 steps. A limit on the result does not
 see that, so a chain from a request is limited after each stage.
 
+Lucene's `ngram` filter is quadratic in the length of a token. After the `keyword` tokenizer, as in Searchkick's
+`text_middle`, one value of 2 MB held a shard's writes for over a minute. `GramFilter` replaces it.
+
 `norms: false` is applied when scoring. Storing a length of 1 would keep pruning as strong as with norms, but makes
 the average length 1 too, and scores then differ from Lucene's.
 
@@ -54,6 +57,10 @@ the statistics treat the feature as a text field, and nothing new crosses the ne
 `cardinality` keeps 64-bit hashes up to its threshold and HyperLogLog registers beyond. Both depend only on the union
 of the values, so the count is the same under any placement.
 
+Patterns in `include` were first compiled with the plan, to automata over UTF-8 bytes. One request with 200 such
+aggregations exhausted a heap of 512 MB. They are now built in the search's task, over code points, where their
+memory is reserved and the deadline applies.
+
 ## Scroll without a snapshot
 
 OpenSearch pins a reader on each shard for the life of a scroll. Here a pinned snapshot also retains the undo log of
@@ -64,6 +71,9 @@ The scroll id is instead the search with its `search_after`. The default order i
 update, merge or move changes. The order by score was rejected as the default: statistics drift between pages, which
 would skip documents without any write to them. What is lost is the point in time, and YAML cases that expect it are
 excluded.
+
+A page in that order first read the hash of every match, so a whole scroll was quadratic. A segment's id table is
+open addressing on the high bits of the same hash, so it is nearly sorted already, and a page now reads only its part.
 
 ## Not built: `nested`
 

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.kavra.search.acceptance.api.YamlSuite.Case;
-import com.kavra.search.model.search.NamePatterns;
+import com.kavra.search.model.NamePatterns;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -181,13 +181,14 @@ class RandomRequestsIT {
             scenario.writes(),
             Integer.getInteger("minimize.loads", 40),
             subset -> finder.apply(subset).isPresent());
-    return "Seed %d: %s%n  reads: %s%n  writes: %s%n  index: %s"
+    return "Seed %d: %s%n  reads: %s%n  writes: %s%n  index: %s%n  original read: %s"
         .formatted(
             recording.seed(),
             finder.apply(writes).orElse(finding.difference()),
             reads,
             writes,
-            scenario.definition());
+            scenario.definition(),
+            finding.read());
   }
 
   private static JsonNode minimizeRead(Scenario scenario, Finding finding) {

@@ -14,6 +14,7 @@ import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.QueryBuilder;
 
@@ -22,6 +23,12 @@ public final class TextAnalyzer {
 
   /** The most tokens that {@link #listTokens} returns. N-grams give many for each character. */
   public static final int MAX_LISTED_TOKEN_COUNT = 100_000;
+
+  /**
+   * Tokens that are too long to index count toward no limit, and a long path has one for each
+   * level.
+   */
+  private static final long MAX_UNINDEXABLE_BYTES = 64 << 20;
 
   private static final int MAX_LISTED_CHAR_COUNT = 4 << 20;
 
@@ -60,8 +67,10 @@ public final class TextAnalyzer {
       TermToBytesRefAttribute term = stream.getAttribute(TermToBytesRefAttribute.class);
       PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
       stream.reset();
-      while (stream.incrementToken()) {
+      long unindexableBytes = 0;
+      while (unindexableBytes < MAX_UNINDEXABLE_BYTES && stream.incrementToken()) {
         BytesRef bytes = term.getBytesRef();
+        unindexableBytes += bytes.length > IndexWriter.MAX_TERM_LENGTH ? bytes.length : 0;
         sink.addToken(bytes.bytes, bytes.offset, bytes.length, increment.getPositionIncrement());
       }
       stream.end();

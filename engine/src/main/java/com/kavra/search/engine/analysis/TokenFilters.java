@@ -87,6 +87,7 @@ final class TokenFilters {
       }
       case "stemmer", "snowball" -> createStemmer(parameters);
       case "synonym", "synonym_graph" -> SynonymFilters.createFilter(parameters, precedingChain);
+      case "ngram" -> GramFilter.createFilter(parameters);
       case "pattern_replace" -> PatternComponents.createFilter(parameters);
       case "word_delimiter", "word_delimiter_graph" -> createWordDelimiter(parameters);
       default -> createFromFactory(parameters);
@@ -124,7 +125,7 @@ final class TokenFilters {
       case "reverse" -> arguments;
       case "lowercase" -> arguments.acceptNames("language");
       case "asciifolding" -> arguments.passBooleans("preserve_original");
-      case "ngram", "edge_ngram" ->
+      case "edge_ngram" ->
           arguments
               .passInt("min_gram", "minGramSize", 1, maxLength)
               .passInt("max_gram", "maxGramSize", 2, maxLength)

@@ -82,6 +82,17 @@ class IndexAnalyzersTest {
   }
 
   @Test
+  void gramsOfALongValueCountCodePoints() {
+    TextAnalyzer analyzer =
+        parse("{\"analyzer\": {\"a\": {\"tokenizer\": \"keyword\", \"filter\": \"ngram\"}}}")
+            .getAnalyzer("a");
+
+    assertThat(analyze(analyzer, "a🛋".repeat(100_000)))
+        .hasSize(399_999)
+        .startsWith("a+1", "a🛋+0", "🛋+0", "🛋a+0");
+  }
+
+  @Test
   void arrayValuesAreSeparatedByPositionGap() {
     assertThat(BUILT_IN.getAnalyzer("standard").listTokens(List.of("Red", "42")))
         .containsExactly(

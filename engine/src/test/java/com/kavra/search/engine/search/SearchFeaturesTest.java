@@ -161,6 +161,8 @@ class SearchFeaturesTest {
           {"query": {"prefix": {"price": "1"}}}                               | not on [price]
           {"query": {"match": {"hidden": "x"}}}                               | [hidden] since it is not indexed
           {"query": {"match": {"body": {"query": "x", "max_expansions": 5}}}} | [max_expansions]
+          {"aggs": {"a": {"terms": {"field": "brand", "include": ".*a.{30}"}}}} | invalid regular expression
+          {"aggs": {"a": {"terms": {"field": "brand", "include": "(a{99}){99}"}}}} | repetitions expand
           {"sort": "body"}                                                    | body
           {"sort": "absent"}                                                  | No mapping found for [absent]
           {"sort": "price", "search_after": ["x"]}                            | sort key [price]

@@ -4,7 +4,7 @@ import com.google.common.base.Splitter;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.search.NamePatterns;
+import com.kavra.search.model.NamePatterns;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -60,6 +60,10 @@ final class DynamicUpdateBuilder {
       return true;
     }
     MappingBuilder.validatePath(path);
+    // A name with dots stands for objects too.
+    if (!enterObject(ObjectMapping.getParentPath(path))) {
+      return false;
+    }
     DynamicTemplate template = mapping.getOptions().findTemplate(path, null);
     if (template != null) {
       // The template may decide how the members are mapped, so they wait for the next parse.
@@ -76,6 +80,9 @@ final class DynamicUpdateBuilder {
     MappingOptions options = mapping.getOptions();
     if (!addedPaths.containsKey(path)) {
       checkNewField(path);
+      if (!enterObject(ObjectMapping.getParentPath(path))) {
+        return;
+      }
       boolean hasFractions = inference != null && inference.hasFractions(path);
       List<FieldMapping> fields =
           DynamicMapper.inferFields(options, path, token, text, hasFractions);

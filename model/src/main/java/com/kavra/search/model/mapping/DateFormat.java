@@ -13,6 +13,7 @@ import static java.time.temporal.ChronoField.YEAR_OF_ERA;
 import com.google.common.base.Splitter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Longs;
+import com.kavra.search.model.ErrorType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.text.ParsePosition;
@@ -113,7 +114,12 @@ public final class DateFormat {
 
   /** Formats an instant in {@code zone}, with ISO 8601 weeks and the first alternative. */
   public String formatMillis(long epochMillis, ZoneId zone) {
-    return alternatives.getFirst().formatMillis(epochMillis, zone, ISO_WEEK_LOCALE);
+    try {
+      return alternatives.getFirst().formatMillis(epochMillis, zone, ISO_WEEK_LOCALE);
+    } catch (DateTimeException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "format [%s] cannot show %d: %s", pattern, epochMillis, e.getMessage());
+    }
   }
 
   private @Nullable Long tryParseMillis(String text, boolean roundUp, ZoneId defaultZone) {

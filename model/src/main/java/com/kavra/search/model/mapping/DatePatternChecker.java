@@ -32,6 +32,9 @@ final class DatePatternChecker {
   static void checkPattern(String pattern) {
     String letters = QUOTED_TEXT.matcher(pattern).replaceAll("");
     Predicate<String> hasAny = candidates -> CharMatcher.anyOf(candidates).matchesAnyOf(letters);
+    // A padded field cannot print every date.
+    checkArgument(
+        !hasAny.test("p"), "in date format [%s], padding with [p] is not supported", pattern);
     for (Rule rule : RULES) {
       checkArgument(
           !hasAny.test(rule.letters()) || hasAny.test(rule.requiredLetters()),

@@ -2,9 +2,9 @@ package com.kavra.search.model.mapping;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.RegularExpressions;
-import com.kavra.search.model.search.NamePatterns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -89,12 +89,12 @@ final class FunctionScoreParser {
             null);
     return new SearchQuery.FunctionScore(
         require(positive, "boosting", "positive"),
-        List.of(demotion),
+        boost == 1 ? List.of(demotion) : List.of(demotion, new ScoreFunction(null, boost, null)),
         ScoreMode.MULTIPLY,
         BoostMode.MULTIPLY,
         Float.MAX_VALUE,
         null,
-        boost);
+        1);
   }
 
   SearchQuery readRankFeature() {

@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.codec.Json;
 import java.util.Arrays;
 import java.util.List;

@@ -121,7 +121,7 @@ class SearchRequestParserTest {
           {'size': 1.5}                                        | [size] must be an integer, got [1.5]
           {'from': 999995}                                     | but was [1000005]
           {'suggest': {'field': 'a'}}                          | does not support [suggest]
-          {'profile': true}                                    | [profile] must be false
+          {'profile': 'yes'}                                   | [profile] must be true or false
           {'query': {}}                                        | empty clause
           {'query': {'regexp': {'a': 'b'}}}                    | unsupported query [regexp]
           {'query': {'term': {'a': 1, 'b': 2}}}                | found [a] and [b]

@@ -1,6 +1,6 @@
 package com.kavra.search.server.http;
 
-import com.kavra.search.model.search.NamePatterns;
+import com.kavra.search.model.NamePatterns;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.HashSet;
 import java.util.List;

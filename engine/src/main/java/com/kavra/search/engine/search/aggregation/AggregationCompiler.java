@@ -72,16 +72,14 @@ record AggregationCompiler(
         QueryPlan query = sort.needsScores() ? scoredQuery.get() : new QueryPlan.All();
         yield (plan, budget, _) -> new TopHitsAggregator(plan, sort, query, indexId, budget);
       }
-      case Aggregation.Terms terms -> {
-        IncludedValues selector = IncludedValues.compile(terms, values);
-        yield (plan, budget, selection) ->
-            new TermsAggregator(
-                plan,
-                terms,
-                selector,
-                selection == null ? budget : new BucketBudget(/* throwsPastLimit= */ false),
-                selection);
-      }
+      case Aggregation.Terms terms ->
+          (plan, budget, selection) ->
+              new TermsAggregator(
+                  plan,
+                  terms,
+                  IncludedValues.compile(terms, values),
+                  selection == null ? budget : new BucketBudget(/* throwsPastLimit= */ false),
+                  selection);
     };
   }
 

@@ -6,12 +6,14 @@ import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
@@ -27,7 +29,13 @@ record IncludedValues(@Nullable Predicate<Long> numbers, Predicate<BytesRef> key
   private static final IncludedValues ALL = new IncludedValues(null, _ -> true);
   private static final int MAX_EXPRESSION_SIZE = 1000;
 
-  /** Returns the selector, or throws a 400. */
+  /** About the most states of a numeric interval such as {@code <1-2000>}. */
+  private static final int INTERVAL_SIZE = 80;
+
+  /**
+   * Returns the values, or throws a 400. It runs in the search's task, which is charged for
+   * automata.
+   */
   static IncludedValues compile(Aggregation.Terms definition, FieldValues values) {
     // An unmapped field has no values, and no type by which the lists could be parsed.
     if (values.format().equals(ValueFormat.UNMAPPED)
@@ -64,13 +72,14 @@ record IncludedValues(@Nullable Predicate<Long> numbers, Predicate<BytesRef> key
           listed.stream().map(value -> new BytesRef(value.asText())).collect(Collectors.toSet())
               ::contains;
       case Aggregation.ValueSet.Matching(String expression) -> {
-        ByteRunAutomaton automaton = compileExpression(expression);
-        yield term -> automaton.run(term.bytes, term.offset, term.length);
+        CharacterRunAutomaton automaton = compileExpression(expression);
+        yield term -> automaton.run(term.utf8ToString());
       }
     };
   }
 
-  private static ByteRunAutomaton compileExpression(String expression) {
+  /** An automaton over UTF-8 bytes would need a second determinization, which has no limit. */
+  private static CharacterRunAutomaton compileExpression(String expression) {
     try {
       checkArgument(
           expression.length() <= MAX_EXPRESSION_SIZE,
@@ -81,8 +90,15 @@ record IncludedValues(@Nullable Predicate<Long> numbers, Predicate<BytesRef> key
           estimateSize(parsed) <= MAX_EXPRESSION_SIZE,
           "its repetitions expand to more than %s characters",
           MAX_EXPRESSION_SIZE);
-      return new ByteRunAutomaton(
-          Operations.determinize(parsed.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+      CurrentTask.pollPreemption();
+      Automaton automaton =
+          Operations.determinize(parsed.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+      CurrentTask.reserveMemory(
+          automaton.ramBytesUsed()
+              + (long) automaton.getNumStates()
+                  * automaton.getStartPoints().length
+                  * Integer.BYTES);
+      return new CharacterRunAutomaton(automaton);
     } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "invalid regular expression [%.100s] in [include] or [exclude]: %s",
@@ -99,6 +115,7 @@ record IncludedValues(@Nullable Predicate<Long> numbers, Predicate<BytesRef> key
     return switch (node.kind) {
       case REGEXP_REPEAT_MIN, REGEXP_REPEAT_MINMAX -> left * (Math.max(node.min, node.max) + 1.0);
       case REGEXP_INTERSECTION -> left * right;
+      case REGEXP_INTERVAL -> INTERVAL_SIZE;
       case REGEXP_STRING -> Math.max(1, node.s.length());
       default -> Math.max(1, left + right);
     };

@@ -2,7 +2,7 @@ package com.kavra.search.server.rest.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.kavra.search.model.search.NamePatterns;
+import com.kavra.search.model.NamePatterns;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.rest.common.Parameters;

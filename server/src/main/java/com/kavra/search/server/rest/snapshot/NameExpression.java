@@ -1,7 +1,7 @@
 package com.kavra.search.server.rest.snapshot;
 
 import com.google.common.base.Splitter;
-import com.kavra.search.model.search.NamePatterns;
+import com.kavra.search.model.NamePatterns;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

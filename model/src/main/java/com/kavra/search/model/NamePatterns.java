@@ -1,4 +1,4 @@
-package com.kavra.search.model.search;
+package com.kavra.search.model;
 
 /** Matches field and index names against patterns in which {@code *} stands for any text. */
 public final class NamePatterns {
