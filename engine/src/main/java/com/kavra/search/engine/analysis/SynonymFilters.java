@@ -2,6 +2,7 @@ package com.kavra.search.engine.analysis;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.kavra.search.scheduler.CurrentTask;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -20,6 +21,9 @@ import org.apache.lucene.util.CharsRefBuilder;
 final class SynonymFilters {
   /** A rule of n equivalent words has n * (n - 1) pairs. */
   private static final int MAX_PAIR_COUNT = 5_000_000;
+
+  /** An {@code _analyze} request builds a filter of its own. */
+  private static final long PAIR_BYTES = 8;
 
   private SynonymFilters() {}
 
@@ -74,6 +78,7 @@ final class SynonymFilters {
                 "the rules expand to more than %s pairs",
                 MAX_PAIR_COUNT);
             if (input.length > 0 && output.length > 0) {
+              CurrentTask.reserveMemory(PAIR_BYTES);
               super.add(input, output, includesOriginal);
             }
           }

@@ -2,6 +2,7 @@ package com.kavra.search.engine.analysis;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldOptions;
+import com.kavra.search.scheduler.CurrentTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -96,6 +97,7 @@ public final class TextAnalyzer {
         PositionLengthAttribute span = stream.addAttribute(PositionLengthAttribute.class);
         stream.reset();
         while (tokens.size() < MAX_LISTED_TOKEN_COUNT && stream.incrementToken()) {
+          CurrentTask.pollPreemption();
           charCount += term.length();
           if (charCount > MAX_LISTED_CHAR_COUNT) {
             throw ErrorType.ILLEGAL_ARGUMENT.createException(

@@ -133,7 +133,7 @@ public final class ReadScope implements Executor {
     memoryAccount.reserve(byteCount);
   }
 
-  MemoryAccount getMemoryAccount() {
+  public MemoryAccount getMemoryAccount() {
     return memoryAccount;
   }
 

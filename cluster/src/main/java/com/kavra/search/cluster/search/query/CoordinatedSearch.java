@@ -16,6 +16,7 @@ import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
@@ -75,6 +76,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
       ReadScope scope, ClusterMap map, boolean mayUseVersion) {
     List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(1);
     for (IndexMetadata index : map.getNameResolver().resolveExpression(indexExpression)) {
+      if (!pending.isEmpty()) {
+        // Each index has its own compiled copy. The first is reserved with the body.
+        scope.getMemoryAccount().reserve(Json.estimateParsedBytes(search.json()));
+      }
       pending.add(prepareIndex(scope, service.getDispatcher().getPlan(map, index), mayUseVersion));
     }
     return Futures.collectUntilFailure(pending)

@@ -20,10 +20,12 @@ import com.kavra.search.engine.search.result.TermsResolver;
 import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -295,6 +297,9 @@ final class NodeSearch {
     if (search == null) {
       IndexSchema schema = read.getViews().getFirst().snapshot().schema();
       byte[] compact = request.compactSearch().get().orElse(null);
+      if (compact == null) {
+        CurrentTask.reserveMemory(Json.estimateParsedBytes(request.json()));
+      }
       search =
           compact != null
               ? CompactSearch.decodeSearch(compact, read.getIndexId(), schema)

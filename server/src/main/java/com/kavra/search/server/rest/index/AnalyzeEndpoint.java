@@ -12,6 +12,7 @@ import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -29,6 +30,7 @@ import tools.jackson.core.JsonGenerator;
 public final class AnalyzeEndpoint {
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_FILTER_COUNT = 32;
+  private static final long TOKEN_BYTES = 80;
 
   /** An I/O thread analyzes this much text in well under a millisecond. */
   private static final int MAX_FAST_CHAR_COUNT = 1024;
@@ -90,7 +92,13 @@ public final class AnalyzeEndpoint {
   private static RestResponse renderTokens(
       AnalyzeRequest request, Mapping mapping, AnalysisSettings settings) {
     RestResponse response =
-        RestResponse.ofJson(200, json -> writeTokens(json, listTokens(request, mapping, settings)));
+        RestResponse.ofJson(
+            200,
+            json -> {
+              List<Token> tokens = listTokens(request, mapping, settings);
+              CurrentTask.reserveMemory(tokens.size() * TOKEN_BYTES);
+              writeTokens(json, tokens);
+            });
     return request.isSlow() ? response.asSlow() : response;
   }
 
