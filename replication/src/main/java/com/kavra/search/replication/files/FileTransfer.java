@@ -133,6 +133,7 @@ public final class FileTransfer {
   private static void releasePages(Path path, long end) throws IOException {
     if (end > 0
         && end % RELEASE_INTERVAL_BYTES == 0
+        && path.getFileSystem().supportedFileAttributeViews().contains("unix")
         && Files.getAttribute(path, "unix:nlink").equals(1)) {
       PageCache.releaseIfScarce(path, end - RELEASE_INTERVAL_BYTES, RELEASE_INTERVAL_BYTES);
     }

@@ -45,6 +45,9 @@ public final class MergeScheduler {
   /** The permutation and one sort or table at a time, beside the copy of the columns. */
   private static final int MERGE_HEAP_BYTES_PER_DOCUMENT = 20;
 
+  /** So many segments cost searches more than their merge does, so it does not sleep for them. */
+  private static final int MIN_URGENT_INPUT_COUNT = 7;
+
   private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -212,7 +215,11 @@ public final class MergeScheduler {
                     ? clusterer.createOrder(contents, mapping, cancellationCheck)
                     : DocumentOrder.CONCATENATED,
             findSharedDictionary());
-    boolean isUrgent = task.isFlush() && isBufferFilling();
+    boolean isUrgent =
+        task.isFlush()
+            ? isBufferFilling()
+            : inputs.size() >= MIN_URGENT_INPUT_COUNT
+                && workloadDetector.getWorkload() == Workload.SERVING;
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
