@@ -63,3 +63,6 @@ segment could be written.
 | `DiskFaultIT`, hung disk | Fails: the same leader after 1 minute | Passes |
 
 The old nodes ran with `-Dfaults.node.classpath`.
+
+With the leader's disk blocked during a bulk load that kept the write buffers full, the longest time without an accepted
+bulk was 3.0, 3.1 and 4.3 s. In the third run that node had handed over a minute earlier, and so waited longer.

@@ -7,6 +7,9 @@ range makes split votes likelier. All followers lose a leader at the same moment
 configuration, 160 ms apart. `FailoverScenarioTest` bounds a write at 1.2 s of simulated time. It also needed a change in
 the coordinator, which waited 2 s for a paused leader to open a write session.
 
+On three one-core nodes with 200,000 listings and 500 searches a second, each node was killed and paused once. No request failed.
+The slowest write took 819 to 938 ms in the four runs that had an election. Search p99 in the next 5 s was 9 to 13 ms, and 67 ms after one pause.
+
 ## A cut between a coordinator and a leader
 
 38 to 46% of that coordinator's writes failed with a 503 that said there was no leader.

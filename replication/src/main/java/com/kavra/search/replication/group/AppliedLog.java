@@ -40,6 +40,11 @@ final class AppliedLog {
     return logVoters;
   }
 
+  /** Returns whether {@code node} is one of those, or no configuration has been applied. */
+  boolean mayBeLogVoter(NodeId node) {
+    return index == 0 || logVoters.contains(node);
+  }
+
   /** Returns an index at or past that configuration, which changes only with it. */
   long getLogVotersIndex() {
     return logVotersIndex;

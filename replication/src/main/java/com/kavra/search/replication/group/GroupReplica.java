@@ -49,6 +49,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private final AppliedLog appliedLog;
   private final AcknowledgementTracker tracker;
   private final LagThrottle lagThrottle;
+  private final BacklogPolicy backlogPolicy;
   private final ReadBarrier barrier;
   private final RecoveryCheck recoveryCheck;
   private final CheckpointWriter checkpointWriter;
@@ -74,6 +75,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     this.stateMachine = stateMachine;
     appliedLog = new AppliedLog(checkpoint);
     tracker = new AcknowledgementTracker(context.getLocalNode());
+    backlogPolicy = new BacklogPolicy(context.getLocalNode(), log, stateMachine, appliedLog);
     lagThrottle = new LagThrottle(context.settings().getMaxVoterLagBytes());
     Supplier<PublishedState> publishedState = appliedLog::getPublishedState;
     barrier =
@@ -271,7 +273,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     try {
       checkpointInstaller.installIfReady();
-      if (checkpointInstaller.isApplyBlocked() || isPausedByBacklog() || !applyRun()) {
+      if (checkpointInstaller.isApplyBlocked()
+          || backlogPolicy.shouldPauseApplying(leader != null)
+          || !applyRun()) {
         return;
       }
       stateMachine.publish(appliedLog.getIndex());
@@ -370,7 +374,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       return;
     }
     appliedLog.publish(recoveryCheck.isRecovered(appliedLog));
-    if (isLogVoter()) {
+    if (appliedLog.mayBeLogVoter(context.getLocalNode())) {
       reportProgress();
     }
     barrier.onPublished();
@@ -382,25 +386,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   private void reportProgress() {
     if (leaderNode != null && leader == null) {
-      long backlogBytes = isPausedByBacklog() ? 0 : stateMachine.getBacklogBytes();
+      long backlogBytes = backlogPolicy.getReportedBacklogBytes();
       ProgressReport report =
           new ProgressReport(context.groupId(), getAppliedIndex(), backlogBytes, MAX_HEAP_BYTES);
       context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
     }
-  }
-
-  /**
-   * Returns whether this replica has a backlog for which the leader must not refuse writes: it is
-   * no voter, is catching up after a restart, or its disk has stalled. It then stops applying, and
-   * reports none.
-   */
-  private boolean isPausedByBacklog() {
-    boolean isCatchingUp = leader == null && !appliedLog.getPublishedState().isRecovered();
-    return stateMachine.getBacklogBytes() > 0 && (!isLogVoter() || isCatchingUp || log.isStalled());
-  }
-
-  private boolean isLogVoter() {
-    return appliedLog.getIndex() == 0 || appliedLog.getLogVoters().contains(context.getLocalNode());
   }
 
   private void recordProgress(FollowerProgress progress) {
@@ -426,9 +416,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     context.executor().schedule(TICK_INTERVAL, this::runTick);
     reportProgress();
-    if (stateMachine.getBacklogBytes() > 0) {
-      log.probeDisk();
-    }
+    backlogPolicy.probeDiskIfBacklogged();
     context.executor().execute(this::applyCommittedEntries);
     tracker.expireReports(context.getMonotonicNanos());
     followerProgress = tracker.getFollowerProgress();

@@ -108,11 +108,11 @@ final class Leader implements Role {
     appendEntry(new LogEntry.Data(term, outline.getLastIndex() + 1, payload));
   }
 
-  /** Returns the first entry that this log holds and that some follower or learner lacks. */
+  /** Returns the first entry that a follower or learner may lack, unless it needs a checkpoint. */
   long getFirstNeededIndex() {
     return Stream.concat(replicators.values().stream(), learners.getReplicators().stream())
+        .filter(Replicator::canCatchUpFromLog)
         .mapToLong(replicator -> replicator.getMatchIndex() + 1)
-        .filter(index -> index > outline.getBaseIndex())
         .min()
         .orElse(Long.MAX_VALUE);
   }

@@ -100,6 +100,11 @@ final class Replicator {
     return isFitToLead;
   }
 
+  /** Returns true also for a follower that has not answered yet. */
+  boolean canCatchUpFromLog() {
+    return nextIndex > outline.getBaseIndex();
+  }
+
   void stop() {
     isStopped = true;
   }
@@ -111,7 +116,7 @@ final class Replicator {
   /** Asks for a response that echoes {@code round}. */
   void sendHeartbeat(long round) {
     sentRound = round;
-    if (nextIndex <= outline.getBaseIndex()) {
+    if (!canCatchUpFromLog()) {
       long baseIndex = outline.getBaseIndex();
       context.sendMessage(
           follower, new CheckpointNotice(createHeader(), baseIndex, outline.getTerm(baseIndex)));
@@ -125,7 +130,7 @@ final class Replicator {
     while (!isProbing
         && !isReadingDisk
         && windowBytes < MAX_WINDOW_BYTES
-        && nextIndex > outline.getBaseIndex()
+        && canCatchUpFromLog()
         && nextIndex <= getLastSendableIndex()) {
       if (nextIndex < store.getFirstCachedIndex()) {
         readFromDisk();
@@ -134,9 +139,7 @@ final class Replicator {
             store.readFromCache(nextIndex, getLastSendableIndex(), MAX_MESSAGE_BYTES), false);
       }
     }
-    if (!isProbing
-        && nextIndex > outline.getBaseIndex()
-        && getKnownCommitIndex() > sentCommitIndex) {
+    if (!isProbing && canCatchUpFromLog() && getKnownCommitIndex() > sentCommitIndex) {
       sendAppend(List.of(), false);
     }
   }
@@ -232,7 +235,7 @@ final class Replicator {
     if (isStopped || entries.isEmpty()) {
       return;
     }
-    if (!isProbing && nextIndex == firstIndex && nextIndex > outline.getBaseIndex()) {
+    if (!isProbing && nextIndex == firstIndex && canCatchUpFromLog()) {
       sendAppend(entries, false);
     }
     sendUpdates();

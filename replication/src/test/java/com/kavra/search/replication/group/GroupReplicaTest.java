@@ -244,8 +244,11 @@ final class GroupReplicaTest {
   }
 
   @Test
-  void keepsTheEntriesThatAnAbsentFollowerLacksPastACheckpoint() {
+  void keepsTheEntriesThatAnAbsentFollowerLacksPastACheckpointAndAnElection() {
     follower.process.crash();
+    simulator.waitFor(leader.getGroup().transferLeadership(otherFollower.id));
+    simulator.waitFor(group.waitUntilSettled().getGroup().transferLeadership(leader.id));
+    group.waitUntilSettled();
     appendValues(80);
     simulator.waitFor(leader.getGroup().writeCheckpoint());
     simulator.runFor(Duration.ofSeconds(3));

@@ -122,6 +122,24 @@ final class DiskFaultScenarioTest {
   }
 
   @Test
+  void outdatedReplicaIsDeletedIfNoCheckpointFitsBesideIt() {
+    follower.crash();
+    writePastLogRetention();
+    var listings = scenario.holdMessages("files.list");
+    follower.ensureRunning();
+    scenario.waitUntilHeld(listings);
+    simulator.runFor(Duration.ofSeconds(1));
+
+    follower.getMachine().fillDisk(/* freeBytes= */ 0);
+    listings.release();
+
+    simulator.waitUntil(
+        () -> !cluster.getNewestMap().getShard(shard).getVoters().contains(follower.getId()));
+    follower.getMachine().freeDisk();
+    assertRecovered();
+  }
+
+  @Test
   void leaderWithAHungDiskHandsOverAndHealthIsYellow() {
     leader.getProcess().blockDisk();
     scenario.indexDocument(follower, scenario.getExistingId());

@@ -1,0 +1,32 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.log.ReplicatedLog;
+
+/**
+ * Decides who waits when a replica's state machine has a backlog. Normally the replica reports it,
+ * and the leader refuses writes. A replica that is no voter, is catching up after a restart, or has
+ * a stalled disk must not stop the group, so it reports nothing and stops applying.
+ *
+ * <p>Confined to the group's executor.
+ */
+record BacklogPolicy(
+    NodeId localNode, ReplicatedLog log, StateMachine<?> stateMachine, AppliedLog appliedLog) {
+  boolean shouldPauseApplying(boolean isLeader) {
+    boolean isCatchingUp = !isLeader && !appliedLog.getPublishedState().isRecovered();
+    return stateMachine.getBacklogBytes() > 0
+        && (!appliedLog.mayBeLogVoter(localNode) || isCatchingUp || log.isStalled());
+  }
+
+  long getReportedBacklogBytes() {
+    return shouldPauseApplying(/* isLeader= */ false) ? 0 : stateMachine.getBacklogBytes();
+  }
+
+  /** A backlog stops the appends, which would otherwise show that the disk has stalled. */
+  void probeDiskIfBacklogged() {
+    if (stateMachine.getBacklogBytes() > 0) {
+      log.probeDisk();
+    }
+  }
+}
