@@ -20,7 +20,11 @@ public final class CurrentTask {
   public static void reserveMemory(long byteCount) {
     MemoryAccount account = findMemoryAccount();
     if (account != null) {
-      account.reserve(byteCount);
+      try {
+        account.reserve(byteCount);
+      } catch (KavraException e) {
+        throwUnlessInitializingClass(e);
+      }
     }
   }
 
@@ -42,7 +46,11 @@ public final class CurrentTask {
    */
   public static void pollPreemption() {
     if (Thread.currentThread() instanceof WorkerThread thread && thread.isDetached()) {
-      thread.yieldToScheduler();
+      try {
+        thread.yieldToScheduler();
+      } catch (KavraException | CancellationException e) {
+        throwUnlessInitializingClass(e);
+      }
     }
   }
 
@@ -51,6 +59,17 @@ public final class CurrentTask {
     MemoryAccount account = findMemoryAccount();
     if (account != null) {
       account.getBudget().checkHeap();
+    }
+  }
+
+  /**
+   * An exception that leaves a static initializer makes its class unusable until the process ends.
+   * A task that was to stop does so at its next check.
+   */
+  private static void throwUnlessInitializingClass(RuntimeException failure) {
+    if (StackWalker.getInstance()
+        .walk(frames -> frames.noneMatch(frame -> frame.getMethodName().equals("<clinit>")))) {
+      throw failure;
     }
   }
 
