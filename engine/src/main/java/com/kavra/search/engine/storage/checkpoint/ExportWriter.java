@@ -97,8 +97,8 @@ public final class ExportWriter implements SnapshotWriter {
     }
   }
 
+  /** Does not sleep while searches queue, because moves are what relieves an overloaded node. */
   private List<Segment> writeSegments() throws IOException {
-    Runnable pacer = context.mergePacers().get();
     Path path = context.workingDirectory().getDirectory().getDirectory();
     try (Directory output = WorkingDirectory.openDirectory(path)) {
       return SegmentWriter.write(
@@ -107,10 +107,7 @@ public final class ExportWriter implements SnapshotWriter {
           requireNonNull(selection),
           dictionary,
           context.settings().getMinLinkedRecordCount(),
-          () -> {
-            context.checkNotClosed();
-            pacer.run();
-          });
+          context::checkNotClosed);
     }
   }
 

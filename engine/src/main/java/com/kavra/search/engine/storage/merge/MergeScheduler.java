@@ -215,11 +215,7 @@ public final class MergeScheduler {
                     ? clusterer.createOrder(contents, mapping, cancellationCheck)
                     : DocumentOrder.CONCATENATED,
             findSharedDictionary());
-    boolean isUrgent =
-        task.isFlush()
-            ? isBufferFilling()
-            : inputs.size() >= MIN_URGENT_INPUT_COUNT
-                && workloadDetector.getWorkload() == Workload.SERVING;
+    boolean isUrgent = task.isFlush() ? isBufferFilling() : inputs.size() >= MIN_URGENT_INPUT_COUNT;
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
