@@ -38,6 +38,7 @@ which an unsealed partition accepts ids that exist elsewhere. The repair is ther
 | A moving partition was left as it was, and so missed its seal: 7 ids twice | Seed 651 | It keeps only its phase. |
 | A silent node that only the metadata log knew became a voter of the recovered group | Seed 163 | The plan is made again until the metadata group has a majority. |
 | The survivor did not know a running member that had a newer map, and recovered without it | Seed 776 | A node fetches the map of an unknown peer that announces a newer one. |
+| The survivor waited for a read index of the old leader, past the end of its log | Seed 1362 | It asks again. My first guess, starvation in the choice of a controller, was wrong. |
 | The only survivor was draining, so no index could be created | Seed 14 of `LostMajorityRun` | Drains are cancelled if no node is active. |
 
 Not handled: a shard that keeps its majority and is ahead of every remaining copy of the map. That needs a map change that

@@ -145,9 +145,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   @Override
   public CompletableFuture<Void> forceSoleVoter(long changeNumber, List<byte[]> commands) {
     return callRunning(
-        () ->
-            new ForcedVoterChange(context, log, appliedLog, this::isRunning)
-                .start(changeNumber, commands));
+        () -> {
+          recoveryCheck.discardReadIndexAfter(log.getLastPosition().index());
+          return new ForcedVoterChange(context, log, appliedLog, this::isRunning)
+              .start(changeNumber, commands);
+        });
   }
 
   @Override

@@ -38,6 +38,13 @@ final class RecoveryCheck {
     requestReadIndex(++seriesId, FIRST_RETRY_DELAY);
   }
 
+  /** Forgets a read index that the lost end of the log held, and that may never be reached. */
+  void discardReadIndexAfter(long lastIndex) {
+    if (readIndex > lastIndex) {
+      readIndex = UNKNOWN_INDEX;
+    }
+  }
+
   void stop() {
     seriesId++;
   }
