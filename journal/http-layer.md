@@ -133,3 +133,8 @@ valid bodies to a node with a 512 MB heap showed that they were not enough.
 - **Compressing responses.** The Java client offers gzip, but deflating 22 KB costs several hundred µs,
   more than the search.
 - **io_uring.** It would save system call entries, but the kernel time here is TCP processing.
+
+## What is left
+
+At 2,500 searches a second on 12M listings, HTTP with coordination was 11% of a node's CPU: 5.9% in the kernel, 3.1% coordination,
+1.3% rendering and about 1% parsing. Encoding headers by hand and writing hits by concatenation could gain under 1% together, and were not built.

@@ -225,3 +225,35 @@ figures in docs/scheduling.md come from one node on loopback. What those runs di
 | 180,000 updates a second for 20 s | 162,000 a second accepted, the rest 429. After 1 s, p99 was 72 ms, against 50 to 113 before. |
 
 No replica changed its term, no node restarted, and the index then matched the naive model.
+
+## The tail of ordinary searches
+
+On shards of 10M listings, 3 tasks were demoted for every 100 ordinary searches, and those were the p99. A higher fixed threshold
+would let a flood take as much more. So a task past the threshold now spends an allowance of its shape, which the short tasks earn:
+20% of their CPU time for each shape, and 100% for all. A flood exhausts only its own.
+
+One node on 4 cores with 12M listings with short descriptions, a 3 GB heap and 2,500 searches a second demoted 6 and 8 of 242,000
+tasks in two runs, of which 5 and 7 during the warm-up. The engine became faster at the same time, so this is not the rule's gain alone.
+
+## Scans on many shards
+
+Each coordinator has at least two permits, so 160 of them can queue a hundred scans on every node, and all would reach their deadline
+half done. A node now refuses a scan that would wait over 4 s, by the measured time between completions. Refusing on the shard
+was rejected earlier because it wastes the other shards' work, but behind a queue they have not started. This is tested on the queue alone.
+
+## Arrays of expensive searches
+
+Collection had taken 6 to 11% of the time under scans, and the plan was to pool their arrays. On the node above, with the write buffer in
+pooled pages, scans made 29% of 310 MB of allocation a second, and a pause of 5 to 12 ms came every 5 s. Pooling had nothing left to gain and was not built.
+One collection in 150 s failed to evacuate, during a merge, and was followed by pauses of 24 to 33 ms. `G1ReservePercent` is now 20; that was not measured by itself.
+
+## The optimizing compiler
+
+The remaining slow windows on that node coincided with recompilation, in which C2 had 1.3 to 1.6 cores and the workers 1.5. Simple p99 in ms, one run each:
+
+| C2 threads | Main job, 35 s | Its worst 5 s | With 2% scans, 35 s | Its worst 5 s | Scans a second |
+|---|---|---|---|---|---|
+| Nice 0 | 50 | 82 | 18 | 31 | 24 |
+| **Nice 10** | 17 | 29 | 14 | 22 | 24 |
+
+The warm-up was no slower. A saturated node was not compared.

@@ -1,0 +1,66 @@
+# Request budgets
+
+## Problem
+
+Version 0.1.0 had a limit for each input, and none for their products or their sum over concurrent requests. Twenty
+`_msearch` requests for 10,000 hits ended a node. Three phrases that repeat a word 1,000 times held the workers for 31 s
+despite a timeout of 1 s. Thirty clients that never read made a node refuse everything for 60 s.
+`ExpandingRequestsIT` holds these requests.
+
+## Memory
+
+| Option | Verdict |
+|---|---|
+| More limits on inputs | Each new feature multiplies with the old ones. Rejected. |
+| Charge a task for what its thread allocates | Needs no call at any allocation site, but counts garbage, so it would refuse a long scan that holds little. Not built. |
+| **Reserve from one budget before allocating** | Deterministic, and the error names the limit. It misses whatever nobody reserves. |
+| **Refuse large requests when the old generation is full** | Covers some of those misses, but acts only after a full collection. Kept as a second line. |
+
+A task finds its account through its thread (`CurrentTask`), so a reservation is one line anywhere in the engine. Passing the
+account would have touched every constructor between a search and its postings. An account is closed once, when its request ends,
+so no error path has to release anything.
+
+That has a price: a reservation that is never released counts a temporary array until the end. Inverting a keyword field
+reserved 8 bytes a document, and three facets on a shard of 37M listings got 413 on a 6 GB heap. The field is now inverted
+straight into entries of 4 to 32 bits.
+
+## CPU time
+
+| Option | Verdict |
+|---|---|
+| Make every loop resumable | Impossible inside Lucene's automaton builder or `BreakIterator`, and a nested aggregation would need an explicit stack. |
+| Throw at the end of the slice, and restart as expensive | Loses the work, and the step then blocks the expensive threads. |
+| **Replace the worker's thread, and let the step finish at a low priority** | Works for any code. A poll of about a nanosecond in long loops adds cancellation. |
+
+Two first versions were wrong:
+
+- The oldest of more than eight detached steps was evicted at once. On a cold JVM every worker overruns while it loads classes,
+  and trivial searches got 429. A step must now have used 250 ms.
+- The monitor polled every 10 ms, and every millisecond during a long step. A starved scan is always in a long step, so with 160
+  nodes on one host the monitors took 3.6% of the CPU. It now sleeps for 100 ms, and a task that queues behind a long step wakes it.
+
+Fuzzy terms over 24 characters no longer get an automaton. Ten of 250 characters had held a worker for
+6 s or more. They are now compared directly with the terms that are long enough.
+
+## What generated requests found
+
+`MultipliedLimitsIT` draws every quantity log-uniformly up to its limit, and a third of the time at it. After all known requests passed, it found:
+
+| Request | Result | Change |
+|---|---|---|
+| A phrase that repeats a word, on a large buffered document | The node exited: each slot decoded the word's positions again | One decoding for each distinct term, which is reserved |
+| A bulk of 100,000 items with 800 paths in `filter_path` | No answer in 2 minutes | The filter remembers its transitions |
+| Any search on a cold node with 8 workers | 429 | See above |
+
+Reading the code found two more: 16 KB of short headers become about 400 KB of objects before a request exists, and a search of
+500 indices compiles 500 copies. Both are now reserved.
+
+## Collector pauses under large documents
+
+While one bulk updated a 1 MB document 1,000 times, on three nodes with 1 GB heaps that shared 8 cores, another client's
+searches had a p99 of 474 ms. The log showed full collections at half occupancy, after allocations of 64 to 128 MB in one piece.
+
+- Regions of 8 MB cut the pauses of a node from about 390 to 70, but left full collections, and the pages of the write buffer
+  assume the default size. Not kept.
+- A chunk is now frozen once one term has two million entries, since a flush decodes a term into one array. The machine was too
+  loaded to measure that change by itself.
