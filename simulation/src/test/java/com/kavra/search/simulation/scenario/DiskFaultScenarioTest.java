@@ -154,6 +154,22 @@ final class DiskFaultScenarioTest {
     assertRecovered();
   }
 
+  @Test
+  void moveWithADamagedExportExportsAgain() throws IOException {
+    var download = scenario.holdMessages("move.stage");
+    scenario.startMove(scenario.target);
+    scenario.waitUntilHeld(download);
+    for (Path file : listFiles(leader, "exports")) {
+      invertByte(file, 10);
+    }
+
+    download.release();
+    scenario.waitUntilMovesEnd();
+
+    assertThat(scenario.getMappedOwner()).isEqualTo(scenario.target);
+    assertRecovered();
+  }
+
   private void writePastLogRetention() {
     for (int i = 0; i < 150; i++) {
       scenario.indexDocument(leader, scenario.getExistingId());
