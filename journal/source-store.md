@@ -79,5 +79,8 @@ entries was 41% of a fetch. `kavra bench engine --listings 300000`, three proces
 | Codes | Bytes a record | Fetch, µs a search | Query, µs |
 |---|---|---|---|
 | 16,384 | 470 | 42, 40, 54 | 93, 94, 119 |
-| 4,096 (chosen) | 528 | 34, 32, 37 | 86, 83, 94 |
+| 4,096 | 528 | 34, 32, 37 | 86, 83, 94 |
 | 2,048 | Not measured | 30, 36, 40 | 77, 95, 102 |
+
+We first chose 4,096. Unmerged segments then took 1,029 bytes a listing, which put 20M listings at the limit of
+64 GB. 8,192 codes give 498 bytes a record, and are the choice. Their fetch time was not measured in the engine.

@@ -15,7 +15,7 @@ import org.apache.lucene.util.BytesRefBuilder;
  * it was found steers no branch, because that cannot be predicted. Not thread-safe.
  */
 public final class SourceCompressor {
-  private static final int SLOT_BITS = 14;
+  private static final int SLOT_BITS = 15;
 
   /** Four for each code, so that training has to pass over few pieces whose slot is taken. */
   static final int SLOT_COUNT = 1 << SLOT_BITS;
