@@ -111,7 +111,8 @@ final class Containers {
   }
 
   /**
-   * Appends the members to the first {@code count} of {@code target}, and returns the new count.
+   * Appends the members to the first {@code count} of {@code target}, and returns the new count. It
+   * may overwrite one further element.
    */
   static int decodeMembers(long[] words, int[] target, int count) {
     int firstDocument = getFirstCell(words) * CELL_DOCUMENTS;
@@ -126,14 +127,19 @@ final class Containers {
       return end;
     }
     int lowMask = (1 << width) - 1;
-    int bitOffset = Long.SIZE;
-    for (long bits = words[0]; bits != 0; bits &= bits - 1) {
-      int high = Long.numberOfTrailingZeros(bits) - (end - count);
-      int low = (int) CheckedFile.extractBits(words, bitOffset) & lowMask;
-      target[end++] = firstDocument + (high << width | low);
-      bitOffset += width;
+    int memberCount = Long.bitCount(words[0]);
+    long highBits = words[0];
+    for (int i = 0; i < memberCount; i += 2) {
+      long lowBits = CheckedFile.extractBits(words, Long.SIZE + i * width);
+      int high = Long.numberOfTrailingZeros(highBits) - i;
+      target[count + i] = firstDocument + (high << width | ((int) lowBits & lowMask));
+      highBits &= highBits - 1;
+      high = Long.numberOfTrailingZeros(highBits) - i - 1;
+      target[count + i + 1] =
+          firstDocument + (high << width | ((int) (lowBits >>> width) & lowMask));
+      highBits &= highBits - 1;
     }
-    return end;
+    return count + memberCount;
   }
 
   private static int getLowWidth(long[] words) {
