@@ -75,6 +75,19 @@ excluded.
 A page in that order first read the hash of every match, so a whole scroll was quadratic. A segment's id table is
 open addressing on the high bits of the same hash, so it is nearly sorted already, and a page now reads only its part.
 
+## Speed
+
+Mean µs for one request in `FeatureTimingIT`, one run before and one after, on 3 cores of a busy machine. Other
+changes to the leaf search fell between the runs, so a row does not isolate its fix.
+
+| Feature | Before | After | OpenSearch | Change |
+|---|---|---|---|---|
+| `date_histogram` of all documents | 15,971 | 8,425 | 17,123 | Keep the rounding of each 1/16 of an interval; read sparse columns in batches |
+| `terms` of all documents, one a sparse boolean | 5,219 | 3,364 | 9,532 | Read sparse columns in batches |
+| `global` with a `filter` | 3,405 | 1,092 | 7,705 | Scan the filter's matches, and take the count from the live set |
+| `terms` query with three numbers | 2,378 | 645 | 1,098 | Three ranges, which use the range index |
+| First page of a scroll | 9,515 | 8,588 | 9,902 | The id table. The gain is small at 194,060 documents, and larger leaves were not timed |
+
 ## Not built: `nested`
 
 A leaf has no child documents, and a multi-valued column is sorted, so it does not know which element a value came

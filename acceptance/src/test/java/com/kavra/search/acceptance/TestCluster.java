@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
 
 /** A cluster of real node processes on free loopback ports, killed when the test ends. */
 public final class TestCluster implements AutoCloseable {
@@ -85,6 +87,21 @@ public final class TestCluster implements AutoCloseable {
     String command = "kill -%s %d".formatted(signalName, process.pid());
     Process kill = new ProcessBuilder("sh", "-c", command).start();
     assertThat(kill.onExit().join().exitValue()).as("exit code of %s", command).isZero();
+  }
+
+  /** Starts moving a random partition to a random shard, unless that owns it or it is moving. */
+  public boolean tryStartRandomMove(String indexName, RandomGenerator random) {
+    for (JsonNode index : getClient(0).get("/_kavra/cluster").requireSuccess().get("indices")) {
+      if (index.get("name").asString().equals(indexName)) {
+        JsonNode owners = index.at("/generations/0/shards_by_slot");
+        String body =
+            "{\"generation\": 0, \"slot\": %d, \"target_shard\": %s}"
+                .formatted(
+                    random.nextInt(owners.size()), owners.get(random.nextInt(owners.size())));
+        return getClient(0).post("/_kavra/" + indexName + "/move", body).isSuccess();
+      }
+    }
+    return false;
   }
 
   /** Kills every node at the same moment. */

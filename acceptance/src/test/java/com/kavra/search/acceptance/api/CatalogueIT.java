@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -114,13 +115,18 @@ class CatalogueIT {
     assertThat(post(0, "/banned/_delete_by_query", "{}").body()).contains("requires [query]");
   }
 
-  /** The two indices have the same ids, whose hits tie. Each page is rewritten before the next. */
+  /**
+   * The two indices have the same ids, whose hits tie. Between pages, hits are rewritten and
+   * partitions move.
+   */
   @ParameterizedTest
   @CsvSource({"unsorted, []", "sorted, \"seller\""})
   void scrollReturnsEachListingOnceThroughAnyNode(String prefix, String sort) {
     createListings(prefix + "-a");
     createListings(prefix + "-b");
     List<String> seen = new ArrayList<>();
+    Random random = new Random(1);
+    int moveCount = 0;
 
     JsonNode page =
         post(0, "/" + prefix + "-*/_search?scroll=1m", "{'size': 301, 'sort': " + sort + "}")
@@ -133,12 +139,14 @@ class CatalogueIT {
         bulk.append("{'update': %s}\n{'doc': {'title': 'seen'}}\n".formatted(seen.getLast()));
       }
       post(0, "/_bulk", bulk.toString()).requireSuccess();
+      moveCount += cluster.tryStartRandomMove(prefix + "-a", random) ? 1 : 0;
       page =
           post(pageCount % 2, "/_search/scroll", "{'scroll_id': " + page.get("_scroll_id") + "}")
               .requireSuccess();
     }
 
     assertThat(Set.copyOf(seen)).hasSize(2 * LISTING_COUNT).hasSameSizeAs(seen);
+    assertThat(moveCount).isPositive();
   }
 
   private static void createListings(String index) {

@@ -8,7 +8,6 @@ import com.kavra.search.model.codec.Json;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -94,18 +93,8 @@ final class LoadedIndex implements AutoCloseable {
     return ResponseComparator.normalizeResponse(read.path("body"), response.parseJson());
   }
 
-  /** Asks Kavra Search to move a random partition. It refuses if the target already owns that. */
-  boolean tryStartMove(RandomGenerator random) {
-    for (JsonNode index : client.get("/_kavra/cluster").requireSuccess().get("indices")) {
-      if (index.get("name").asString().equals(name)) {
-        JsonNode target = index.at("/generations/0/shards_by_slot/" + random.nextInt(SLOT_COUNT));
-        String body =
-            "{\"generation\": 0, \"slot\": %d, \"target_shard\": %s}"
-                .formatted(random.nextInt(SLOT_COUNT), target);
-        return client.post("/_kavra/" + name + "/move", body).isSuccess();
-      }
-    }
-    return false;
+  String getName() {
+    return name;
   }
 
   @Override

@@ -149,7 +149,8 @@ class RandomRequestsIT {
               difference -> findings.add(new Finding(MissingNode.getInstance(), difference)));
       List<JsonNode> reads = findings.isEmpty() ? recording.scenario().reads() : List.of();
       for (int i = 0; i < reads.size(); i++) {
-        moveCount.addAndGet(i % READS_PER_MOVE == 1 && index.tryStartMove(random) ? 1 : 0);
+        moveCount.addAndGet(
+            i % READS_PER_MOVE == 1 && cluster.tryStartRandomMove(index.getName(), random) ? 1 : 0);
         JsonNode read = reads.get(i);
         JsonNode expected = recording.responses().get(i);
         comparedCount.addAndGet(expected.has("error") ? 0 : 1);
