@@ -110,7 +110,11 @@ final class RequestGenerator {
           .append(joinCopies(drawCount(1024), ",", "'*n*#*'"))
           .append(']');
     }
-    return formatJson("%s}", search);
+    if (random.nextInt(5) == 0) {
+ search.append(", 'collapse': {'field': '%s', 'inner_hits': {'name': 'n', %s}}".formatted(choose("tag", "number"), generateHitOptions()));
+} else if (random.nextInt(5) == 0) {
+ search.append(", 'rescore': {'window_size': %d, 'query': {'rescore_query': %s}}".formatted(drawCount(10_000), generateQuery(20))); }
+return formatJson("%s}", search);
   }
 
   private String generateQuery(int maxClauseCount) {
@@ -145,6 +149,7 @@ final class RequestGenerator {
                       ",",
                       "{'filter': {'range': {'number': {'gte': #}}}, 'weight': 1.5}"));
       case 7 -> "{'match': {'text': 'the'}}";
+case 8 -> "{'simple_query_string': {'fields': ['text'], 'query': '%s'}}".formatted(choose("(the ", "-", "w* | ", "the~2 ").repeat(count));
       default -> "{'match_all': {}}";
     };
   }
@@ -152,7 +157,7 @@ final class RequestGenerator {
   private String generateAggregations(int maxCount, int depth) {
     int siblingCount = depth == 1 || random.nextInt(4) == 0 ? drawCount(maxCount) : 1;
     int childLimit = maxCount / siblingCount - 1;
-    int kind = random.nextInt(depth == 1 ? 6 : 3);
+    int kind = random.nextInt(depth == 1 ? 8 : 3);
     String definition =
         switch (kind) {
           case 0 ->
@@ -166,7 +171,10 @@ final class RequestGenerator {
                   .formatted(
                       joinCopies(
                           drawCount(Math.min(1024, 50_000 / siblingCount)), ",", "{'from': #}"));
-          default -> "'stats': {'field': 'number'}";
+          case 3 -> "'top_hits': {%s}".formatted(generateHitOptions());
+case 4 -> "'cardinality': {'field': '%s', 'precision_threshold': %d}".formatted(choose("tag", "number"), drawCount(40_000));
+case 5 -> "'terms': {'field': 'tag', 'include': '.*a.{%d}'}".formatted(drawCount(12));
+default -> "'stats': {'field': 'number'}";
         };
     if (kind < 3 && depth > 1 && childLimit > 0) {
       definition += ", 'aggs': " + generateAggregations(childLimit, depth - 1);
@@ -178,7 +186,9 @@ final class RequestGenerator {
         + "}";
   }
 
-  private String generateHighlight() {
+  private String generateHitOptions() { return "'size': " + drawCount(100) + choose("", ", 'sort': 'tag'", ", '_source': false"); }
+
+private String generateHighlight() {
     return ("{'pre_tags': ['%s'], 'post_tags': ['%1$s'], 'number_of_fragments': %d, 'fragment_size': %d,"
             + " 'no_match_size': %d, 'require_field_match': false, 'fields': [%s]}")
         .formatted(
