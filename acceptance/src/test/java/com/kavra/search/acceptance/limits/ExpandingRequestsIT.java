@@ -259,6 +259,22 @@ class ExpandingRequestsIT {
   }
 
   @Test
+  void collapseOnAKeywordWithManyValues() {
+    client
+        .put("/scratch", formatJson("{'mappings': {'properties': {'tag': {'type': 'keyword'}}}}"))
+        .requireSuccess();
+    indexDocuments("scratch", 2, "#", "{'tag': ['z', 'a', 'm']}");
+
+    JsonNode response =
+        client
+            .post("/scratch/_search", formatJson("{'collapse': {'field': 'tag'}}"))
+            .requireSuccess();
+
+    assertThat(response.at("/hits/hits").size()).isEqualTo(1);
+    assertThat(response.at("/hits/hits/0/fields/tag/0").asString()).isEqualTo("a");
+  }
+
+  @Test
   void longFuzzyTerms() {
     String terms = joinCopies(10, " ", "#" + "abcdefghijklmnopqrstuvwxy".repeat(10));
 

@@ -111,10 +111,15 @@ final class RequestGenerator {
           .append(']');
     }
     if (random.nextInt(5) == 0) {
- search.append(", 'collapse': {'field': '%s', 'inner_hits': {'name': 'n', %s}}".formatted(choose("tag", "number"), generateHitOptions()));
-} else if (random.nextInt(5) == 0) {
- search.append(", 'rescore': {'window_size': %d, 'query': {'rescore_query': %s}}".formatted(drawCount(10_000), generateQuery(20))); }
-return formatJson("%s}", search);
+      search.append(
+          ", 'collapse': {'field': '%s', 'inner_hits': {'name': 'n', %s}}"
+              .formatted(choose("tag", "number"), generateHitOptions()));
+    } else if (random.nextInt(5) == 0) {
+      search.append(
+          ", 'rescore': {'window_size': %d, 'query': {'rescore_query': %s}}"
+              .formatted(drawCount(10_000), generateQuery(20)));
+    }
+    return formatJson("%s}", search);
   }
 
   private String generateQuery(int maxClauseCount) {
@@ -149,7 +154,9 @@ return formatJson("%s}", search);
                       ",",
                       "{'filter': {'range': {'number': {'gte': #}}}, 'weight': 1.5}"));
       case 7 -> "{'match': {'text': 'the'}}";
-case 8 -> "{'simple_query_string': {'fields': ['text'], 'query': '%s'}}".formatted(choose("(the ", "-", "w* | ", "the~2 ").repeat(count));
+      case 8 ->
+          "{'simple_query_string': {'fields': ['text'], 'query': '%s'}}"
+              .formatted(choose("(the ", "-", "w* | ", "the~2 ").repeat(count));
       default -> "{'match_all': {}}";
     };
   }
@@ -172,9 +179,11 @@ case 8 -> "{'simple_query_string': {'fields': ['text'], 'query': '%s'}}".formatt
                       joinCopies(
                           drawCount(Math.min(1024, 50_000 / siblingCount)), ",", "{'from': #}"));
           case 3 -> "'top_hits': {%s}".formatted(generateHitOptions());
-case 4 -> "'cardinality': {'field': '%s', 'precision_threshold': %d}".formatted(choose("tag", "number"), drawCount(40_000));
-case 5 -> "'terms': {'field': 'tag', 'include': '.*a.{%d}'}".formatted(drawCount(12));
-default -> "'stats': {'field': 'number'}";
+          case 4 ->
+              "'cardinality': {'field': '%s', 'precision_threshold': %d}"
+                  .formatted(choose("tag", "number"), drawCount(40_000));
+          case 5 -> "'terms': {'field': 'tag', 'include': '.*a.{%d}'}".formatted(drawCount(12));
+          default -> "'stats': {'field': 'number'}";
         };
     if (kind < 3 && depth > 1 && childLimit > 0) {
       definition += ", 'aggs': " + generateAggregations(childLimit, depth - 1);
@@ -186,9 +195,11 @@ default -> "'stats': {'field': 'number'}";
         + "}";
   }
 
-  private String generateHitOptions() { return "'size': " + drawCount(100) + choose("", ", 'sort': 'tag'", ", '_source': false"); }
+  private String generateHitOptions() {
+    return "'size': " + drawCount(100) + choose("", ", 'sort': 'tag'", ", '_source': false");
+  }
 
-private String generateHighlight() {
+  private String generateHighlight() {
     return ("{'pre_tags': ['%s'], 'post_tags': ['%1$s'], 'number_of_fragments': %d, 'fragment_size': %d,"
             + " 'no_match_size': %d, 'require_field_match': false, 'fields': [%s]}")
         .formatted(

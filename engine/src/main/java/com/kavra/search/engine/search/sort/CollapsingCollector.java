@@ -208,6 +208,9 @@ public final class CollapsingCollector implements HitCollector {
     int[] buffer = new int[1];
     IntToLongFunction idReader =
         document -> {
+          if (termIds instanceof KeywordOrdinals ordinals) {
+            return ordinals.getOrdinal(document, /* isHighest= */ false);
+          }
           buffer[0] = document;
           termIds.gatherIds(buffer, 1, buffer);
           return buffer[0];
