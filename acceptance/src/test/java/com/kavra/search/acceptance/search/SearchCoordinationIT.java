@@ -168,10 +168,12 @@ final class SearchCoordinationIT {
       client.post("/" + index + "/_bulk", body.toString()).requireSuccess();
     }
 
+    // An empty index returns all its buckets at once, and must still serve the further passes.
+    createIndex(index + "-empty");
     JsonNode facet =
         search(
                 1,
-                index,
+                shardCount == 1 ? index : index + "*",
                 """
             {"size": 0, "aggs": {"top": {"terms": {"field": "seller", "size": 5}}}}""")
             .at("/aggregations/top");

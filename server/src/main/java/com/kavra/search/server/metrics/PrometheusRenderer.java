@@ -73,7 +73,7 @@ final class PrometheusRenderer {
         .addHistogram("duration_seconds", "Latency of answered searches", usage -> usage.latency())
         .addCounter("rejected", "Searches answered with 429", usage -> usage.rejected())
         .addCounter("failed", "Searches answered with 5xx", usage -> usage.failed())
-        .addCounter("repeated", "Searches run again internally", usage -> usage.repeated())
+        .addCounter("repeated", "Times that shards were searched again", usage -> usage.repeated())
         .addHistogram("queue_delay_seconds", "Wait for a worker", usage -> usage.queueDelay())
         .addCounter("cpu_seconds", "CPU time of shard tasks", usage -> usage.cpuNanos() / 1e9)
         .addGauge("tasks_queued", "Shard tasks that wait", usage -> usage.queuedTasks())

@@ -276,8 +276,9 @@ final class NodeSearch {
     if (!search.aggregations().isEmpty()) {
       read.releaseMemoryBeyond(estimateRetainedBytes() + QueryReply.sumMemoryBytes(documents));
     }
+    // The buckets that another node leaves out can require a further pass on this one.
     if (!isAnswer
-        && (!hasFinalAggregations(merged)
+        && (!search.aggregations().isEmpty()
             || merged.cutoff() != null
             || !isCountFinal
             || documents.size() < merged.result().hits().size())) {

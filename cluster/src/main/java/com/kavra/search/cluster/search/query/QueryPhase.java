@@ -77,7 +77,8 @@ final class QueryPhase {
     }
     boolean areShardsLarge = documentCount >= LARGE_SHARD_DOCUMENT_COUNT * shardCount;
     // Aggregations visit every match, so limits would save nothing and a repeat would cost much.
-    boolean hasLimits = request.aggregations().isEmpty();
+    // Collapsed groups span shards, so a shard contributes more than its share of them.
+    boolean hasLimits = request.aggregations().isEmpty() && request.collapse() == null;
     FetchMode fetchMode =
         areShardsLarge || shardCount == 1
             ? FetchMode.NONE
@@ -88,13 +89,7 @@ final class QueryPhase {
         hasLimits
             ? new QueryLimits(documentCount, null, fullLimits.bucketLimit(), fetchMode, null)
             : fullLimits;
-    if (hasLimits
-        && areShardsLarge
-        && hitCount > 0
-        && indices.size() == 1
-        && shardCount >= MIN_SHARD_COUNT_FOR_WAVES
-        && context.searchClass() == SearchClass.SIMPLE
-        && indices.getFirst().estimateCost() >= MIN_SHARD_COST_FOR_WAVES * shardCount) {
+    if (hasLimits && areShardsLarge && isThresholdWorthAWave()) {
       return searchInTwoWaves(indices.getFirst(), limits);
     }
     List<CompletableFuture<List<NodeResult>>> pending = new ArrayList<>(indices.size());
@@ -125,6 +120,14 @@ final class QueryPhase {
     return wastedCount * documentBytes <= (long) (fetchCount * MAX_WASTED_BYTES_PER_FETCH)
         ? FetchMode.CANDIDATES
         : FetchMode.NONE;
+  }
+
+  private boolean isThresholdWorthAWave() {
+    return hitCount > 0
+        && indices.size() == 1
+        && shardCount >= MIN_SHARD_COUNT_FOR_WAVES
+        && context.searchClass() == SearchClass.SIMPLE
+        && indices.getFirst().estimateCost() >= MIN_SHARD_COST_FOR_WAVES * shardCount;
   }
 
   private CompletableFuture<List<NodeResult>> searchInTwoWaves(
