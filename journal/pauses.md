@@ -43,3 +43,13 @@ the young generation to 5% and paused for 13.6 s of an 86 s load. With a minimum
 
 The goal of a few milliseconds is missed. With the shipped options and 2M listings, 6,000 searches and 36,000 updates a second, a pause
 came every 2 s, with a median of 12.6 ms and a maximum of 23. What survives now was not broken down; the search cache is the first suspect.
+
+`--scenario backlog-drain` on an idle machine (454f9bd, three nodes on 12 cores, 24 GB heaps, 10,800 searches a second, one run)
+misses its limits. The nodes were near their CPU limit, and pauses were not recorded.
+
+| Phase | Search p99, ms | Write p99, ms | CPU an operation, µs |
+|---|---|---|---|
+| Empty buffer | 7 | 18 | 667 |
+| 30,000 updates a second, mostly titles, with indexing paused | 187 | 99 | 978 |
+| 3M documents buffered | 46 | 56 | 986 |
+| Draining | 116 | 53 | 1,049 |

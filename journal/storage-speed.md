@@ -234,3 +234,19 @@ are written at 96 MiB a second instead.
 
 A node with 12M short listings and a 4 GB heap answered 10 s after `kill -9`, with its files in the page cache. Opening the checkpoint took 3 s
 of CPU, of which columns were a third.
+
+### Results
+
+`small` on an idle 32-core virtual machine, 12 cores for the nodes, 8 GB heaps. The old engine (5c56949, which has the new
+generator) alternated with 454f9bd. Updates alone ran once, for 15 s at each rate.
+
+| | 5c56949 | 454f9bd |
+|---|---|---|
+| Bulk load, listings a second | 47,816 / 51,374 / 52,114 | 63,097 / 62,576 / 56,315 (24 GB heaps) |
+| Updates alone at 120,000 a second: p99, ms | 66 | 15 |
+| 160,000 | 45 | 27 |
+| 200,000 | 155 | 27 |
+| 240,000 | 219 | 179 |
+| 280,000 | 557, with 429s | 418, with 429s |
+
+The target of 280,000 is missed. The new build leaves more merging for after a load, which flatters its load rate.
