@@ -7,6 +7,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OverrunMonitorTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final CompletableFuture<Boolean> INITIALIZER_RELEASE = new CompletableFuture<>();
 
   @ParameterizedTest
   @CsvSource({"LOW_PRIORITY_POOL,SIMPLE", "LOW_PRIORITY_POOL,EXPENSIVE", "COOPERATIVE,EXPENSIVE"})
@@ -47,6 +49,44 @@ class OverrunMonitorTest {
           .isEqualTo(ErrorType.BUSY);
       assertThat(tasks.get(1).outcome).isNotDone();
       tasks.forEach(task -> task.cancelled = true);
+    }
+  }
+
+  @Test
+  void cancellationLetsAStaticInitializerFinish() {
+    try (CoreScheduler scheduler =
+        CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {
+      FakeTask initializing =
+          new FakeTask(
+              _ -> {
+                while (SlowlyInitialized.IS_INITIALIZED) {
+                  CurrentTask.pollPreemption();
+                }
+                return true;
+              });
+      scheduler.submit(initializing, SearchClass.SIMPLE, 0);
+      FakeTask next = FakeTask.createInstant();
+      scheduler.submit(next, SearchClass.SIMPLE, 0);
+      assertThat(next.outcome).succeedsWithin(TIMEOUT);
+
+      initializing.cancelled = true;
+      INITIALIZER_RELEASE.complete(true);
+
+      await().atMost(TIMEOUT).until(initializing.outcome::isDone);
+      assertThat(initializing.outcome).isCancelled();
+      assertThat(SlowlyInitialized.IS_INITIALIZED).isTrue();
+    }
+  }
+
+  private static final class SlowlyInitialized {
+    static final boolean IS_INITIALIZED;
+
+    static {
+      while (!INITIALIZER_RELEASE.isDone()) {
+        Thread.onSpinWait();
+      }
+      CurrentTask.pollPreemption();
+      IS_INITIALIZED = true;
     }
   }
 
