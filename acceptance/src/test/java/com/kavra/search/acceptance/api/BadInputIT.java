@@ -100,7 +100,7 @@ class BadInputIT {
           POST /shop/_search | {'aggs': {'a': {'avg': {'field': 'brand'}}}} | 400 | brand
           POST /shop/_search | {'aggs': {'a': {'histogram': {'field': 'stock', 'interval': 1e-9, 'extended_bounds': {'min': 0, 'max': 9}}}}} | 400 | buckets
           POST /shop/_search?size=ten | {} | 400 | ten
-          POST /shop/_search?scroll=1m | {} | 400 | scroll
+          POST /shop/_search?scroll=soon | {} | 400 | scroll
           POST /shop/_count | {'size': 1} | 400 | size
           POST /absent/_search | {} | 404 | absent
           POST /_mget | {'ids': ['1']} | 400 | index is missing
