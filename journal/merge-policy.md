@@ -35,6 +35,20 @@ sixteenth of those updates for each sub-request, and there the gain remains.
 A fixed R = 3 had a fault: it fired at 25% dead documents, before the dead share that each node draws, so all
 replicas rewrote their largest segment together again. The ratio now follows from that share, and is 1.9 to 2.9.
 
+Two clusters then ran `small` side by side on an idle machine, at 18,000 searches a second for 100 s, once:
+
+| Ratio for all but the largest segment | Flush and merge, cores | Search workers, cores | CPU an operation, µs | Search p99, ms |
+|---|---|---|---|---|
+| About 2.3 (chosen) | 0.29 | 6.22 | 585 | 26 |
+| About 0.6 | 0.16 | 6.40 | 583 | 50, with 1,076 answers of 429 |
+
+## Sleeping merges
+
+Merges sleep while searches queue. On a host with four runnable threads for each core, one node under 60,000 updates a
+second went from 4 to 25 segments in four minutes, and those made searches queue more. The first fix exempted merges
+of seven inputs or more, and was in that run. It failed because the two merges that were already running had few
+inputs. A merge now checks the shard's current segment count. That run was not repeated.
+
 ## Bulk loads
 
 R = 3 would write each document of a 42M load about ten times. A shard that grows fast therefore merges 16

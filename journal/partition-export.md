@@ -34,7 +34,7 @@ overloaded before it grew, so the run says nothing about the latency of moves: s
 them and 58 to 196 ms during them, with one window of 933 ms.
 
 The first export took 60 to 110 s, because exports slept while searches queued, as merges do. That was a wrong
-guess: an overloaded cluster is the one that needs its moves most. Exports, and merges of seven segments or more, no
+guess: an overloaded cluster is the one that needs its moves most. Exports, and merges in a shard of seven segments or more, no
 longer sleep. The run was not repeated.
 
 **27 processes on one saturated machine.** Write p99 rose to 200 to 500 ms in single windows, also after the last

@@ -22,6 +22,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +46,8 @@ public final class MergeScheduler {
   /** The permutation and one sort or table at a time, beside the copy of the columns. */
   private static final int MERGE_HEAP_BYTES_PER_DOCUMENT = 20;
 
-  /** So many segments cost searches more than their merge does, so it does not sleep for them. */
-  private static final int MIN_URGENT_INPUT_COUNT = 7;
+  /** So many segments cost searches more than merges do, so no merge sleeps for them. */
+  private static final int MIN_URGENT_SEGMENT_COUNT = 7;
 
   private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -69,6 +70,7 @@ public final class MergeScheduler {
   private Future<?> diskMeasurement = Futures.immediateVoidFuture();
   private int mergeCount;
   private volatile int pendingMergeCount;
+  private volatile long segmentCount;
   private boolean isRetryPending;
   private long failureNanos;
 
@@ -96,6 +98,7 @@ public final class MergeScheduler {
       return;
     }
     isRetryPending = false;
+    segmentCount = leaves.getLeaves().stream().filter(leaf -> !leaf.isBuffered()).count();
     for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
       start(flush, Cost.NONE, /* isClustered= */ false);
     }
@@ -215,7 +218,9 @@ public final class MergeScheduler {
                     ? clusterer.createOrder(contents, mapping, cancellationCheck)
                     : DocumentOrder.CONCATENATED,
             findSharedDictionary());
-    boolean isUrgent = task.isFlush() ? isBufferFilling() : inputs.size() >= MIN_URGENT_INPUT_COUNT;
+    boolean isFilling = isBufferFilling();
+    BooleanSupplier isUrgent =
+        task.isFlush() ? () -> isFilling : () -> segmentCount >= MIN_URGENT_SEGMENT_COUNT;
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
@@ -263,7 +268,8 @@ public final class MergeScheduler {
     }
   }
 
-  private @Nullable Exception tryBuildSegment(MergeTask task, boolean isUrgent, Cost reservedCost) {
+  private @Nullable Exception tryBuildSegment(
+      MergeTask task, BooleanSupplier isUrgent, Cost reservedCost) {
     try {
       try {
         task.buildSegment(isUrgent);

@@ -20,6 +20,7 @@ import com.kavra.search.model.PartitionId;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,15 +83,17 @@ final class MergeTask {
    *
    * @param isUrgent whether to continue while simple searches queue
    */
-  void buildSegment(boolean isUrgent) throws IOException {
+  void buildSegment(BooleanSupplier isUrgent) throws IOException {
     checkNotObsolete();
-    Runnable pacer = isUrgent ? () -> {} : context.mergePacers().get();
+    Runnable pacer = context.mergePacers().get();
     Runnable cancellationCheck =
         () -> {
           if (++stepCount % STEPS_PER_CANCELLATION_CHECK == 0) {
             checkNotObsolete();
           }
-          pacer.run();
+          if (!isUrgent.getAsBoolean()) {
+            pacer.run();
+          }
         };
     DocumentSelection selection =
         new DocumentSelection(
