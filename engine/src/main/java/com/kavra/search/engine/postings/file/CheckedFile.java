@@ -91,18 +91,10 @@ public record CheckedFile(
 
   /** Copies the line at {@code offset} to {@code target}. */
   public void readLine(long offset, long[] target) {
-    MemorySegment line = bytes.asSlice(offset, LINE_BYTES);
-    long state = Checksums.createState(seed, offset);
-    // Constant offsets in a slice of constant length need no further bounds checks.
-    state = copyWord(line, 0, target, state);
-    state = copyWord(line, 1, target, state);
-    state = copyWord(line, 2, target, state);
-    state = copyWord(line, 3, target, state);
-    state = copyWord(line, 4, target, state);
-    state = copyWord(line, 5, target, state);
-    state = copyWord(line, 6, target, state);
-    long lastWord = line.get(LONG, LINE_BYTES - Long.BYTES);
-    target[LINE_WORDS - 1] = lastWord;
+    MemorySegment.copy(bytes, LONG, offset, target, 0, LINE_WORDS);
+long state = Checksums.createState(seed, offset);
+for (int i = 0; i < LINE_WORDS - 1; i++) { state = Checksums.addWord(state, target[i]); }
+long lastWord = target[LINE_WORDS - 1];
     if (Checksums.finishChecksum(state, (int) lastWord) != (int) (lastWord >>> Integer.SIZE)) {
       throw recordDamage(offset);
     }
@@ -150,9 +142,5 @@ public record CheckedFile(
     }
   }
 
-  private static long copyWord(MemorySegment line, int index, long[] target, long state) {
-    long word = line.get(LONG, (long) index * Long.BYTES);
-    target[index] = word;
-    return Checksums.addWord(state, word);
-  }
+  
 }
