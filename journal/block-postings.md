@@ -48,6 +48,22 @@ The first version was 12% slower than the old executor at 2M. Concatenating the 
 
 The first version gave summaries to sets with fewer members than the summary had bytes. Rare terms now sit in the dictionary, and tiers hold an eighth of a term, not a quarter.
 
+## Against the goals
+
+One run each, with 60 to 130 runnable threads on 24 cores. An idle machine was not available for the 20 minutes that a load takes.
+
+| `kavra bench shard`, query µs by round of 50,000 | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Main job | 1,154 | 469 | 437 | 436 | 418 |
+| Caches off | 1,283 | 532 | 480 | 534 | |
+| Popularity | 1,458 | 831 | 718 | 747 | |
+
+The goals were 330, and 500 with caches off; both are missed. Popularity costs 1.8 times the main job, within its goal of 2. Ranking hits were still rising, at 41%.
+
+As the only shard of 16M listings, query and fetch took 492, 472 and 474 µs in rounds two to four. The engine of a4a4688 under the same generator (179d2bc), run at the same time, took 509, 567 and 517. **That is 90%, where the goal was 40%**, and the p99 rose from 3.4 to 5 ms. With 10 to 50 hits and a count to 10,000, most searches of several words enumerate every match, so little is pruned, and a checked probe or block costs several times an unchecked one. Clustering pays for the checks and the smaller files, and little more.
+
+A search of 42M listings allocates 150 kB, most of it summaries of 1.7 kB each. That grows with the segment, by one bit a block for each summary. Steps between yields took 8 µs at the median, 0.2 ms at p99 and at most 2 ms, on 16M listings.
+
 ## What failed
 
 | Experiment | Result |

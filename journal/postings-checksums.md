@@ -25,6 +25,6 @@ One structure has no checksum: the directory that maps documents to containers. 
 
 ## Cost
 
-A hot line took 14 ns to copy and verify with a bounds check for each word, and 10 ns from a slice of constant length. In a profile of 8M listings, the checksum's own instructions had 3% of query CPU. Copying and verifying together had 14%, which includes the cache misses of sequential reads, so the true cost lies between the two. Scanning a whole dictionary for a wildcard took 20% longer.
+A hot line took 14 ns to copy and verify with a bounds check for each word, and 10 ns from a slice of constant length. One bulk copy was as fast in whole searches (193 against 195 µs, and 590 against 586 under C1 alone), and was kept because it is shorter. In a profile of 8M listings, the checksum's own instructions had 3% of query CPU. Copying and verifying together had 14%, which includes the cache misses of sequential reads, so the true cost lies between the two. Scanning a whole dictionary for a wildcard took 20% longer.
 
 `SegmentPostingsTest` damages 1,000 random bytes, one at a time, and reads everything after each. Every read fails or is right.

@@ -92,9 +92,11 @@ public record CheckedFile(
   /** Copies the line at {@code offset} to {@code target}. */
   public void readLine(long offset, long[] target) {
     MemorySegment.copy(bytes, LONG, offset, target, 0, LINE_WORDS);
-long state = Checksums.createState(seed, offset);
-for (int i = 0; i < LINE_WORDS - 1; i++) { state = Checksums.addWord(state, target[i]); }
-long lastWord = target[LINE_WORDS - 1];
+    long state = Checksums.createState(seed, offset);
+    for (int i = 0; i < LINE_WORDS - 1; i++) {
+      state = Checksums.addWord(state, target[i]);
+    }
+    long lastWord = target[LINE_WORDS - 1];
     if (Checksums.finishChecksum(state, (int) lastWord) != (int) (lastWord >>> Integer.SIZE)) {
       throw recordDamage(offset);
     }
@@ -141,6 +143,4 @@ long lastWord = target[LINE_WORDS - 1];
       throw recordDamage(offset);
     }
   }
-
-  
 }
