@@ -66,3 +66,14 @@ The old nodes ran with `-Dfaults.node.classpath`.
 
 With the leader's disk blocked during a bulk load that kept the write buffers full, the longest time without an accepted
 bulk was 3.0, 3.1 and 4.3 s. In the third run that node had handed over a minute earlier, and so waited longer.
+
+## What the long fault test found
+
+One seed (1799385434903) ran three times with the file faults and changing replica counts, on five nodes of an overloaded
+machine. Each run failed in another way, and the code was changed before the next.
+
+| Run | Finding | Change |
+|---|---|---|
+| 1 | Two reads of a one-shard index were empty shortly after a full restart. | The likely cause was a backoff that ended on the timer thread, and briefly left a read with no claim (454f9bd). A script of 9 full restarts did not reproduce it; runs 2 and 3 had no such answer. |
+| 2 | 4,939 searches got `NoClassDefFoundError` for the postings classes. | Their static initializer polls for cancellation. `CurrentTask` no longer throws inside one. |
+| 3 | No wrong answer in 31 faults, but health stayed yellow for over 2 minutes. | A draining shard's lost voter was not replaced while its partitions moved away. It now is. |

@@ -68,8 +68,10 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
   private ShardStatus describeShard(ClusterMap map, ShardInfo shard) {
     NodeId leader = context.reports().findLeader(shard);
     List<NodeId> activeReplicas = context.reports().getActiveReplicas(shard);
-    int copyCount =
-        Math.max(map.getIndex(shard.indexId()).getCopyCount(), shard.getServingReplicas().size());
+    IndexMetadata index = map.getIndex(shard.indexId());
+    int configuredCount =
+        shard.state() == ShardState.DRAINING ? index.getVoterCount() : index.getCopyCount();
+    int copyCount = Math.max(configuredCount, shard.getServingReplicas().size());
     boolean holdsPartitions =
         map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id());
     Health health;

@@ -8,16 +8,20 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Plans voter changes for shards and for the metadata group, one voter at a time. */
 public final class VoterPlanner {
@@ -50,7 +54,7 @@ public final class VoterPlanner {
       planNextVoters(
               map,
               shard.membership(),
-              shard.plannedVoters(),
+              planShardVoters(map, shard),
               nodeId -> needsReplacement.test(nodeId, ShardService.toGroupId(shard.id())),
               nodeId -> incomingCopyCounts.getOrDefault(nodeId, 0) < MAX_INCOMING_COPIES_PER_NODE)
           .ifPresent(
@@ -90,6 +94,33 @@ public final class VoterPlanner {
 
   private static boolean isMajority(List<NodeId> voters, Predicate<NodeId> isCounted) {
     return voters.stream().filter(isCounted).count() > voters.size() / 2;
+  }
+
+  /** The layout no longer covers a draining shard, whose partitions still need their copies. */
+  private static List<NodeId> planShardVoters(ClusterMap map, ShardInfo shard) {
+    if (shard.state() != ShardState.DRAINING
+        || !map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id())) {
+      return shard.plannedVoters();
+    }
+    List<NodeId> survivors =
+        shard.plannedVoters().stream()
+            .map(map::findNode)
+            .filter(Objects::nonNull)
+            .filter(node -> node.state() == NodeState.ACTIVE || node.state() == NodeState.DRAINING)
+            .map(NodeInfo::id)
+            .toList();
+    int voterCount = Math.max(survivors.size(), map.getIndex(shard.indexId()).getVoterCount());
+    List<NodeId> repaired =
+        Stream.concat(
+                survivors.stream(),
+                map.getNodes().stream()
+                    .filter(node -> node.state() == NodeState.ACTIVE && node.reachable())
+                    .map(NodeInfo::id))
+            .distinct()
+            .limit(voterCount)
+            .sorted()
+            .toList();
+    return repaired.size() == voterCount ? repaired : shard.plannedVoters();
   }
 
   /** Adds one planned voter, removes one unplanned voter, or swaps the two. */

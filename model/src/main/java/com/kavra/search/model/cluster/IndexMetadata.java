@@ -54,6 +54,11 @@ public record IndexMetadata(
     return settings.getIntValue(IndexSetting.NUMBER_OF_REPLICAS) + 1;
   }
 
+  /** Returns how many of {@link #getCopyCount} vote. */
+  public int getVoterCount() {
+    return Math.min(getCopyCount(), settings.getIntValue(IndexSetting.MAX_VOTERS));
+  }
+
   /** Returns this definition, open and with {@code initialAliases}, at the same epoch. */
   public IndexMetadata asOpen(List<String> initialAliases) {
     return new IndexMetadata(
