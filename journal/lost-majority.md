@@ -39,7 +39,8 @@ which an unsealed partition accepts ids that exist elsewhere. The repair is ther
 | A silent node that only the metadata log knew became a voter of the recovered group | Seed 163 | The plan is made again until the metadata group has a majority. |
 | The survivor did not know a running member that had a newer map, and recovered without it | Seed 776 | A node fetches the map of an unknown peer that announces a newer one. |
 | The survivor waited for a read index of the old leader, past the end of its log | Seed 1362 | It asks again. My first guess, starvation in the choice of a controller, was wrong. |
+| A restarted survivor outside the metadata group had a stored map up to 30 s behind its shards | Seeds 536 and 744 | New schemas and generations are stored at once, and owners within about a second. |
 | The only survivor was draining, so no index could be created | Seed 14 of `LostMajorityRun` | Drains are cancelled if no node is active. |
 
-Not handled: a shard that keeps its majority and is ahead of every remaining copy of the map. That needs a map change that
-reached no remaining node, followed by a shard command that did.
+Not handled: a shard that is ahead of every remaining copy of the map. The repair follows the map, so it drops a partition
+that moved in later. That needs a map change that no remaining node has stored, followed by a shard command that one has.

@@ -13,6 +13,8 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.files.InsufficientSpaceException;
@@ -53,6 +55,9 @@ final class ReplicaReconciler {
 
   /** How old the stored map may get through changes that do not concern this node's groups. */
   private static final Duration MAX_STORED_MAP_AGE = Duration.ofSeconds(30);
+
+  /** The same for changes of partition owners, which come many times a second. */
+  private static final Duration MAX_STORED_ROUTING_AGE = Duration.ofSeconds(1);
 
   private final NodeEnvironment environment;
   private final DataDirectory directory;
@@ -253,9 +258,28 @@ final class ReplicaReconciler {
             || groups.entrySet().stream()
                 .anyMatch(
                     entry -> !hasSameVoters(entry.getValue(), expectedGroups.get(entry.getKey())));
-    if (concernsThisNode || getNanos() - lastStoreNanos > MAX_STORED_MAP_AGE.toNanos()) {
+    if (concernsThisNode || getNanos() - lastStoreNanos >= computeMaxStoredAge(map).toNanos()) {
       requestStore();
     }
+  }
+
+  /** The stored map may be all that a recovery has, so it must not trail the shards by much. */
+  private Duration computeMaxStoredAge(ClusterMap map) {
+    Duration maxAge = MAX_STORED_MAP_AGE;
+    for (IndexMetadata index : map.getIndices()) {
+      IndexMetadata stored = storedMap.findIndex(index.id());
+      IndexRouting routing = map.getRouting(index.id());
+      IndexRouting storedRouting = storedMap.getRouting(index.id());
+      if (stored == null
+          || stored.schema().epoch() != index.schema().epoch()
+          || storedRouting.getGenerations().size() != routing.getGenerations().size()) {
+        return Duration.ZERO;
+      }
+      if (storedRouting != routing) {
+        maxAge = MAX_STORED_ROUTING_AGE;
+      }
+    }
+    return maxAge;
   }
 
   private static boolean hasSameVoters(GroupMembership first, @Nullable GroupMembership second) {
