@@ -10,7 +10,7 @@ import org.apache.lucene.util.FixedBitSet;
  * order. It also gives the <em>rank</em> of a member, the number of members below it, which indexes
  * the member's data. Thread-safe.
  */
-public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet {
+public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet, ResidentSet {
   /** A set on the heap with at least one document in this many is a bitmap. */
   private static final int BITMAP_INVERSE_DENSITY = 64;
 
@@ -81,6 +81,18 @@ public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet {
     return size;
   }
 
+  /** Returns a copy of this set on the heap. */
+  public final DocumentSet copyToHeap(int maxDocument) {
+    int[] members = new int[size];
+    copyMembers(0, members, 0, size);
+    return fromSortedArray(members, size, maxDocument);
+  }
+
+  /** Returns this set, with its probes and words answered by {@code bitmap}, which it keeps. */
+  public final DocumentSet withBitmap(long[] bitmap) {
+    return new ResidentSet(this, bitmap);
+  }
+
   /** Returns the approximate heap size. */
   public abstract long getMemoryBytes();
 
@@ -117,6 +129,12 @@ public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet {
    * Unites {@code words} with the bitmap of {@code window}. Bits past the leaf become arbitrary.
    */
   public abstract void orWords(Window window, long[] words, Scratch scratch);
+
+  /** Like {@link #orWords}, into words whose content is replaced. */
+  public void fillWords(Window window, long[] words, Scratch scratch) {
+    Arrays.fill(words, 0, window.getWordCount(), 0);
+    orWords(window, words, scratch);
+  }
 
   /**
    * Copies the first {@code count} members from {@code fromDocument} on to {@code target} at {@code

@@ -27,7 +27,7 @@ final class HeapBitmap extends DocumentSet {
 
   @Override
   public long getMemoryBytes() {
-    return (long) words.length * (Long.BYTES + Integer.BYTES);
+    return (long) words.length * Long.BYTES + (long) wordRanks.length * Integer.BYTES;
   }
 
   @Override
@@ -76,6 +76,11 @@ final class HeapBitmap extends DocumentSet {
       target[i] |= ownWords[i];
     }
     scratch.release(ownWords);
+  }
+
+  @Override
+  public void fillWords(Window window, long[] target, Scratch scratch) {
+    window.copyWords(words, target);
   }
 
   @Override

@@ -87,6 +87,14 @@ public final class Window {
     }
   }
 
+  /** The inverse of {@link #copyWords}. */
+  public void storeWords(long[] words, long[] bitmap) {
+    for (int run = 0; run < runCount; run++) {
+      System.arraycopy(
+          words, getRunFirstWord(run), bitmap, getRunStart(run) >>> 6, getRunWordCount(run));
+    }
+  }
+
   /**
    * Sets the bits of the elements of {@code documents} from {@code start} to {@code end - 1}, which
    * are in {@code run}.

@@ -43,6 +43,10 @@ final class CachePool {
     return usedBytes;
   }
 
+  synchronized boolean hasSpareCapacity(long byteCount) {
+    return usedBytes + byteCount <= capacityBytes / 2;
+  }
+
   synchronized long getEvictionCount() {
     return evictionCount;
   }

@@ -55,6 +55,13 @@ public final class LeafContext {
     return session.getCache().recordRequest(scope, key);
   }
 
+  /**
+   * Returns whether the pool of {@code key} stays at most half full with {@code byteCount} more.
+   */
+  public boolean hasSpareCapacity(CacheKey<?> key, long byteCount) {
+    return session.getCache().getPool(key).hasSpareCapacity(byteCount);
+  }
+
   /** Caches a value that searches can do without. */
   public <V extends LeafValue> void putOptionalValue(CacheKey<V> key, V value) {
     session.putValue(scope, key, value);

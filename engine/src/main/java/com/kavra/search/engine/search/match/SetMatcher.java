@@ -5,7 +5,6 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
-import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +78,7 @@ public final class SetMatcher extends Matcher {
 
   @Override
   void fillWords(Window window, long[] words, Scratch scratch) {
-    Arrays.fill(words, 0, window.getWordCount(), 0);
-    orWords(window, words, scratch);
+    getSet().fillWords(window, words, scratch);
   }
 
   @Override

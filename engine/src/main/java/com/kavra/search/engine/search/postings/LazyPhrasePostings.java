@@ -7,7 +7,6 @@ import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -22,15 +21,16 @@ final class LazyPhrasePostings implements Postings {
   /** The assumed share of the documents with all the terms that have the phrase. */
   private static final float PHRASE_SHARE = 0.1f;
 
-  private final List<IndexedPostings> terms;
+  private final List<Postings> terms;
   private final PhraseEvaluator evaluator;
 
-  /** Creates the postings of {@code phrase}; {@code slots} has the only term of each slot. */
-  LazyPhrasePostings(PostingsKey.Phrase phrase, List<List<TermPostings>> slots) {
-    this.terms = new ArrayList<>(slots.size());
-    for (List<TermPostings> slot : slots) {
-      terms.add(new IndexedPostings(slot.getFirst()));
-    }
+  /**
+   * Creates the postings of {@code phrase}; {@code slots} and {@code terms} have the only term of
+   * each slot.
+   */
+  LazyPhrasePostings(
+      PostingsKey.Phrase phrase, List<List<TermPostings>> slots, List<Postings> terms) {
+    this.terms = terms;
     this.evaluator = new PhraseEvaluator(phrase, slots);
   }
 
@@ -47,7 +47,7 @@ final class LazyPhrasePostings implements Postings {
   @Override
   public float getMaxFrequency() {
     float maxFrequency = Float.POSITIVE_INFINITY;
-    for (IndexedPostings term : terms) {
+    for (Postings term : terms) {
       maxFrequency = Math.min(maxFrequency, term.getMaxFrequency());
     }
     return maxFrequency;
@@ -61,12 +61,14 @@ final class LazyPhrasePostings implements Postings {
   @Override
   public ImpactTiers getTiers(Bm25 bm25) {
     float maxSaturation = Float.POSITIVE_INFINITY;
-    for (IndexedPostings term : terms) {
-      maxSaturation = Math.min(maxSaturation, term.getTiers(bm25).maxSaturations()[0]);
+    for (Postings term : terms) {
+      ImpactTiers tiers = term.getTiers(bm25);
+      maxSaturation =
+          Math.min(
+              maxSaturation,
+              tiers.maxSaturations()[0] * bm25.getSaturationBoundFactor(tiers.averageLength()));
     }
-    // The terms of one field of a segment share their average length.
-    return ImpactTiers.withBoundOnly(
-        maxSaturation, terms.getFirst().getTiers(bm25).averageLength());
+    return ImpactTiers.withBoundOnly(maxSaturation, bm25.getAverageLength());
   }
 
   @Override
@@ -74,7 +76,7 @@ final class LazyPhrasePostings implements Postings {
     return 0;
   }
 
-  private Matcher matchPhrase(Function<IndexedPostings, Matcher> termMatcher) {
+  private Matcher matchPhrase(Function<Postings, Matcher> termMatcher) {
     Matcher[] conditions = new Matcher[terms.size() + 1];
     for (int i = 0; i < terms.size(); i++) {
       conditions[i] = termMatcher.apply(terms.get(i));

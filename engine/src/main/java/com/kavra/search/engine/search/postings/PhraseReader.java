@@ -110,9 +110,7 @@ final class PhraseReader implements FrequencyReader {
         DocumentSet documents = postings.getDocuments();
         if (documents.getSize() <= copyBudget) {
           copyBudget -= documents.getSize();
-          int[] members = new int[documents.getSize()];
-          documents.copyMembers(0, members, 0, members.length);
-          documents = DocumentSet.fromSortedArray(members, members.length, maxDocument);
+          documents = documents.copyToHeap(maxDocument);
         }
         slotMatchers[slot] =
             Disjunction.unite(slotMatchers[slot], SetMatcher.matchSet(documents, maxDocument));

@@ -46,7 +46,7 @@ public final class TermResolver {
     if (key instanceof PostingsKey.SingleTerm term) {
       TermPostings stored = findLookup(term).getPostings(context.getLeafIndex());
       if (stored != null) {
-        return new IndexedPostings(stored);
+        return ResidentTerm.resolvePostings(term, stored, context);
       }
     }
     if (key instanceof PostingsKey.Phrase phrase
@@ -65,17 +65,19 @@ public final class TermResolver {
       return cached;
     }
     List<List<TermPostings>> slots = new ArrayList<>();
+    List<Postings> terms = new ArrayList<>();
     int minDocumentCount = Integer.MAX_VALUE;
     for (PhraseSlot slot : phrase.slots()) {
-      TermLookup lookup =
-          findLookup(new PostingsKey.SingleTerm(phrase.field(), slot.terms().getFirst()));
-      TermPostings postings = requireNonNull(lookup.getPostings(context.getLeafIndex()));
+      PostingsKey.SingleTerm term =
+          new PostingsKey.SingleTerm(phrase.field(), slot.terms().getFirst());
+      TermPostings postings = requireNonNull(findLookup(term).getPostings(context.getLeafIndex()));
       slots.add(List.of(postings));
+      terms.add(ResidentTerm.resolvePostings(term, postings, context));
       minDocumentCount = Math.min(minDocumentCount, postings.getDocumentCount());
     }
     return minDocumentCount <= MAX_CACHED_PHRASE_CANDIDATES && context.isRecurring(phrase)
         ? context.getValue(phrase)
-        : new LazyPhrasePostings(phrase, slots);
+        : new LazyPhrasePostings(phrase, slots, terms);
   }
 
   private TermLookup findLookup(PostingsKey.SingleTerm key) {

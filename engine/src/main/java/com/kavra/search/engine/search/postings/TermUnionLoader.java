@@ -79,14 +79,7 @@ final class TermUnionLoader implements LeafKey.Loader<Postings> {
     long[] words = scratch.borrowLongs();
     window.copyWords(union.getBits(), words);
     documents.orWords(window, words, scratch);
-    for (int run = 0; run < window.getRunCount(); run++) {
-      System.arraycopy(
-          words,
-          window.getRunFirstWord(run),
-          union.getBits(),
-          window.getRunStart(run) >>> 6,
-          window.getRunWordCount(run));
-    }
+    window.storeWords(words, union.getBits());
     scratch.release(words);
     return window.getWordCount();
   }
