@@ -63,4 +63,7 @@ searches had a p99 of 474 ms. The log showed full collections at half occupancy,
 - Regions of 8 MB cut the pauses of a node from about 390 to 70, but left full collections, and the pages of the write buffer
   assume the default size. Not kept.
 - A chunk is now frozen once one term has two million entries, since a flush decodes a term into one array. The machine was too
-  loaded to measure that change by itself.
+  loaded to measure that change by itself. Afterwards, with 400 MB heaps, p99 was 40 and 57 ms.
+
+The check of the old generation first used its size after any collection. Under G1 that includes garbage, and bulk requests got 429
+on nodes whose next full collection left 35 of 400 MB. Only full collections count now.

@@ -1,11 +1,14 @@
 package com.kavra.search.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
-import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Tells when live objects nearly fill the heap, although every reservation has succeeded: the write
@@ -16,7 +19,11 @@ final class HeapPressure {
   private static final double MAX_LIVE_FRACTION = 0.92;
 
   /** What a collection has found stops counting after this long, since no other may follow. */
-  private static final long VALIDITY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long VALIDITY_MILLIS = 1000;
+
+  /** The partial collections of G1 leave garbage, so they do not tell what is live. */
+  private static final Set<String> FULL_COLLECTOR_NAMES =
+      Set.of("G1 Old Generation", "MarkSweepCompact");
 
   /** The old generation. Only pools that are not emptied by each collection have thresholds. */
   private final List<MemoryPoolMXBean> pools =
@@ -24,22 +31,27 @@ final class HeapPressure {
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
           .toList();
 
-  private volatile long lastLiveBytes;
-  private volatile long expiryNanos;
-
-  /** Returns whether a recent collection left the old generation full. Takes microseconds. */
+  /** Returns whether a recent full collection left the old generation full. Takes microseconds. */
   boolean isHeapFull() {
     for (MemoryPoolMXBean pool : pools) {
-      MemoryUsage live = pool.getCollectionUsage();
-      if (isFull(live) && isFull(pool.getUsage())) {
-        if (live.getUsed() != lastLiveBytes) {
-          expiryNanos = System.nanoTime() + VALIDITY_NANOS;
-          lastLiveBytes = live.getUsed();
-        }
-        return System.nanoTime() - expiryNanos < 0;
+      if (isFull(pool.getUsage()) && wasFullAfterRecentCollection(pool)) {
+        return true;
       }
     }
     return false;
+  }
+
+  private static boolean wasFullAfterRecentCollection(MemoryPoolMXBean pool) {
+    long uptimeMillis = ManagementFactory.getRuntimeMXBean().getUptime();
+    return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+        .filter(collector -> FULL_COLLECTOR_NAMES.contains(collector.getName()))
+        .map(GarbageCollectorMXBean::getLastGcInfo)
+        .anyMatch(
+            collection ->
+                collection != null
+                    && uptimeMillis - collection.getEndTime() < VALIDITY_MILLIS
+                    && isFull(
+                        requireNonNull(collection.getMemoryUsageAfterGc().get(pool.getName()))));
   }
 
   private static boolean isFull(MemoryUsage usage) {

@@ -305,7 +305,7 @@ class ExpandingRequestsIT {
     }
   }
 
-  /** Repeats the request while the write buffer is full. */
+  /** Repeats the request while the node is busy. */
   private static void indexDocuments(String index, int count, String id, String source) {
     String body = joinLinePairs(count, "{'index': {'_id': '" + id + "'}}", source);
     await()
@@ -313,11 +313,7 @@ class ExpandingRequestsIT {
         .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
-                assertThat(
-                        client
-                            .post("/" + index + "/_bulk", body)
-                            .requireSuccess()
-                            .findValue("error"))
+                assertThat(client.post("/" + index + "/_bulk", body).parseJson().findValue("error"))
                     .isNull());
   }
 
