@@ -222,9 +222,19 @@ a p99 of 42 to 104 ms over eight periods of 15 s.
   are about 90 MB of that.
 - **Nodes with their own cores start cold.** The AOT cache is used only with config/shared-node.options, and was not
   tried with the vector module. A restarted node is still slow for its first seconds.
-- **Slow fetches repeat whole searches:** 7 to 19% of them at 160 nodes under `stand-in`. Only the stalled node holds
-  the snapshot.
 - **A move's copy passes through the page cache**, and 3 to 4 nodes copies 3 times the minimum (placement.md).
 
 Two earlier reports could not be reproduced. Bulk writes at 48 nodes had a median of 17 to 23 ms at a low rate, not 72.
 And health did not turn green before a replay, on real processes or in `HealthScenarioTest`.
+
+## 17. With shard limits and no fetch round
+
+One run of `stand-in-local` on an idle 32-core machine, with the noisier generator, no failed simple search and the model
+check skipped. Simple p99 by window was 16, 42, 74, 90, 272, 140, 171, 144, 71, 96, 124, 107, 32, 108 and 15 ms, and write
+p99 reached 770 ms. That is worse than section 16. The machine was 3 to 13% idle at 160 processes.
+
+- Scans were 40% of the CPU of twelve profiled nodes, the transport thread 32% and simple searches 16%.
+- The 30,000 young collections took 18 ms on average, the wait for the safepoint included.
+- A profile of simple searches alone was flat. Generated `equals` and `hashCode` methods were 5% under C1.
+
+Smaller facet replies and a faster glob followed. The scenario was not run again with them.

@@ -29,6 +29,9 @@ node is lost, its shards are searched again and the passes start over.
 
 `SearchPropertyTest` compares the passes with the naive model at limits of 2 to 256 buckets.
 
+A top 10 over 2,870,666 sellers on four shards equalled a separate count. It took 15 s, on a busy machine with the C1
+compiler and heaps of 1.2 GB, and an immediate repeat got 429 for lack of heap.
+
 ## Left open
 
 A shard with over a million distinct values stops collecting, so even a skewed facet needs nine scans there. Keeping

@@ -44,3 +44,7 @@ In a wide cluster each connection carries a few hundred messages a second, so no
 loop wakes for every message. A busy loop now sleeps between polls for a quarter of a delay that its messages have anyway:
 the round trip of the fastest eighth of calls, or the workers' queue. The limit is 1 ms. On loopback with idle workers the
 interval is 0.
+
+Its gain is not established, and it was not compared on a slow network. On three saturated 2-core nodes on loopback,
+in alternating periods of 6 s on a busy machine, a search with its updates took 1,217 to 1,453 µs without polling, 1,021
+to 1,410 with it, and 1,162 to 1,373 at a fixed 1 ms.
