@@ -72,6 +72,10 @@ class ExpandingRequestsIT {
     probe.close();
     cluster.assertRecovered();
     client.delete("/scratch?ignore_unavailable=true").requireSuccess();
+    // The write buffer that one case has filled must drain before the next.
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> client.put("/probe/_doc/2", "{}").status() < 300);
   }
 
   @Test
