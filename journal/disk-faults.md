@@ -77,3 +77,5 @@ machine. Each run failed in another way, and the code was changed before the nex
 | 1 | Two reads of a one-shard index were empty shortly after a full restart. | The likely cause was a backoff that ended on the timer thread, and briefly left a read with no claim (454f9bd). A script of 9 full restarts did not reproduce it; runs 2 and 3 had no such answer. |
 | 2 | 4,939 searches got `NoClassDefFoundError` for the postings classes. | Their static initializer polls for cancellation. `CurrentTask` no longer throws inside one. |
 | 3 | No wrong answer in 31 faults, but health stayed yellow for over 2 minutes. | A draining shard's lost voter was not replaced while its partitions moved away. It now is. |
+
+A fourth run (dde17534) passed: 40 faults, 379,000 writes and 51,000 reads.
