@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The members of a {@link DocumentSet}. Not thread-safe. */
 public final class SetMatcher extends Matcher {
-  private static final float PROBE_NANOS = 12;
+  private static final float PROBE_NANOS = 3;
 
   private final Supplier<DocumentSet> opener;
   private final int size;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RankedMatches(int[] documents, float[] scores, boolean isComplete, float[] parameters)
     implements LeafValue {
-  private static final long MATCHES_PER_HIT = 12;
+  private static final long MATCHES_PER_HIT = 8;
   private static final int MIN_SIZE = 24;
   private static final int MAX_SIZE = Scratch.BATCH_SIZE;
 
