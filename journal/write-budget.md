@@ -59,3 +59,8 @@ A numeric update in place did not index a value whose field was mapped after the
 for each document would cost 4 bytes and a cache miss an update. Rewriting every document at its first update after any new
 field would make price updates 30 times dearer for hours. Each partition now records the `_seq_no` at which a field that
 could have older values was added. An update of an older document parses its source, and rewrites it only if a value is not indexed.
+
+The first version let that `_seq_no` differ between replicas: after an upgrade from 0.1.0 it was that of each replica's
+checkpoint. The guess that this changes no outcome was wrong, because the parsed sources count against the budget, and so
+replicas deferred different writes. Of 400 acknowledged updates of 20 KB documents, two replicas lacked 295; under another
+leader, one replica applied them up to four times. Now the first write with a budget sets it, at the same log index everywhere.

@@ -17,7 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +34,7 @@ import tools.jackson.databind.JsonNode;
 @EnabledIfSystemProperty(named = "previous.release", matches = ".+")
 final class UpgradeIT {
   private static final int DOCUMENT_COUNT = 100_000;
+  private static final int LARGE_DOCUMENT_COUNT = 400;
 
   @ParameterizedTest(name = "killed during a move: {0}")
   @ValueSource(booleans = {false, true})
@@ -96,6 +100,53 @@ final class UpgradeIT {
       Documents.writeRange(client, "live", 0, 100);
       assertThat(Documents.countBelow(client, "live", Integer.MAX_VALUE)).isEqualTo(DOCUMENT_COUNT);
     }
+  }
+
+  @Test
+  void replicasWithDifferentCheckpointsDeferTheSameWrites(@TempDir Path directory)
+      throws Exception {
+    int basePort = TestCluster.findBasePort(3);
+    try {
+      runPreviousRelease("start", directory, "--base-port", "" + basePort, "--heap", "1g");
+      LocalCluster previous = LocalCluster.find(directory).orElseThrow();
+      writeLargeDocuments(
+          previous.getNode(0).getClient(),
+          "index",
+          "{\"title\":\"%s\",\"stock\":1}".formatted("word ".repeat(4_000)));
+      Thread.sleep(Duration.ofSeconds(1));
+      previous.getNode(2).kill();
+      // The other replicas write a checkpoint after 10 idle seconds.
+      Thread.sleep(Duration.ofSeconds(14));
+    } finally {
+      runPreviousRelease("stop", directory);
+    }
+
+    try (TestCluster cluster = TestCluster.start(directory, 3, Map.of(), basePort)) {
+      cluster.waitUntilGreen();
+      writeLargeDocuments(
+          cluster.getClient(0), "update", "{\"doc\":{\"stock\":2},\"detect_noop\":false}");
+
+      for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+        JsonNode response =
+            cluster
+                .getClient(nodeIndex)
+                .get("/listings/_search?version=true&_source=false&size=" + LARGE_DOCUMENT_COUNT)
+                .requireSuccess();
+        assertThat(response.findValues("_version"))
+            .extracting(JsonNode::asInt)
+            .hasSize(LARGE_DOCUMENT_COUNT)
+            .containsOnly(2);
+      }
+    }
+  }
+
+  private static void writeLargeDocuments(RestClient client, String action, String body) {
+    String bulk =
+        IntStream.range(0, LARGE_DOCUMENT_COUNT)
+            .mapToObj(id -> "{\"%s\":{\"_id\":\"%d\"}}\n%s\n".formatted(action, id, body))
+            .collect(Collectors.joining());
+    assertThat(client.post("/listings/_bulk", bulk).requireSuccess().get("errors").asBoolean())
+        .isFalse();
   }
 
   /** Returns the definition of the index. */

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log entry is applied in bounded memory, and its budget decides what is deferred or refused. */
 final class WriteBudgetTest {
@@ -87,6 +89,27 @@ final class WriteBudgetTest {
         .isEqualTo(301);
     harness.runAllTasks();
     assertThat(harness.getSource("large")).endsWith("\"brand\":\"b299\"}");
+  }
+
+  /**
+   * A replica with a checkpoint of release 0.1.0 must read these sources, so every replica does.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstUpdateAfterAnEntryWithoutBudgetCountsTheSource(boolean isReopened) throws IOException {
+    List<String> ids = List.of("a", "b", "c");
+    applyEntry(
+        ids.stream().map(id -> EngineHarness.createIndex(id, LARGE_SOURCE)).toList(),
+        WriteBudget.UNLIMITED);
+    if (isReopened) {
+      harness.reopen(harness.writeCheckpoint());
+    }
+    List<WriteOperation> updates =
+        ids.stream().map(id -> createUpdate(id, "{\"stock\":2}")).toList();
+    WriteBudget budget = new WriteBudget(1 << 20, 1 << 26);
+
+    assertThat(applyEntry(updates, budget)).containsExactly(true, true, false);
+    assertThat(applyEntry(updates, budget)).containsExactly(true, true, true);
   }
 
   @Test

@@ -8,8 +8,8 @@ import org.apache.lucene.store.DataOutput;
 
 /**
  * Which documents of a partition may have a value in a field that was mapped after their analysis.
- * An update reads the source of those before it is applied in place. The set may be too large, and
- * so may differ between replicas without changing an outcome.
+ * An update reads the source of those before it is applied in place. The set may be too large, but
+ * must be equal on all replicas, because those reads count against the budget of a log entry.
  *
  * @param fieldCount the number of fields in the last mapping that the partition had
  * @param mayHaveUnmappedValues whether any of its mappings kept values in {@code _source} only
@@ -19,8 +19,8 @@ public record LateFields(int fieldCount, boolean mayHaveUnmappedValues, long seq
   /** The state of a partition without documents. */
   static final LateFields NONE = new LateFields(0, false, 0);
 
-  /** The state of a partition whose earlier mappings are not recorded. */
-  static final LateFields UNKNOWN = new LateFields(0, true, 0);
+  /** The state of a partition that was last written by release 0.1.0, which did not record it. */
+  static final LateFields UNKNOWN = new LateFields(0, true, Long.MAX_VALUE);
 
   public boolean mayAffect(long sequenceNumber) {
     return sequenceNumber < sequenceNumberLimit;
@@ -28,6 +28,9 @@ public record LateFields(int fieldCount, boolean mayHaveUnmappedValues, long seq
 
   /** Returns the state when {@code mapping} applies from {@code nextSequenceNumber} on. */
   LateFields withMapping(Mapping mapping, long nextSequenceNumber) {
+    if (isUnknown()) {
+      return this;
+    }
     boolean hasLateField =
         mapping.getFields().stream()
             .skip(fieldCount)
@@ -45,8 +48,21 @@ public record LateFields(int fieldCount, boolean mayHaveUnmappedValues, long seq
         hasLateField ? nextSequenceNumber : sequenceNumberLimit);
   }
 
-  LateFields withSequenceNumberLimit(long limit) {
-    return new LateFields(fieldCount, mayHaveUnmappedValues, limit);
+  /**
+   * Returns the state before a write that has a budget. Only such a write ends {@link #UNKNOWN},
+   * since it has the same log index on every replica, and their checkpoints do not.
+   */
+  LateFields resolveForWrite(Mapping mapping, long nextSequenceNumber) {
+    if (nextSequenceNumber == 0) {
+      return NONE.withMapping(mapping, 0);
+    }
+    return isUnknown()
+        ? new LateFields(mapping.getFields().size(), true, nextSequenceNumber)
+        : this;
+  }
+
+  private boolean isUnknown() {
+    return sequenceNumberLimit == UNKNOWN.sequenceNumberLimit;
   }
 
   void writeTo(DataOutput output) throws IOException {

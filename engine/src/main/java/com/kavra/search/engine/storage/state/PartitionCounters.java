@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
 import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
 import org.apache.lucene.store.DataInput;
@@ -37,11 +38,12 @@ public final class PartitionCounters {
     lateFields = lateFields.withMapping(mapping, nextSequenceNumber);
   }
 
-  /**
-   * Records that any document written so far may have a field that was mapped after its analysis.
-   */
-  public void extendLateFields() {
-    lateFields = lateFields.withSequenceNumberLimit(nextSequenceNumber);
+  /** Must precede each write of a log entry that has {@code budget}. */
+  public void updateLateFields(Mapping mapping, WriteBudget budget) {
+    lateFields =
+        budget.isUnlimited()
+            ? LateFields.UNKNOWN
+            : lateFields.resolveForWrite(mapping, nextSequenceNumber);
   }
 
   public long getNextSequenceNumber() {

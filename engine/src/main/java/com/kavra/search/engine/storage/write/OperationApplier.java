@@ -55,6 +55,7 @@ final class OperationApplier {
       @Nullable CurrentDocument current,
       long timestampMillis) {
     OperationApplier applier = new OperationApplier(store, meter, partitionOrdinal, write, current);
+    applier.partition.updateLateFields(store.getMapping(), meter.getBudget());
     try {
       return switch (write.operation.action()) {
         case WriteAction.Update update -> applier.applyUpdate(update);
@@ -131,21 +132,16 @@ final class OperationApplier {
             || !mergePatch(current, update).isChanged())) {
       return createNoop(current);
     }
-    boolean mayHaveUnindexedField =
-        partition.getLateFields().mayAffect(current.getSequenceNumber());
     // An entry without a budget has the effect that it had on the replicas of release 0.1.0.
-    if (mayHaveUnindexedField && !meter.getBudget().isUnlimited()) {
+    if (!meter.getBudget().isUnlimited()
+        && partition.getLateFields().mayAffect(current.getSequenceNumber())) {
       meter.addUsedBytes(current.getSourceRecordLength());
       if (store.hasUnindexedField(current)) {
         return indexSource(mergePatch(current, update).json(), version);
       }
-      mayHaveUnindexedField = false;
     }
     long seqNo = partition.takeSequenceNumber();
     store.updateColumns(current, operation.columnValues(), version, seqNo);
-    if (mayHaveUnindexedField) {
-      partition.extendLateFields();
-    }
     return new OperationOutcome.Success(WriteResult.UPDATED, version, seqNo);
   }
 
