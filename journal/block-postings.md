@@ -36,6 +36,8 @@ Mean query µs. Only the two numbers of a row are comparable.
 | Phrase positions only for candidates | 8M | 200 | 175 |
 | Tiers filtered by the threshold, any-word searches | 8M | 358 | 349 |
 | Popularity: the least value through the range index, not the bounds of 64 documents | 8M | 302 | 267 |
+| Heap bitmaps of frequent terms (06ea2f5), after the rows "Everything" | 2M | 170 | 147 |
+| Postings probed before columns (c53d031), after those too | 2M | 149 | 146 |
 | `multi_match` with a tie breaker, which was not pruned | 2M | 21,051 | 1,101 |
 | `most_fields`: nested sums flattened | 2M | 4,894 | 802 |
 
@@ -50,17 +52,22 @@ The first version gave summaries to sets with fewer members than the summary had
 
 ## Against the goals
 
-One run each, with 60 to 130 runnable threads on 24 cores. An idle machine was not available for the 20 minutes that a load takes.
+One run each. The first three rows ran beside 60 to 130 runnable threads on 24 cores, with a 1 GB cache. The last three ran beside about 20, with heap bitmaps and an 8 GB cache. The rows with caches off show how much of the difference is the machine.
 
 | `kavra bench shard`, query µs by round of 50,000 | 1 | 2 | 3 | 4 | 5 |
 |---|---|---|---|---|---|
 | Main job | 1,154 | 469 | 437 | 436 | 418 |
 | Caches off | 1,283 | 532 | 480 | 534 | |
 | Popularity | 1,458 | 831 | 718 | 747 | |
+| Main job (c53d031) | 1,206 | 339 | 302 | 291 | 331, then 304 |
+| Caches off | 1,207 | 512 | 444 | 418 | 415 |
+| Popularity | 1,416 | 563 | 551 | 565 | |
 
-The goals were 330, and 500 with caches off; both are missed. Popularity costs 1.8 times the main job, within its goal of 2. Ranking hits were still rising, at 41%.
+Compiling and fetching add about 21 µs. The goal of 330 is met with no margin, and without transport; those of 500 with caches off and of twice the cost for popularity are met. Ranking hits were still rising, at 42%.
 
-As the only shard of 16M listings, query and fetch took 492, 472 and 474 µs in rounds two to four. The engine of a4a4688 under the same generator (179d2bc), run at the same time, took 509, 567 and 517. **That is 90%, where the goal was 40%**, and the p99 rose from 3.4 to 5 ms. With 10 to 50 hits and a count to 10,000, most searches of several words enumerate every match, so little is pruned, and a checked probe or block costs several times an unchecked one. Clustering pays for the checks and the smaller files, and little more.
+At 2M listings after 400,000 updates, 06ea2f5 and the unclustered engine of a4a4688 both took 147 µs, the latter with seven leaves against three. **So the small case did not get faster.** Sorted searches gained about 10%, and any-word and phrase searches lost 10 to 40%.
+
+As the only shard of 16M listings, before the heap bitmaps, query and fetch took 492, 472 and 474 µs in rounds two to four. The engine of a4a4688 under the same generator (179d2bc), run at the same time, took 509, 567 and 517. **That is 90%, where the goal was 40%**, and the p99 rose from 3.4 to 5 ms. With 10 to 50 hits and a count to 10,000, most searches of several words enumerate every match, so little is pruned, and a checked probe or block costs several times an unchecked one. Clustering pays for the checks and the smaller files, and little more.
 
 A search of 42M listings allocates 150 kB, most of it summaries of 1.7 kB each. That grows with the segment, by one bit a block for each summary. Steps between yields took 8 µs at the median, 0.2 ms at p99 and at most 2 ms, on 16M listings.
 
@@ -73,6 +80,8 @@ A search of 42M listings allocates 150 kB, most of it summaries of 1.7 kB each. 
 | Touching every line of a window before reading it | No gain |
 | Skipping the prefetch pass for neighbouring probes | No gain |
 | An adder of four digits instead of five; longer steps; tiers at 3% to 25% of a scan | Within 3% |
+| Heap bitmaps from one document in 400 instead of 120 | No gain, for twice the memory |
+| No tiers in small leaves | 3% slower |
 | A cache of all matches of a text | No gain: [search-caches.md](search-caches.md) |
 
 ## Roofline

@@ -60,6 +60,8 @@ Caching every match of a recurring text, for sorts and counts, was estimated at 
 
 **A ranking's key no longer has the weights.** New statistics used to invalidate every ranking at once. Now a ranking records the weights that gave its scores. Under others, its documents are scored again from the top, and the largest ratio of a new weight to an old one bounds all later documents. It is computed anew only when that no longer decides the hits.
 
-**Its size follows the hits asked for**, 12 for each. One of 48 shards is asked for 3 to 5, so the cache held 1 MB where it had held 6, with the same hit rate. A query with only filters keeps up to 1,024: with 120 it fell back to a scan, and took twice as long. Texts now get a third of the capacity instead of a sixteenth, and the counter of repeats up to 8 million slots instead of 262,144.
+**Its size follows the hits asked for**, 8 for each; 4, 5 and 12 were within 2% of each other. One of 48 shards is asked for 3 to 5, so the cache held 1 MB where it had held 6, with the same hit rate. A query with only filters keeps up to 1,024: with 120 it fell back to a scan, and took twice as long. Texts now get a third of the capacity instead of a sixteenth, and the counter of repeats up to 8 million slots instead of 262,144.
 
 **Caching all matches of a text was built (00cdecb) and removed.** After 190,000 searches of 2M listings, the next 60,000 took 122.4 µs with it and 122.2 without. Sorted searches of two fields gained 6%, and filling the cache cost as much. Admitting at the second request instead of the fourth raised ranking hits from 32 to 37%, and the mean to 127.
+
+**Frequent terms are cached as bitmaps on the heap.** They get most probes, and a verified copy needs no checksums. That gained 14% at 2M listings, for 110 to 150 MB. A bitmap is admitted only while its pool is under half full, so it never evicts anything, and a small heap does not rebuild bitmaps in a loop.
