@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.acceptance.faults.inject.DataDirectories;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.replication.files.DurableFiles;
@@ -41,7 +42,7 @@ final class DiskRecoveryIT {
 
       LocalNode rolledBack = cluster.getNode(1);
       rolledBack.kill();
-      copyTree(rolledBack.getDataDirectory(), directory.resolve("backup"));
+      DataDirectories.copy(rolledBack.getDataDirectory(), directory.resolve("backup"));
       cluster.getLocalCluster().startNodes(List.of(rolledBack));
       cluster.waitUntilGreen();
       addDocuments(rolledBack.getClient());
@@ -102,12 +103,6 @@ final class DiskRecoveryIT {
         .filter(member -> member.path("name").asString().equals(node.getName()))
         .map(member -> member.path("id").asString())
         .toList();
-  }
-
-  private static void copyTree(Path source, Path target) throws IOException {
-    for (Path path : listTree(source)) {
-      Files.copy(path, target.resolve(source.relativize(path)));
-    }
   }
 
   private static void damageCheckpoints(Path dataDirectory) throws IOException {

@@ -213,11 +213,11 @@ final class SearchCoordinationIT {
   void answersThroughTheOtherNodesWhileEachNodeIsPaused() throws Exception {
     createIndex("paused");
     indexDocuments("paused", 0, 200, _ -> "red");
-    for (int victim = 0; victim < NODE_COUNT; victim++) {
-      cluster.sendSignal(victim, "STOP");
+    for (int targetNode = 0; targetNode < NODE_COUNT; targetNode++) {
+      cluster.sendSignal(targetNode, "STOP");
       try {
         for (int i = 0; i < 12; i++) {
-          int node = (victim + 1 + i % (NODE_COUNT - 1)) % NODE_COUNT;
+          int node = (targetNode + 1 + i % (NODE_COUNT - 1)) % NODE_COUNT;
           // The timeout is shorter than an election, which a search must not wait for.
           JsonNode response =
               search(node, "paused", "{\"timeout\":\"900ms\"," + RED_QUERY.substring(1));
@@ -225,7 +225,7 @@ final class SearchCoordinationIT {
           assertThat(get(node, "/paused/_doc/" + i).at("/_source/price").asInt()).isEqualTo(i);
         }
       } finally {
-        cluster.sendSignal(victim, "CONT");
+        cluster.sendSignal(targetNode, "CONT");
       }
       cluster.waitUntilGreen();
     }

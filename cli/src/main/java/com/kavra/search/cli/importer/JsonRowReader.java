@@ -87,7 +87,7 @@ final class JsonRowReader {
               .formatted(location, document));
     }
     if (valueCount == 1) {
-      noteWrappedRows(document);
+      recordWrappedRows(document);
     }
     fractionFields.convertDocument(document);
     sink.acceptRow(new Row(input.name(), lineNumber, document));
@@ -104,7 +104,7 @@ final class JsonRowReader {
   }
 
   /** An API response usually has its rows in one member, as in {@code {"products": [...]}}. */
-  private void noteWrappedRows(ObjectNode document) {
+  private void recordWrappedRows(ObjectNode document) {
     document.forEachEntry(
         (name, member) -> {
           if (member.isArray() && member.size() > 1 && member.get(0).isObject()) {

@@ -108,7 +108,7 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
     return new FileSet(
         pinDirectory,
         List.of(CHECKPOINT_FILE_NAME),
-        () -> fileExecutor.execute(() -> deleteDirectory(pinDirectory)));
+        () -> fileExecutor.execute(() -> DurableFiles.deleteRecursivelyUnchecked(pinDirectory)));
   }
 
   @Override
@@ -129,7 +129,7 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
   }
 
   private Optional<Checkpoint> readStoredCheckpoint() {
-    deleteDirectory(getPinsDirectory());
+    DurableFiles.deleteRecursivelyUnchecked(getPinsDirectory());
     return Files.exists(getCheckpointFile(directory).path())
         ? Optional.of(readCheckpoint(directory))
         : Optional.empty();
@@ -155,13 +155,5 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
 
   private static StateFile<Checkpoint> getCheckpointFile(Path parent) {
     return new StateFile<>(parent.resolve(CHECKPOINT_FILE_NAME), CHECKPOINT_CODEC);
-  }
-
-  private static void deleteDirectory(Path path) {
-    try {
-      DurableFiles.deleteRecursively(path);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -46,7 +46,7 @@ import java.util.random.RandomGenerator;
  * search.
  */
 public final class ClusterNode {
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LEADERSHIP_TRANSFER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeEnvironment environment;
@@ -242,7 +242,8 @@ public final class ClusterNode {
    * little, and closes the replicas. The first two steps have time limits. Never fails.
    */
   public CompletableFuture<Void> stop() {
-    return runOptionalStep(HANDOVER_TIMEOUT, () -> replicas.handOverLeadership(mapSource.getMap()))
+    return runOptionalStep(
+            LEADERSHIP_TRANSFER_TIMEOUT, () -> replicas.transferLeadership(mapSource.getMap()))
         .thenCompose(_ -> runOptionalStep(CHECKPOINT_TIMEOUT, replicas::writeCheckpoints))
         .thenComposeAsync(_ -> membership.stop(), environment.executor());
   }

@@ -127,7 +127,7 @@ final class LocalReplicas implements ReplicaHost {
   }
 
   /** Asks the most advanced follower of each group that this node leads to take over. */
-  CompletableFuture<Void> handOverLeadership(ClusterMap map) {
+  CompletableFuture<Void> transferLeadership(ClusterMap map) {
     List<CompletableFuture<Void>> transfers = new ArrayList<>();
     for (GroupId groupId : findHostedGroups(map, environment.getLocalNodeId()).keySet()) {
       ReplicatedGroup<?> group = findGroup(groupId);

@@ -68,9 +68,9 @@ final class NodeGrouping {
   /** Returns between 1 and {@code maxSetCount} replica sets. */
   List<List<NodeId>> planReplicaSets(int maxSetCount) {
     int groupCount = candidates.size() / copyCount;
-    int leftoverCount = candidates.size() % copyCount;
+    int ungroupedNodeCount = candidates.size() % copyCount;
     boolean hasRing =
-        leftoverCount > 0 && groupCount - 1 + copyCount + leftoverCount <= maxSetCount;
+        ungroupedNodeCount > 0 && groupCount - 1 + copyCount + ungroupedNodeCount <= maxSetCount;
     int plainGroupCount = hasRing ? groupCount - 1 : Math.min(groupCount, maxSetCount);
     List<List<NodeId>> sets = new ArrayList<>();
     while (sets.size() < plainGroupCount) {
@@ -169,13 +169,13 @@ final class NodeGrouping {
     List<NodeId> ring = new ArrayList<>(ringNodes);
     seeds.forEach(ring::addAll);
     freeNodes.values().forEach(ring::addAll);
-    List<NodeId> newcomers = ring.subList(ringNodes.size(), ring.size());
+    List<NodeId> addedNodes = ring.subList(ringNodes.size(), ring.size());
     List<List<NodeId>> existingSets = currentSets.stream().filter(ringNodes::containsAll).toList();
-    if (existingSets.size() == ring.size() && newcomers.size() <= 1) {
-      // The same ring as today, in which a newcomer takes the position of a node that has left.
+    if (existingSets.size() == ring.size() && addedNodes.size() <= 1) {
+      // The same ring as today, in which a new node takes the position of a node that has left.
       List<List<NodeId>> repairedSets =
           existingSets.stream()
-              .map(set -> zones.selectVoters(Iterables.concat(set, newcomers), copyCount))
+              .map(set -> zones.selectVoters(Iterables.concat(set, addedNodes), copyCount))
               .toList();
       if (ring.stream()
           .allMatch(

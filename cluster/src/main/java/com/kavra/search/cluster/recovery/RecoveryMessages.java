@@ -23,7 +23,7 @@ final class RecoveryMessages {
       MessageType.ofRecords("recovery.force_sole_voter", ForceRequest.class, Boolean.class);
 
   /** Makes the receiver found a new metadata group from its own map. */
-  static final MessageType<Boolean, Boolean> FOUND_METADATA_GROUP =
+  static final MessageType<Boolean, Boolean> BOOTSTRAP_METADATA_GROUP =
       MessageType.ofRecords("recovery.found_metadata_group", Boolean.class, Boolean.class);
 
   /** {@code unusableReplicas} are the groups whose log is damaged on the node. */

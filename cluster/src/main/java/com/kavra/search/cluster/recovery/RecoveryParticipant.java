@@ -67,7 +67,8 @@ public record RecoveryParticipant(
         (_, groupId) -> completedFuture(getGroup(groupId).getLastLogPosition()));
     registerHandler(RecoveryMessages.FORCE_SOLE_VOTER, (_, request) -> forceSoleVoter(request));
     registerHandler(
-        RecoveryMessages.FOUND_METADATA_GROUP, (_, _) -> completedFuture(foundMetadataGroup()));
+        RecoveryMessages.BOOTSTRAP_METADATA_GROUP,
+        (_, _) -> completedFuture(bootstrapMetadataGroup()));
   }
 
   /**
@@ -104,8 +105,8 @@ public record RecoveryParticipant(
             .thenApply(_ -> true);
   }
 
-  private boolean foundMetadataGroup() {
-    MapChange founding =
+  private boolean bootstrapMetadataGroup() {
+    MapChange groupCreation =
         new MapChange.PutMetadataGroup(
             GroupMembership.create(List.of(environment.getLocalNodeId())));
     ClusterMap map = localMap.getMap();
@@ -115,7 +116,7 @@ public record RecoveryParticipant(
                     List.of(
                         map.planNewLineage(),
                         new MapChange.ExpelNodes(environment.transport().getExpelledNodes()),
-                        founding))
+                        groupCreation))
                 .toUpdate()));
     return true;
   }

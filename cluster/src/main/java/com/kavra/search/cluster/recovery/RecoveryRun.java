@@ -100,7 +100,7 @@ record RecoveryRun(
                 () ->
                     ErrorType.UNAVAILABLE.createException(
                         "every remaining node has an unusable replica of the metadata group"));
-    return sendRequest(founder, RecoveryMessages.FOUND_METADATA_GROUP, true)
+    return sendRequest(founder, RecoveryMessages.BOOTSTRAP_METADATA_GROUP, true)
         .thenCompose(_ -> mapSource.fetchFromPeer(founder))
         .thenCompose(_ -> admin.recordRecovery(plan.expelledNodes(), null));
   }

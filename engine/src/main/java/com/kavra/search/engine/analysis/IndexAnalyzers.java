@@ -125,7 +125,7 @@ public final class IndexAnalyzers {
    * Returns the analyzer for the values of {@code field}. Unless it is text, that gives one token.
    */
   public TextAnalyzer getIndexAnalyzer(FieldMapping field) {
-    String name = field.options().normalizer();
+    String name = field.options().getNormalizer();
     if (name == null) {
       return getAnalyzer(field.type() == FieldType.TEXT ? field.getAnalyzerName() : "keyword");
     }
@@ -138,20 +138,20 @@ public final class IndexAnalyzers {
       return getIndexAnalyzer(field);
     }
     boolean hasOwnAnalyzer =
-        field.options().analyzer() != null || field.options().searchAnalyzer() != null;
+        field.options().getAnalyzer() != null || field.options().getSearchAnalyzer() != null;
     TextAnalyzer defaultAnalyzer = hasOwnAnalyzer ? null : analyzers.get("default_search");
     return defaultAnalyzer != null ? defaultAnalyzer : getAnalyzer(field.getSearchAnalyzerName());
   }
 
   /** Returns the analyzer for a phrase on {@code field}. */
   public TextAnalyzer getPhraseAnalyzer(FieldMapping field) {
-    String name = field.options().searchQuoteAnalyzer();
+    String name = field.options().getSearchQuoteAnalyzer();
     return name == null ? getSearchAnalyzer(field) : getAnalyzer(name);
   }
 
   /** Returns {@code value} after the normalizer of {@code field}, if that has one. */
   public String normalizeValue(FieldMapping field, String value) {
-    return field.options().normalizer() == null
+    return field.options().getNormalizer() == null
         ? value
         : getIndexAnalyzer(field).listTokens(List.of(value)).getFirst().term();
   }
@@ -182,8 +182,8 @@ public final class IndexAnalyzers {
           name.equals(AnalysisSettings.DEFAULT_ANALYZER_NAME)
               && !settings.analyzers().containsKey(name);
       definition = settings.analyzers().get(isImplicit ? "standard" : name);
-    } else if (field.options().normalizer() != null) {
-      definition = settings.normalizers().get(field.options().normalizer());
+    } else if (field.options().getNormalizer() != null) {
+      definition = settings.normalizers().get(field.options().getNormalizer());
     }
     return definition == null
         ? List.of()

@@ -7,6 +7,7 @@ import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import com.kavra.search.engine.source.SourceCompressor;
+import com.kavra.search.model.codec.Crc32c;
 import java.io.Closeable;
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;
@@ -121,7 +122,7 @@ final class DocumentsWriter implements Closeable {
             WRITTEN_FILE_NUMBER,
             appendRecord(storedBytes.bytes(), length),
             length,
-            RowLayout.computeChecksum(storedBytes.bytes(), 0, length)));
+            Crc32c.computeChecksum(storedBytes.bytes(), 0, length)));
   }
 
   /** Returns the offset of the record in the source file. */

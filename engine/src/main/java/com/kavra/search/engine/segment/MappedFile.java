@@ -6,6 +6,7 @@ import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
+import com.kavra.search.model.codec.Crc32c;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -103,7 +104,7 @@ record MappedFile(
   /** Copies a record of this source file to the start of {@code target}, and verifies the copy. */
   void readRecord(StoredRecord stored, byte[] target) {
     readBytes(stored.offset(), target, stored.length());
-    if (RowLayout.computeChecksum(target, 0, stored.length()) != stored.checksum()) {
+    if (Crc32c.computeChecksum(target, 0, stored.length()) != stored.checksum()) {
       throw recordDamage(stored.offset());
     }
   }

@@ -5,8 +5,8 @@ import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
 import static org.apache.lucene.util.BitUtil.VH_LE_SHORT;
 
 import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
+import com.kavra.search.model.codec.Crc32c;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * The encoding of a segment's {@link DocumentRow}s, which all have the same width:
@@ -37,12 +37,6 @@ record RowLayout(int idWidth, int lengthWidth) {
     return new RowLayout(
         Math.min(maxIdLength, MAX_ID_WIDTH),
         maxRecordLength <= MAX_SHORT_RECORD_LENGTH ? Short.BYTES : Integer.BYTES);
-  }
-
-  static int computeChecksum(byte[] bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
   }
 
   static int getFileNumber(long location) {
@@ -101,7 +95,8 @@ record RowLayout(int idWidth, int lengthWidth) {
   }
 
   private static int computeRowChecksum(byte[] bytes, int document) {
-    return computeChecksum(bytes, LOCATION_OFFSET, bytes.length - LOCATION_OFFSET) ^ document;
+    return Crc32c.computeChecksum(bytes, LOCATION_OFFSET, bytes.length - LOCATION_OFFSET)
+        ^ document;
   }
 
   private int getIdOffset() {

@@ -12,6 +12,7 @@ import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import com.kavra.search.engine.source.SourceDictionary;
+import com.kavra.search.model.codec.Crc32c;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,7 +150,7 @@ final class SegmentUpgrader {
     long offset = RowLayout.getOffset(location);
     byte[] stored = new byte[readField(document, STORED_LENGTH_OFFSET)];
     sourceFiles.get(fileNumber).readBytes(offset, stored, stored.length);
-    int checksum = RowLayout.computeChecksum(stored, 0, stored.length);
+    int checksum = Crc32c.computeChecksum(stored, 0, stored.length);
     return new DocumentRow(
         inlineId,
         idLength,

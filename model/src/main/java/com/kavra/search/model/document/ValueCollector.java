@@ -43,7 +43,7 @@ final class ValueCollector {
 
   void addNullValues(List<FieldMapping> fields, int offset) {
     for (FieldMapping field : fields) {
-      String text = field.options().nullValue();
+      String text = field.options().getNullValue();
       if (text != null) {
         addValue(
             field, new Literal(text, /* isQuoted= */ false, offset, 0), /* hasPlainPath= */ false);
@@ -90,7 +90,7 @@ final class ValueCollector {
     return switch (field.type()) {
       case TEXT, BOOLEAN, DATE -> false;
       case KEYWORD -> {
-        Integer ignoreAbove = field.options().ignoreAbove();
+        Integer ignoreAbove = field.options().getIgnoreAbove();
         yield ignoreAbove != null && text.length() > ignoreAbove;
       }
       default -> text.isEmpty();

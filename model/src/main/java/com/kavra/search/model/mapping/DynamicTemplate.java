@@ -59,10 +59,10 @@ public final class DynamicTemplate {
       definition.put("type", inferredType);
     }
     if (inferred != null
-        && inferred.options().format() != null
+        && inferred.options().getFormat() != null
         && definition.path("type").asString("").equals("date")
         && !definition.has("format")) {
-      definition.put("format", inferred.options().format());
+      definition.put("format", inferred.options().getFormat());
     }
     return MappingParser.parseMember(path, definition, /* isTypeInferred= */ !hasFixedType());
   }

@@ -22,12 +22,12 @@ public record FieldMapping(
 
   /** Returns the index-time analyzer's name. {@code default} stands for the index's default. */
   public String getAnalyzerName() {
-    return requireNonNullElse(options.analyzer(), AnalysisSettings.DEFAULT_ANALYZER_NAME);
+    return requireNonNullElse(options.getAnalyzer(), AnalysisSettings.DEFAULT_ANALYZER_NAME);
   }
 
   /** Returns the search-time analyzer's name. */
   public String getSearchAnalyzerName() {
-    return requireNonNullElse(options.searchAnalyzer(), getAnalyzerName());
+    return requireNonNullElse(options.getSearchAnalyzer(), getAnalyzerName());
   }
 
   public boolean isIndexed() {
@@ -39,11 +39,13 @@ public record FieldMapping(
   }
 
   public double getScalingFactor() {
-    return requireNonNullElse(options.scalingFactor(), 1.0);
+    return requireNonNullElse(options.getScalingFactor(), 1.0);
   }
 
   public DateFormat getDateFormat() {
-    return options.format() == null ? DateFormat.DEFAULT : DateFormat.forPattern(options.format());
+    return options.getFormat() == null
+        ? DateFormat.DEFAULT
+        : DateFormat.forPattern(options.getFormat());
   }
 
   /**

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The parameters that a mapping gives for a field. Immutable. An accessor is null if not given. */
+/**
+ * The parameters that a mapping gives for a field. Immutable. A getter returns null for a missing
+ * one.
+ */
 public final class FieldOptions {
   public static final int DEFAULT_POSITION_GAP = 100;
   public static final FieldOptions DEFAULTS = new FieldOptions(Json.MAPPER.createObjectNode());
@@ -69,17 +72,17 @@ public final class FieldOptions {
   }
 
   /** For text, the analyzer at index time. */
-  public @Nullable String analyzer() {
+  public @Nullable String getAnalyzer() {
     return findParameter("analyzer", JsonNode::asString);
   }
 
   /** For text, the analyzer at search time. */
-  public @Nullable String searchAnalyzer() {
+  public @Nullable String getSearchAnalyzer() {
     return findParameter("search_analyzer", JsonNode::asString);
   }
 
   /** For text, the analyzer of phrases. */
-  public @Nullable String searchQuoteAnalyzer() {
+  public @Nullable String getSearchQuoteAnalyzer() {
     return findParameter("search_quote_analyzer", JsonNode::asString);
   }
 
@@ -94,12 +97,12 @@ public final class FieldOptions {
   }
 
   /** For keyword, the normalizer of values in documents and queries. */
-  public @Nullable String normalizer() {
+  public @Nullable String getNormalizer() {
     return normalizer;
   }
 
   /** The value that is indexed in place of a JSON null. */
-  public @Nullable String nullValue() {
+  public @Nullable String getNullValue() {
     return findParameter("null_value", JsonNode::asString);
   }
 
@@ -119,17 +122,17 @@ public final class FieldOptions {
   }
 
   /** For keyword, the length in chars past which a value is not indexed. */
-  public @Nullable Integer ignoreAbove() {
+  public @Nullable Integer getIgnoreAbove() {
     return ignoreAbove;
   }
 
   /** For scaled_float, the factor applied before rounding. */
-  public @Nullable Double scalingFactor() {
+  public @Nullable Double getScalingFactor() {
     return scalingFactor;
   }
 
   /** For date, the formats separated by {@code ||}. */
-  public @Nullable String format() {
+  public @Nullable String getFormat() {
     return format;
   }
 

@@ -99,7 +99,7 @@ public final class MappingParser {
       }
     }
     FieldOptions options = new FieldOptions(parameters);
-    Double scalingFactor = options.scalingFactor();
+    Double scalingFactor = options.getScalingFactor();
     if (type == FieldType.SCALED_FLOAT
         && (scalingFactor == null || !Double.isFinite(scalingFactor) || scalingFactor <= 0)) {
       throw ErrorType.MAPPER_PARSING.createException(

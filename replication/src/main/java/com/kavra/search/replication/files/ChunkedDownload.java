@@ -2,6 +2,7 @@ package com.kavra.search.replication.files;
 
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.files.FileMessages.Chunk;
 import com.kavra.search.replication.files.FileMessages.ChunkRequest;
 import com.kavra.search.replication.files.FileMessages.FileInfo;
@@ -140,8 +141,7 @@ final class ChunkedDownload implements FileDownload {
   /** Returns how long the worker must pause. */
   private CompletableFuture<Duration> copyChunk(Range range) {
     byte[] localContent = directory.readChunk(range.fileName, range.offset, range.length);
-    Integer localChecksum =
-        localContent == null ? null : FileMessages.computeChecksum(localContent);
+    Integer localChecksum = localContent == null ? null : Crc32c.computeChecksum(localContent);
     return sendWithRetries(
             FileMessages.READ_CHUNK,
             new ChunkRequest(
@@ -158,7 +158,7 @@ final class ChunkedDownload implements FileDownload {
     byte[] content = chunk.content() == null ? localContent : chunk.content();
     if (content == null
         || content.length != range.length
-        || FileMessages.computeChecksum(content) != chunk.checksum()) {
+        || Crc32c.computeChecksum(content) != chunk.checksum()) {
       throw new IllegalStateException("checksum mismatch in " + range + " of " + source);
     }
     directory.writeChunk(range.fileName, range.offset, content);

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -66,6 +67,15 @@ public final class DurableFiles {
       }
     }
     Files.deleteIfExists(path);
+  }
+
+  /** Like {@link #deleteRecursively}, for a task that cannot throw a checked exception. */
+  public static void deleteRecursivelyUnchecked(Path path) {
+    try {
+      deleteRecursively(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the entries of {@code directory}, sorted by name. */

@@ -6,7 +6,6 @@ import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of a file copy. The receiver pulls, so the source keeps no state for it. */
@@ -70,10 +69,4 @@ final class FileMessages {
                   new Chunk(reader.readInt(), reader.readNullable(BinaryReader::readByteArray))));
 
   private FileMessages() {}
-
-  static int computeChecksum(byte[] content) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content);
-    return (int) checksum.getValue();
-  }
 }

@@ -2,6 +2,7 @@ package com.kavra.search.replication.files;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.files.FileMessages.Chunk;
 import com.kavra.search.replication.files.FileMessages.ChunkRequest;
 import com.kavra.search.replication.files.FileMessages.FileInfo;
@@ -120,7 +121,7 @@ public final class FileTransfer {
     try (FileChannel channel = FileChannel.open(path)) {
       byte[] content = DurableFiles.readFully(channel, request.offset(), request.length());
       releasePages(path, request.offset() + request.length());
-      int checksum = FileMessages.computeChecksum(content);
+      int checksum = Crc32c.computeChecksum(content);
       Integer localChecksum = request.localChecksum();
       return new Chunk(
           checksum, localChecksum != null && localChecksum == checksum ? null : content);

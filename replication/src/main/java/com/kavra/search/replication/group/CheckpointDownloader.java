@@ -130,11 +130,7 @@ final class CheckpointDownloader {
   }
 
   private void deleteInstallDirectory() {
-    try {
-      DurableFiles.deleteRecursively(getInstallDirectory());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    DurableFiles.deleteRecursivelyUnchecked(getInstallDirectory());
   }
 
   private Path getDownloadDirectory() {

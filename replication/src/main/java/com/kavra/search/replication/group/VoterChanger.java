@@ -142,7 +142,7 @@ final class VoterChanger {
     Optional<NodeId> missing =
         target.stream().filter(node -> !logVoters.contains(node)).findFirst();
     if (obsolete.isPresent() && obsolete.get().equals(context.getLocalNode())) {
-      handOverLeadership(current);
+      transferLeadership(current);
     } else if (obsolete.isPresent()) {
       changeLogVoters(logVoters.stream().filter(n -> !n.equals(obsolete.get())).toList(), applied);
     } else if (missing.isPresent()) {
@@ -186,7 +186,7 @@ final class VoterChanger {
     }
   }
 
-  private void handOverLeadership(List<NodeId> voters) {
+  private void transferLeadership(List<NodeId> voters) {
     NodeId successor =
         voters.stream().max(Comparator.comparingLong(tracker::getReportedIndex)).orElseThrow();
     awaitLogOperation(log.transferLeadership(successor));

@@ -169,34 +169,36 @@ final class Leader implements Role {
       throw createRefusal(Reason.INVALID, "cannot hand over to " + target + ", which is no voter");
     }
     long nowNanos = context.getMonotonicNanos();
-    if (!canHandOverTo(replicator, nowNanos) || replicator.getLinkQuality().isLossy()) {
+    if (!canTransferLeadershipTo(replicator, nowNanos) || replicator.getLinkQuality().isLossy()) {
       throw createRefusal(Reason.BUSY, "cannot hand over to " + target + " now");
     }
     return startTransfer(replicator, nowNanos);
   }
 
-  private void handOverIfImpaired(long nowNanos) {
+  private void transferLeadershipIfImpaired(long nowNanos) {
     String impairment = findImpairment(nowNanos);
     if (impairment == null) {
       return;
     }
     replicators.values().stream()
-        .filter(replicator -> canHandOverTo(replicator, nowNanos))
+        .filter(replicator -> canTransferLeadershipTo(replicator, nowNanos))
         .max(Comparator.comparingLong(Replicator::getMatchIndex))
         .ifPresent(
             replicator ->
                 startTransfer(replicator, nowNanos)
-                    .thenRun(() -> member.recordHandover(impairment)));
+                    .thenRun(() -> member.recordLeadershipTransfer(impairment)));
   }
 
   private @Nullable String findImpairment(long nowNanos) {
     if (store.isDiskAlmostFull()) {
       return "its disk is almost full";
     }
-    if (member.isStalled() && (member.mayHandOverAgain() || member.isHung())) {
+    if (member.isStalled() && (member.mayTransferLeadershipAgain() || member.isHung())) {
       return "its disk or writer thread has stalled";
     }
-    return member.mayHandOverAgain() && areAllLinksLossy(nowNanos) ? "it loses packets" : null;
+    return member.mayTransferLeadershipAgain() && areAllLinksLossy(nowNanos)
+        ? "it loses packets"
+        : null;
   }
 
   /** Loss on a single link may be the follower's fault. On several, it is likely this node's. */
@@ -254,7 +256,7 @@ final class Leader implements Role {
     learners.sendHeartbeats();
     learners.updateLearners(replicators.keySet());
     expireOperations(nowNanos, 2 * contactTimeoutNanos);
-    handOverIfImpaired(nowNanos);
+    transferLeadershipIfImpaired(nowNanos);
     return context.getNanosUntilNextMultiple(context.settings().heartbeatInterval());
   }
 
@@ -349,7 +351,7 @@ final class Leader implements Role {
     }
   }
 
-  private boolean canHandOverTo(Replicator replicator, long nowNanos) {
+  private boolean canTransferLeadershipTo(Replicator replicator, long nowNanos) {
     return voterChange == null
         && transfer == null
         && replicator.isFitToLead()

@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 final class RaftMember implements LogStore.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
 
-  /** Limits the handovers of a group in which every node loses packets or stalls briefly. */
-  private static final long MIN_HANDOVER_INTERVAL_NANOS = Duration.ofMinutes(2).toNanos();
+  /** Limits leadership transfers in a group where every node loses packets or stalls briefly. */
+  private static final long MIN_TRANSFER_INTERVAL_NANOS = Duration.ofMinutes(2).toNanos();
 
   private final RaftContext context;
   private final LogStore store;
@@ -50,7 +50,7 @@ final class RaftMember implements LogStore.Listener {
   private long announcedTerm;
   private long firstUnreleasedIndex;
   private List<NodeId> learners = List.of();
-  private long lastHandoverNanos;
+  private long lastTransferNanos;
 
   private @Nullable ScheduledTask timer;
   private boolean isVoteResponsePending;
@@ -62,7 +62,7 @@ final class RaftMember implements LogStore.Listener {
     this.listener = listener;
     this.startNanos = context.getMonotonicNanos();
     this.stallDetector = new StallDetector(store, listener);
-    this.lastHandoverNanos = startNanos - MIN_HANDOVER_INTERVAL_NANOS;
+    this.lastTransferNanos = startNanos - MIN_TRANSFER_INTERVAL_NANOS;
     this.commitIndex = checkpointIndex;
     this.role = new Follower(this, null);
   }
@@ -127,12 +127,12 @@ final class RaftMember implements LogStore.Listener {
     learners = newLearners;
   }
 
-  boolean mayHandOverAgain() {
-    return context.getMonotonicNanos() - lastHandoverNanos >= MIN_HANDOVER_INTERVAL_NANOS;
+  boolean mayTransferLeadershipAgain() {
+    return context.getMonotonicNanos() - lastTransferNanos >= MIN_TRANSFER_INTERVAL_NANOS;
   }
 
-  void recordHandover(String impairment) {
-    lastHandoverNanos = context.getMonotonicNanos();
+  void recordLeadershipTransfer(String impairment) {
+    lastTransferNanos = context.getMonotonicNanos();
     LOGGER.warn("This node handed over {} because {}", context.groupId(), impairment);
   }
 

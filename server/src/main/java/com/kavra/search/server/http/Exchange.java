@@ -138,7 +138,7 @@ final class Exchange {
     if (response.isSlow() || patternBytes * response.expectedBytes() > MAX_INLINE_BYTE_PRODUCT) {
       offloadRendering(response);
     } else if (isReadOnly()) {
-      renderInline(response, this::handOverResponse);
+      renderInline(response, this::dispatchResponse);
     } else {
       channel.eventLoop().execute(() -> renderInline(response, callback));
     }
@@ -156,10 +156,10 @@ final class Exchange {
   }
 
   private void offloadRendering(RestResponse response) {
-    offloadWork(() -> handOverResponse(renderResponse(response, Long.MAX_VALUE)));
+    offloadWork(() -> dispatchResponse(renderResponse(response, Long.MAX_VALUE)));
   }
 
-  private void handOverResponse(FullHttpResponse rendered) {
+  private void dispatchResponse(FullHttpResponse rendered) {
     channel.eventLoop().execute(() -> callback.accept(rendered));
   }
 
@@ -235,7 +235,7 @@ final class Exchange {
 
     @Override
     public void abort(Throwable cause) {
-      handOverResponse(ResponseRenderer.renderError(describeFailure(cause), channel.alloc()));
+      dispatchResponse(ResponseRenderer.renderError(describeFailure(cause), channel.alloc()));
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.google.common.jimfs.Jimfs;
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
@@ -114,6 +115,10 @@ public final class SimulatedCluster {
 
   public List<SimulatedNode> getNodes() {
     return nodes;
+  }
+
+  public List<NodeId> getNodeIds() {
+    return getNodes().stream().map(SimulatedNode::getId).toList();
   }
 
   public SimulatedNode getNode(String name) {

@@ -55,7 +55,7 @@ public final class FaultInjector {
   }
 
   public void injectFault() {
-    SimulatedNode node = selectVictim();
+    SimulatedNode node = selectTargetNode();
     Duration duration = Duration.ofNanos(simulator.drawSkewedNanos(MAX_FAULT_DURATION));
     int kind = random.nextInt(13);
     LOGGER.info("Fault {} on {} for {}", kind, node, duration);
@@ -95,7 +95,7 @@ public final class FaultInjector {
   public void loseDisk() {
     endAllFaults();
     cluster.waitUntilSettled();
-    SimulatedNode node = selectVictim();
+    SimulatedNode node = selectTargetNode();
     DiskLoss loss = DiskLoss.values()[random.nextInt(DiskLoss.values().length)];
     DiskImage image = DiskImage.createEmpty(node.getDataDirectory());
     if (loss == DiskLoss.ROLLED_BACK && cluster.getNewestMap().hostsAnyReplica(node.getId())) {
@@ -197,7 +197,7 @@ public final class FaultInjector {
   }
 
   /** Prefers leaders and the controller, whose loss interrupts most. */
-  private SimulatedNode selectVictim() {
+  private SimulatedNode selectTargetNode() {
     SimulatedNode anyNode = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
     List<ShardInfo> shards = List.copyOf(cluster.getNewestMap().getShards());
     return switch (random.nextInt(4)) {

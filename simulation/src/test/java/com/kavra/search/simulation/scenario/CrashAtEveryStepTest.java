@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class CrashAtEveryStepTest {
   private static final int SEED_COUNT = Integer.getInteger("kavra.scenario.seeds", 1);
 
-  enum Victim {
+  enum CrashedRole {
     SOURCE_LEADER,
     TARGET_LEADER,
     CONTROLLER;
@@ -112,12 +112,12 @@ final class CrashAtEveryStepTest {
 
   @ParameterizedTest(name = "{1} crashes at {0}, seed {2}")
   @MethodSource("listMoveCases")
-  void moveCompletes(MoveStep step, Victim victim, long seed) {
+  void moveCompletes(MoveStep step, CrashedRole crashedRole, long seed) {
     Scenario scenario = startScenario(seed);
     scenario.startMove(scenario.target);
 
     scenario.simulator.waitUntil(() -> step.isReached(scenario));
-    scenario.crashAndRestart(victim.findNode(scenario));
+    scenario.crashAndRestart(crashedRole.findNode(scenario));
 
     scenario.assertInvariantsAndNoClientError();
     assertThat(scenario.getMappedOwner()).isEqualTo(scenario.target);
@@ -126,7 +126,7 @@ final class CrashAtEveryStepTest {
 
   @ParameterizedTest(name = "{1} crashes at {0}, seed {2}")
   @MethodSource("listAbortCases")
-  void abortOfAFencedMoveReturnsThePartition(AbortStep step, Victim victim, long seed) {
+  void abortOfAFencedMoveReturnsThePartition(AbortStep step, CrashedRole crashedRole, long seed) {
     Scenario scenario = startScenario(seed);
     Hold activations = scenario.holdMessages("Activate");
     long moveId = scenario.simulator.waitFor(scenario.startMove(scenario.target));
@@ -134,7 +134,7 @@ final class CrashAtEveryStepTest {
     scenario.getAdmin().abortMove(moveId);
 
     scenario.simulator.waitUntil(() -> step.isReached(scenario));
-    scenario.crashAndRestart(victim.findNode(scenario));
+    scenario.crashAndRestart(crashedRole.findNode(scenario));
     scenario.waitUntilMovesEnd();
     activations.release();
 
@@ -145,12 +145,12 @@ final class CrashAtEveryStepTest {
 
   @ParameterizedTest(name = "{1} crashes at {0}, seed {2}")
   @MethodSource("listRolloverCases")
-  void rolloverCompletes(RolloverStep step, Victim victim, long seed) {
+  void rolloverCompletes(RolloverStep step, CrashedRole crashedRole, long seed) {
     Scenario scenario = startScenario(seed);
     scenario.getAdmin().rollOverIndex(SimulatedCluster.INDEX_NAME);
 
     scenario.simulator.waitUntil(() -> step.isReached(scenario));
-    scenario.crashAndRestart(victim.findNode(scenario));
+    scenario.crashAndRestart(crashedRole.findNode(scenario));
 
     scenario.assertInvariantsAndNoClientError();
     assertThat(scenario.getRouting().getAllGenerations())
@@ -180,8 +180,8 @@ final class CrashAtEveryStepTest {
     List<Arguments> cases = new ArrayList<>();
     for (int round = 0; round < SEED_COUNT; round++) {
       for (Enum<?> step : steps) {
-        for (Victim victim : Victim.values()) {
-          cases.add(Arguments.of(step, victim, (long) cases.size()));
+        for (CrashedRole crashedRole : CrashedRole.values()) {
+          cases.add(Arguments.of(step, crashedRole, (long) cases.size()));
         }
       }
     }

@@ -43,7 +43,7 @@ final class DiskFaultScenarioTest {
     shard = scenario.source;
     leader = scenario.getLeader(shard);
     follower = scenario.getFollower(shard);
-    initialIds = getNodeIds();
+    initialIds = cluster.getNodeIds();
   }
 
   @Test
@@ -179,11 +179,7 @@ final class DiskFaultScenarioTest {
 
   private void assertRecovered() {
     scenario.assertInvariantsAndNoClientError();
-    assertThat(getNodeIds()).isEqualTo(initialIds);
-  }
-
-  private List<NodeId> getNodeIds() {
-    return cluster.getNodes().stream().map(SimulatedNode::getId).toList();
+    assertThat(cluster.getNodeIds()).isEqualTo(initialIds);
   }
 
   private Path getReplicaDirectory(SimulatedNode node) {

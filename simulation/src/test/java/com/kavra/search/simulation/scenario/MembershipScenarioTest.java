@@ -78,7 +78,7 @@ final class MembershipScenarioTest {
 
   @Test
   void damageThatEveryNodeSharesCostsNoNodeItsIdentity() {
-    List<NodeId> ids = getNodeIds();
+    List<NodeId> ids = cluster.getNodeIds();
     cluster.getNodes().forEach(SimulatedNode::crash);
 
     cluster
@@ -87,7 +87,7 @@ final class MembershipScenarioTest {
     cluster.getNodes().forEach(SimulatedNode::ensureRunning);
     scenario.simulator.runFor(Duration.ofSeconds(20));
 
-    assertThat(getNodeIds()).isEqualTo(ids);
+    assertThat(cluster.getNodeIds()).isEqualTo(ids);
     assertThat(cluster.getNodes())
         .allSatisfy(
             node -> assertThat(node.getDataDirectory().resolve("quarantine")).doesNotExist());
@@ -95,12 +95,12 @@ final class MembershipScenarioTest {
 
   @Test
   void fullRestartKeepsEveryIdentity() {
-    List<NodeId> ids = getNodeIds();
+    List<NodeId> ids = cluster.getNodeIds();
     cluster.getNodes().forEach(SimulatedNode::crash);
     cluster.getNodes().forEach(SimulatedNode::ensureRunning);
 
     scenario.assertInvariantsAndNoClientError();
-    assertThat(getNodeIds()).isEqualTo(ids);
+    assertThat(cluster.getNodeIds()).isEqualTo(ids);
   }
 
   @Test
@@ -183,9 +183,5 @@ final class MembershipScenarioTest {
     scenario.assertInvariantsAndNoClientError();
     assertThat(node.getId()).isNotEqualTo(oldId);
     assertThat(node.getReplicas()).hasSize(1);
-  }
-
-  private List<NodeId> getNodeIds() {
-    return cluster.getNodes().stream().map(SimulatedNode::getId).toList();
   }
 }

@@ -17,14 +17,14 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Copies and damages the data directory of a node that is stopped or paused. */
-final class DataDirectories {
+public final class DataDirectories {
   private DataDirectories() {}
 
   static void delete(Path directory) throws IOException {
     MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  static void copy(Path source, Path target) throws IOException {
+  public static void copy(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
         Files.copy(path, target.resolve(source.relativize(path)));

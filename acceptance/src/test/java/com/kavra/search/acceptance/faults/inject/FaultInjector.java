@@ -74,10 +74,10 @@ public final class FaultInjector {
     }
   }
 
-  /** Each fault has another victim. One that needs every node running can only come first. */
+  /** Each fault has another target node. One that needs every node running can only come first. */
   private void injectOverlappingFaults() throws IOException {
-    List<LocalNode> victims = new ArrayList<>(cluster.getNodes());
-    Collections.shuffle(victims, random);
+    List<LocalNode> targetNodes = new ArrayList<>(cluster.getNodes());
+    Collections.shuffle(targetNodes, random);
     int overlapCount = random.nextInt(1, MAX_OVERLAPPING_FAULTS + 1);
     for (int i = 0; i < overlapCount; i++) {
       FaultKind kind = peekNextKind();
@@ -88,8 +88,8 @@ public final class FaultInjector {
       if (kind.damagesDisk()) {
         probe.waitUntilRecovered();
       }
-      inject(kind, victims.get(i));
-      eventLog.accept(kind + " " + victims.get(i).getName());
+      inject(kind, targetNodes.get(i));
+      eventLog.accept(kind + " " + targetNodes.get(i).getName());
       faultCount++;
       if (kind == FaultKind.KILL_ALL || kind == FaultKind.POWER_LOSS_ALL) {
         return;
@@ -107,14 +107,14 @@ public final class FaultInjector {
     return pendingKinds.getLast();
   }
 
-  private void inject(FaultKind kind, LocalNode victim) throws IOException {
-    int index = victim.index();
+  private void inject(FaultKind kind, LocalNode targetNode) throws IOException {
+    int index = targetNode.index();
     switch (kind) {
-      case KILL -> cluster.kill(List.of(victim));
-      case TERMINATE -> cluster.terminate(victim);
+      case KILL -> cluster.kill(List.of(targetNode));
+      case TERMINATE -> cluster.terminate(targetNode);
       case PAUSE -> {
-        cluster.sendSignal(victim, "STOP");
-        pausedNodes.add(victim);
+        cluster.sendSignal(targetNode, "STOP");
+        pausedNodes.add(targetNode);
       }
       case ISOLATE ->
           blockLinks(link -> link.sourceIndex() == index || link.targetIndex() == index);
@@ -136,32 +136,32 @@ public final class FaultInjector {
         pausedNodes.clear();
         hungNodes.clear();
       }
-      case POWER_LOSS -> cluster.cutPower(List.of(victim));
+      case POWER_LOSS -> cluster.cutPower(List.of(targetNode));
       case FAIL_SYNC -> {
-        cluster.sendDiskCommand(victim, DiskCommand.FAIL_NEXT_SYNC, selectFileKind());
+        cluster.sendDiskCommand(targetNode, DiskCommand.FAIL_NEXT_SYNC, selectFileKind());
         sleepRandomly(2 * MAX_HOLD_MILLIS);
-        cluster.cutPower(List.of(victim));
+        cluster.cutPower(List.of(targetNode));
       }
       case FAIL_WRITE ->
-          cluster.sendDiskCommand(victim, DiskCommand.FAIL_NEXT_WRITE, selectFileKind());
+          cluster.sendDiskCommand(targetNode, DiskCommand.FAIL_NEXT_WRITE, selectFileKind());
       case HANG_DISK -> {
-        cluster.sendDiskCommand(victim, DiskCommand.BLOCK_WRITES, "");
-        hungNodes.add(victim);
+        cluster.sendDiskCommand(targetNode, DiskCommand.BLOCK_WRITES, "");
+        hungNodes.add(targetNode);
       }
       case CORRUPT_OPEN_FILE -> {
-        pauseForFileAccess(victim);
-        corruptFile(victim);
-        cluster.sendSignal(victim, "CONT");
-        damagedRunningNodes.add(victim);
+        pauseForFileAccess(targetNode);
+        corruptFile(targetNode);
+        cluster.sendSignal(targetNode, "CONT");
+        damagedRunningNodes.add(targetNode);
       }
       case EMPTY_DISK -> {
-        cluster.kill(List.of(victim));
-        DataDirectories.delete(victim.getDataDirectory());
+        cluster.kill(List.of(targetNode));
+        DataDirectories.delete(targetNode.getDataDirectory());
       }
-      case ROLL_BACK_DISK -> rollBackDisk(victim);
+      case ROLL_BACK_DISK -> rollBackDisk(targetNode);
       case CORRUPT_FILE -> {
-        cluster.kill(List.of(victim));
-        corruptFile(victim);
+        cluster.kill(List.of(targetNode));
+        corruptFile(targetNode);
       }
     }
   }
@@ -170,26 +170,26 @@ public final class FaultInjector {
     return FILE_KINDS.get(random.nextInt(FILE_KINDS.size()));
   }
 
-  private void corruptFile(LocalNode victim) throws IOException {
+  private void corruptFile(LocalNode targetNode) throws IOException {
     eventLog.accept(
-        "inverted " + DataDirectories.corruptRandomFile(victim.getDataDirectory(), random));
+        "inverted " + DataDirectories.corruptRandomFile(targetNode.getDataDirectory(), random));
   }
 
-  private void pauseForFileAccess(LocalNode victim) throws IOException {
-    cluster.sendSignal(victim, "STOP");
+  private void pauseForFileAccess(LocalNode targetNode) throws IOException {
+    cluster.sendSignal(targetNode, "STOP");
     // A system call that is in progress still completes after the signal was sent.
     sleepUninterruptibly(Duration.ofMillis(200));
   }
 
-  private void rollBackDisk(LocalNode victim) throws IOException {
-    Path copyDirectory = victim.directory().resolve("data-copy");
-    pauseForFileAccess(victim);
-    DataDirectories.copy(victim.getDataDirectory(), copyDirectory);
-    cluster.sendSignal(victim, "CONT");
+  private void rollBackDisk(LocalNode targetNode) throws IOException {
+    Path copyDirectory = targetNode.directory().resolve("data-copy");
+    pauseForFileAccess(targetNode);
+    DataDirectories.copy(targetNode.getDataDirectory(), copyDirectory);
+    cluster.sendSignal(targetNode, "CONT");
     sleepUninterruptibly(ROLLBACK_AGE);
-    cluster.kill(List.of(victim));
-    DataDirectories.delete(victim.getDataDirectory());
-    Files.move(copyDirectory, victim.getDataDirectory());
+    cluster.kill(List.of(targetNode));
+    DataDirectories.delete(targetNode.getDataDirectory());
+    Files.move(copyDirectory, targetNode.getDataDirectory());
   }
 
   /** Restarts nodes before it ends pauses and cuts, so that they also start into those. */

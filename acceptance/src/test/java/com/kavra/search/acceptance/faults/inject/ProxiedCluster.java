@@ -106,10 +106,10 @@ public final class ProxiedCluster implements AutoCloseable {
     }
   }
 
-  /** Sends SIGKILL to all of {@code victims} at once, and waits for them to exit. */
-  void kill(List<LocalNode> victims) {
+  /** Sends SIGKILL to all of {@code targetNodes} at once, and waits for them to exit. */
+  void kill(List<LocalNode> targetNodes) {
     List<Process> running =
-        victims.stream().filter(processes::containsKey).map(processes::remove).toList();
+        targetNodes.stream().filter(processes::containsKey).map(processes::remove).toList();
     running.forEach(Process::destroyForcibly);
     running.forEach(process -> process.onExit().join());
   }
@@ -132,10 +132,10 @@ public final class ProxiedCluster implements AutoCloseable {
     command.sendToProcess(processes.get(node), pathFragment);
   }
 
-  /** Ends those of {@code victims} that run, and drops the writes that they have not synced. */
-  void cutPower(List<LocalNode> victims) throws IOException {
+  /** Ends those of {@code targetNodes} that run, and drops the writes that they have not synced. */
+  void cutPower(List<LocalNode> targetNodes) throws IOException {
     List<Process> running =
-        victims.stream().filter(processes::containsKey).map(processes::get).toList();
+        targetNodes.stream().filter(processes::containsKey).map(processes::get).toList();
     for (Process process : running) {
       TestCluster.sendSignal(process.toHandle(), "CONT");
     }
@@ -145,7 +145,7 @@ public final class ProxiedCluster implements AutoCloseable {
     await("power loss")
         .atMost(EXIT_TIMEOUT)
         .until(() -> running.stream().noneMatch(Process::isAlive));
-    victims.forEach(processes::remove);
+    targetNodes.forEach(processes::remove);
   }
 
   private void writeConfig(LocalNode node, List<String> sharedProperties) throws IOException {

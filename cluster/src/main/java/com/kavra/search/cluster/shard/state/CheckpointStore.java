@@ -2,6 +2,7 @@ package com.kavra.search.cluster.shard.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.files.FileSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,7 +64,7 @@ final class CheckpointStore {
       if (name.equals(Long.toString(lastNumber))) {
         newest = new Checkpoint(directory.resolve(name));
       } else {
-        ShardDirectory.deleteRecursively(directory.resolve(name));
+        DurableFiles.deleteRecursivelyUnchecked(directory.resolve(name));
       }
     }
   }

@@ -7,6 +7,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.replication.files.DurableFiles;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -84,7 +85,7 @@ public final class ImportStore {
         .thenRunAsync(
             () -> {
               // An earlier attempt leaves the directory behind if the sync of its rename failed.
-              ShardDirectory.deleteRecursively(getPath(export));
+              DurableFiles.deleteRecursivelyUnchecked(getPath(export));
               ShardDirectory.renameDurably(getPartialPath(export), getPath(export));
             },
             fileExecutor)

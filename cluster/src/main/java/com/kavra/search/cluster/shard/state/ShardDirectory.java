@@ -52,8 +52,8 @@ public record ShardDirectory(Path root) {
 
   /** Creates the directories durably, and removes what does not survive a restart. */
   void prepareForOpen() {
-    deleteRecursively(getEnginesDirectory());
-    deleteRecursively(getExportsDirectory());
+    DurableFiles.deleteRecursivelyUnchecked(getEnginesDirectory());
+    DurableFiles.deleteRecursivelyUnchecked(getExportsDirectory());
     try {
       for (Path directory :
           List.of(
@@ -103,15 +103,6 @@ public record ShardDirectory(Path root) {
   static void syncDirectory(Path directory) {
     try {
       DurableFiles.syncDirectory(directory);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Deletes {@code directory} and its content, if it exists. */
-  static void deleteRecursively(Path directory) {
-    try {
-      DurableFiles.deleteRecursively(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -100,13 +100,13 @@ class FanOutTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void meetsTheLatencyTargetWhenANodeStops(boolean crash) {
-    for (int victim = 0; victim < 6; victim++) {
-      cluster = new ReadCluster(victim);
+    for (int targetNode = 0; targetNode < 6; targetNode++) {
+      cluster = new ReadCluster(targetNode);
       ReadNode node = cluster.nodes.get(6);
       if (crash) {
-        cluster.nodes.get(victim).process.crash();
+        cluster.nodes.get(targetNode).process.crash();
       } else {
-        cluster.nodes.get(victim).process.pause();
+        cluster.nodes.get(targetNode).process.pause();
       }
       for (int i = 0; i < 20; i++) {
         assertThat(readAndCheck(node)).isLessThan(LATENCY_TARGET);
@@ -117,20 +117,20 @@ class FanOutTest {
 
   @Test
   void usesANodeAgainAfterItResumes() {
-    ReadNode victim = cluster.nodes.get(0);
-    victim.process.pause();
+    ReadNode targetNode = cluster.nodes.get(0);
+    targetNode.process.pause();
     for (int i = 0; i < 20; i++) {
       readAndCheck(coordinator);
     }
-    assertThat(coordinator.dispatcher.isSuspected(victim.id)).isTrue();
+    assertThat(coordinator.dispatcher.isSuspected(targetNode.id)).isTrue();
 
-    victim.process.resume();
+    targetNode.process.resume();
     cluster.simulator.runFor(Duration.ofMillis(100));
-    int slicesBefore = victim.sliceCount;
+    int slicesBefore = targetNode.sliceCount;
     for (int i = 0; i < 20; i++) {
       readAndCheck(coordinator);
     }
-    assertThat(victim.sliceCount).isGreaterThan(slicesBefore);
+    assertThat(targetNode.sliceCount).isGreaterThan(slicesBefore);
   }
 
   @Test

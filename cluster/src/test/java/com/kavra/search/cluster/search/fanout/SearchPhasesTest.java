@@ -118,19 +118,19 @@ class SearchPhasesTest {
         cluster.network.holdMessages(message -> message.typeName().equals("search.fetch"));
     CompletableFuture<Void> search = startCheckedSearch(5, 100, 10_000);
     cluster.simulator.waitUntil(() -> fetches.getHeldCount() > 0);
-    ReadNode victim =
+    ReadNode targetNode =
         cluster.nodes.stream().filter(node -> node.sliceCount > 0).findFirst().orElseThrow();
     if (crash) {
-      victim.process.crash();
+      targetNode.process.crash();
     } else {
-      victim.process.pause();
+      targetNode.process.pause();
     }
     fetches.release();
 
     cluster.simulator.waitFor(search);
 
-    assertThat(searcher.searchedScopes).hasSize(SHARD_COUNT + victim.sliceCount);
-    assertThat(victim.sliceCount).isLessThan(SHARD_COUNT);
+    assertThat(searcher.searchedScopes).hasSize(SHARD_COUNT + targetNode.sliceCount);
+    assertThat(targetNode.sliceCount).isLessThan(SHARD_COUNT);
     assertThat(Duration.ofNanos(cluster.simulator.getNowNanos())).isLessThan(Duration.ofMillis(50));
   }
 

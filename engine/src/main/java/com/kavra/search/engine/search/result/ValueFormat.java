@@ -39,7 +39,7 @@ public record ValueFormat(Kind kind, String datePattern) {
       case DATE ->
           new ValueFormat(
               Kind.DATE,
-              Objects.requireNonNullElse(field.options().format(), DateFormat.DEFAULT_PATTERN));
+              Objects.requireNonNullElse(field.options().getFormat(), DateFormat.DEFAULT_PATTERN));
     };
   }
 

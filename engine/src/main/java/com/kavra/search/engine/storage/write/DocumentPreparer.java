@@ -146,7 +146,7 @@ public final class DocumentPreparer {
   private void addTokens(FieldMapping field, List<FieldValue> values, FieldTokenSink tokens) {
     boolean isText = field.type() == FieldType.TEXT;
     for (FieldValue value : values) {
-      if (isText || field.options().normalizer() != null) {
+      if (isText || field.options().getNormalizer() != null) {
         int trailingPositions =
             analyzersByOrdinal.get(field.ordinal()).analyze(value.text(), tokens);
         tokens.skipPositions(trailingPositions + field.options().getPositionGap());

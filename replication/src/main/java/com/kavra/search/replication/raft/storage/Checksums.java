@@ -2,9 +2,9 @@ package com.kavra.search.replication.raft.storage;
 
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.CorruptLogException;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 
 /** CRC-32C checksums, and small blocks laid out as magic, version, content and checksum. */
 final class Checksums {
@@ -14,18 +14,14 @@ final class Checksums {
 
   private Checksums() {}
 
-  static int computeChecksum(byte[] bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
-  }
-
   static BinaryWriter startBlock(int magic) {
     return new BinaryWriter().writeInt(magic).writeInt(FORMAT_VERSION);
   }
 
   static byte[] finishBlock(BinaryWriter block) {
-    return block.writeInt(computeChecksum(block.getBuffer(), 0, block.getSize())).toByteArray();
+    return block
+        .writeInt(Crc32c.computeChecksum(block.getBuffer(), 0, block.getSize()))
+        .toByteArray();
   }
 
   /** Returns a reader of the content of the block in the first {@code length} bytes. */
@@ -34,7 +30,7 @@ final class Checksums {
     if (length < BLOCK_OVERHEAD_BYTES
         || length > bytes.length
         || new BinaryReader(bytes, checksumOffset, Integer.BYTES).readInt()
-            != computeChecksum(bytes, 0, checksumOffset)) {
+            != Crc32c.computeChecksum(bytes, 0, checksumOffset)) {
       throw new CorruptLogException("checksum mismatch in the header of " + file);
     }
     BinaryReader reader = new BinaryReader(bytes, 0, checksumOffset);

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.io.MoreFiles;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogEntry;
@@ -238,7 +239,7 @@ final class Segment implements Closeable {
         .putInt(headerOffset, bodyLength)
         .putInt(
             headerOffset + Integer.BYTES,
-            Checksums.computeChecksum(records.getBuffer(), bodyOffset, bodyLength));
+            Crc32c.computeChecksum(records.getBuffer(), bodyOffset, bodyLength));
   }
 
   /** Returns null unless an intact record of the entry {@code expectedIndex} comes next. */
@@ -252,7 +253,7 @@ final class Segment implements Closeable {
       return null;
     }
     int offset = reader.skipBytes(length);
-    if (Checksums.computeChecksum(reader.getBuffer(), offset, length) != checksum) {
+    if (Crc32c.computeChecksum(reader.getBuffer(), offset, length) != checksum) {
       return null;
     }
     LogEntry entry = EntryCodec.INSTANCE.read(new BinaryReader(reader.getBuffer(), offset, length));
