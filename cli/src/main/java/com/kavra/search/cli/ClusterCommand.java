@@ -80,6 +80,11 @@ final class ClusterCommand {
               .formatted(directory.path, previous.basePort(), settings.basePort()));
     }
     checkNodeProperties(settings.nodeProperties());
+    if (existing.isPresent() && !settings.nodeProperties().equals(previous.nodeProperties())) {
+      System.err.printf(
+          "Note: --set applies only to new nodes. For existing ones, edit %s/node-*/node.properties and restart them.%n",
+          directory.path);
+    }
     int defaultNodeCount =
         existing.map(cluster -> cluster.getNodes().size()).orElse(DEFAULT_NODE_COUNT);
     LocalCluster cluster = LocalCluster.configure(directory.path, settings);
