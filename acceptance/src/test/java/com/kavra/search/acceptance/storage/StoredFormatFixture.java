@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A single node's data directory as one release wrote it, and the answers that it must give. */
+/** A single node's data directory and snapshots as one release wrote them, and their answers. */
 record StoredFormatFixture(Path directory) {
   static final Path ROOT =
       Path.of(System.getProperty("kavra.project.directory"))
@@ -24,6 +24,9 @@ record StoredFormatFixture(Path directory) {
 
   /** A data directory is tied to its address. This port is above those that other tests choose. */
   private static final int HTTP_PORT = 31_700;
+
+  private static final String DATA_ARCHIVE = "data.zip";
+  private static final String REPOSITORY_ARCHIVE = "repository.zip";
 
   /** A request and its response. The request is a GET if {@code body} is empty, else a POST. */
   record Answer(String path, String body, JsonNode response) {
@@ -35,7 +38,11 @@ record StoredFormatFixture(Path directory) {
   }
 
   static TestCluster startNode(Path clusterDirectory) throws IOException {
-    return TestCluster.start(clusterDirectory, 1, Map.of(), HTTP_PORT);
+    return TestCluster.start(
+        clusterDirectory,
+        1,
+        Map.of("path.repo", getRepositoryRoot(clusterDirectory).toString()),
+        HTTP_PORT);
   }
 
   void writeAnswers(List<Answer> answers) {
@@ -47,14 +54,21 @@ record StoredFormatFixture(Path directory) {
   }
 
   void archiveData(Path dataDirectory) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(getArchive(), Map.of("create", "true"))) {
-      copyTree(dataDirectory, archive.getPath("/"));
-    }
+    createArchive(DATA_ARCHIVE, dataDirectory);
   }
 
   void extractData(Path dataDirectory) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(getArchive())) {
-      copyTree(archive.getPath("/"), dataDirectory);
+    extractArchive(DATA_ARCHIVE, dataDirectory);
+  }
+
+  void archiveRepository(Path clusterDirectory) throws IOException {
+    createArchive(REPOSITORY_ARCHIVE, getRepositoryRoot(clusterDirectory));
+  }
+
+  /** Does nothing for version 1, which has no snapshots. */
+  void extractRepository(Path clusterDirectory) throws IOException {
+    if (Files.exists(directory.resolve(REPOSITORY_ARCHIVE))) {
+      extractArchive(REPOSITORY_ARCHIVE, getRepositoryRoot(clusterDirectory));
     }
   }
 
@@ -62,8 +76,21 @@ record StoredFormatFixture(Path directory) {
     return directory.resolve("answers.json");
   }
 
-  private Path getArchive() {
-    return directory.resolve("data.zip");
+  private static Path getRepositoryRoot(Path clusterDirectory) {
+    return clusterDirectory.resolve("repositories");
+  }
+
+  private void createArchive(String archiveName, Path source) throws IOException {
+    try (FileSystem archive =
+        FileSystems.newFileSystem(directory.resolve(archiveName), Map.of("create", "true"))) {
+      copyTree(source, archive.getPath("/"));
+    }
+  }
+
+  private void extractArchive(String archiveName, Path target) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(directory.resolve(archiveName))) {
+      copyTree(archive.getPath("/"), target);
+    }
   }
 
   private static void copyTree(Path source, Path target) throws IOException {

@@ -1,58 +1,27 @@
 package com.kavra.search.acceptance.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.acceptance.storage.StoredFormatFixture.Answer;
 import com.kavra.search.client.RestClient;
-import com.kavra.search.engine.storage.state.EngineSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Writes the fixture of the current stored formats for {@link StoredFormatIT}: {@code bin/test
- * --long StoredFormatGeneratorIT -Dkavra.format.version=N}. The data has two generations, a segment
- * with each encoding of postings, a buffer chunk, dense, sparse and updated columns, tombstones,
- * and log entries after the checkpoint.
+ * --long StoredFormatGeneratorIT -Dkavra.format.version=N}. It has {@link ListingsData}, {@link
+ * TopicsData} and {@link OptionsData}, log entries after a checkpoint, a restored index, and a
+ * snapshot repository.
  */
 @Tag("long")
 final class StoredFormatGeneratorIT {
-  private static final int LISTING_COUNT = 4000;
-  private static final int PADDING_LENGTH = 40;
-  private static final List<String> WORDS =
-      List.of("red", "wooden", "chairs", "café", "table", "lamp", "vintage");
-  private static final String INDEX_DEFINITION =
-      """
-      {"settings": {"partitions_per_generation": 4}, "aliases": {"catalog": {}},
-       "mappings": {"properties": {
-         "title": {"type": "text", "analyzer": "english"}, "brand": {"type": "keyword"},
-         "price": {"type": "double"}, "sizes": {"type": "integer"}, "created": {"type": "date"},
-         "active": {"type": "boolean"}, "rating": {"type": "long"}}}}""";
-  private static final List<String> SEARCHES =
-      List.of(
-          """
-          {"query": {"match": {"title": "vintage lamp model7"}}, "size": 3}""",
-          """
-          {"query": {"match": {"title": "series0"}}, "size": 2, "sort": [{"rating": "desc"}]}""",
-          """
-          {"query": {"match": {"title": "red chair"}}, "size": 4, "sort": [{"price": "desc"}],
-           "version": true, "seq_no_primary_term": true}""",
-          """
-          {"query": {"match_phrase": {"title": "café table"}}, "size": 3, "sort": ["created"]}""",
-          """
-          {"query": {"bool": {"filter": [{"range": {"sizes": {"gte": 5}}}, {"term": {"active": true}}]}},
-           "size": 0, "aggs": {"brands": {"terms": {"field": "brand"}},
-                               "prices": {"stats": {"field": "price"}}}}""");
-
   @Test
   void writeFixture(@TempDir Path directory) throws IOException {
     Path fixtureDirectory =
@@ -61,89 +30,59 @@ final class StoredFormatGeneratorIT {
     assertThat(fixtureDirectory).as("set -Dkavra.format.version to a new number").doesNotExist();
     try (TestCluster cluster = StoredFormatFixture.startNode(directory)) {
       RestClient client = cluster.getClient(0);
-      Path dataDirectory = cluster.getNode(0).getDataDirectory();
-      client.put("/listings", INDEX_DEFINITION).requireSuccess();
-      fillSegment(client);
-      await().atMost(Duration.ofMinutes(1)).until(() -> hasFile(dataDirectory, ".source0"));
-      changeListings(client, 0);
-      await().atMost(Duration.ofMinutes(1)).until(() -> hasFile(dataDirectory, "manifest"));
-      changeListings(client, 10);
+      ListingsData.createIndex(client);
+      ListingsData.changeListings(client, 0);
+      TopicsData.createIndex(client);
+      OptionsData.createIndex(client);
+      createSnapshot(client);
+      restoreSnapshot(client, "options", "copied-");
+      ListingsData.changeListings(client, 10);
       List<Answer> answers = fetchAnswers(client);
       cluster.getNode(0).stop();
 
       StoredFormatFixture fixture =
           new StoredFormatFixture(Files.createDirectories(fixtureDirectory));
       fixture.writeAnswers(answers);
-      fixture.archiveData(dataDirectory);
+      fixture.archiveData(cluster.getNode(0).getDataDirectory());
+      fixture.archiveRepository(directory);
     }
   }
 
-  /**
-   * Overwrites the last listing until a chunk is full and the log is long enough for a checkpoint.
-   */
-  private static void fillSegment(RestClient client) {
-    StringBuilder body = new StringBuilder();
-    for (int i = 0; i < EngineSettings.createDefault().chunkDocumentCount(); i++) {
-      int number = Math.min(i, LISTING_COUNT - 1);
-      String listing = formatListing(number).replace("{", "{" + " ".repeat(PADDING_LENGTH));
-      body.append("{\"index\":{\"_id\":\"%d\"}}\n%s\n".formatted(number, listing));
-    }
-    assertThat(
-            client
-                .post("/listings/_bulk", body.toString())
-                .requireSuccess()
-                .path("errors")
-                .asBoolean())
-        .isFalse();
+  private static void createSnapshot(RestClient client) {
+    client
+        .put("/_snapshot/backups", "{\"type\":\"fs\",\"settings\":{\"location\":\"backups\"}}")
+        .requireSuccess();
+    // This writes a checkpoint of every index. Only the small indices stay in the repository.
+    client.put("/_snapshot/backups/full?wait_for_completion=true", "{}").requireSuccess();
+    client
+        .put(
+            "/_snapshot/backups/small?wait_for_completion=true",
+            "{\"indices\":\"listings,options\"}")
+        .requireSuccess();
+    client.delete("/_snapshot/backups/full").requireSuccess();
   }
 
-  private static void changeListings(RestClient client, int firstNumber) {
-    client
-        .post("/listings/_update/" + (firstNumber + 1), "{\"doc\":{\"price\":999.50}}")
-        .requireSuccess();
-    client
-        .post("/listings/_update/" + (firstNumber + 2), "{\"doc\":{\"color\":\"blue\"}}")
-        .requireSuccess();
-    client.delete("/listings/_doc/" + (firstNumber + 3)).requireSuccess();
-    client.post("/_kavra/listings/rollover", "").requireSuccess();
-    int newNumber = LISTING_COUNT + firstNumber;
-    client.put("/listings/_doc/" + newNumber, formatListing(newNumber)).requireSuccess();
+  private static Answer restoreSnapshot(RestClient client, String indexNames, String namePrefix) {
+    return Answer.fetch(
+        client,
+        "/_snapshot/backups/small/_restore?wait_for_completion=true",
+        """
+        {"indices": "%s", "rename_pattern": "(.+)", "rename_replacement": "%s$1", "include_aliases": false}"""
+            .formatted(indexNames, namePrefix));
   }
 
   private static List<Answer> fetchAnswers(RestClient client) {
-    List<Answer> answers = new ArrayList<>();
-    answers.add(Answer.fetch(client, "/listings/_mapping", ""));
-    answers.add(Answer.fetch(client, "/catalog/_count", ""));
-    for (int number : List.of(0, 1, 2, 3, 11, 12, 13, 61, 3999, 4000, 4010)) {
-      answers.add(Answer.fetch(client, "/listings/_doc/" + number, ""));
+    List<Answer> answers = new ArrayList<>(ListingsData.fetchAnswers(client));
+    answers.addAll(TopicsData.fetchAnswers(client));
+    answers.add(Answer.fetch(client, "/options/_settings", ""));
+    answers.add(Answer.fetch(client, "/_snapshot/backups/_all", ""));
+    // The restore is one of the answers, so StoredFormatIT repeats it.
+    answers.add(restoreSnapshot(client, "listings,options", "restored-"));
+    answers.addAll(ListingsData.fetchSearchAnswers(new FixtureIndex(client, "restored-listings")));
+    for (String indexName : List.of("options", "copied-options", "restored-options")) {
+      answers.addAll(OptionsData.fetchAnswers(new FixtureIndex(client, indexName)));
     }
-    SEARCHES.forEach(search -> answers.add(Answer.fetch(client, "/listings/_search", search)));
-    // The conflict shows that the tombstone kept its version.
-    answers.add(Answer.fetch(client, "/listings/_doc/3?version=1&version_type=external", "{}"));
+    client.delete("/restored-listings,restored-options").requireSuccess();
     return answers;
-  }
-
-  private static String formatListing(int number) {
-    return """
-    {"title":"%s %s %s series%d model%d","brand":"brand-%d","price":%d.25,"sizes":[%d,%d],"created":%d,"active":%b%s}"""
-        .formatted(
-            WORDS.get(number % 7),
-            WORDS.get((number + 1) % 7),
-            WORDS.get(number % 3),
-            number % 72,
-            number % 1000,
-            number % 4,
-            number,
-            number % 5,
-            number % 9,
-            1_700_000_000_000L + number,
-            number % 2 == 0,
-            number % 60 == 0 ? ",\"rating\":" + number : "");
-  }
-
-  private static boolean hasFile(Path directory, String suffix) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.anyMatch(path -> path.toString().endsWith(suffix));
-    }
   }
 }

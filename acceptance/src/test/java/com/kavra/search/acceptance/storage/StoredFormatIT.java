@@ -41,6 +41,7 @@ final class StoredFormatIT {
       node.kill();
       MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
       fixture.extractData(node.getDataDirectory());
+      fixture.extractRepository(directory);
       cluster.getLocalCluster().start(1);
       RestClient client = node.getClient();
 
