@@ -73,3 +73,10 @@ docs/cluster.md lists it among the rollbacks that are detected late.
 
 A task is atomic, so the simulation never tears a write or races two threads inside one component. The log's
 recovery from torn and damaged files has its own tests.
+
+## Results
+
+At commit `cfc66af`, seeds 0 to 99,999 pass: no violation, and the cluster recovers in each. They cover 936
+simulated hours, 6.7 billion events and 43.7 million served requests; another 3.6 million requests were refused,
+failed retryably or had an unknown outcome. The run took 36 minutes on 14 threads of a shared AMD EPYC
+virtual machine. Of later commits, `be4f0a4` passes seeds 600,000 to 607,999, and `16c100e` 700,000 to 700,599.
