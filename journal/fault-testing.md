@@ -4,7 +4,7 @@
 
 The simulation replaces Lucene, HTTP, Netty, threads and the disk, and its checkers look inside the
 replicas. The promises needed a second check that shares no code and no assumption with the
-implementation. It was written from the requirements and the REST API by an author of none of the
+implementation. It was written from the promises and the REST API, independently of the
 cluster's code.
 
 ## Checking a history

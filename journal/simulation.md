@@ -56,7 +56,7 @@ the eleven invariants together.
 
 ## Exemptions, reviewed
 
-Three allowances were added to make false alarms stop. A second reader compared each with its argument.
+Three allowances were added to make false alarms stop. Each was later compared with its argument.
 
 | Allowance | It also hid | Now |
 |---|---|---|
