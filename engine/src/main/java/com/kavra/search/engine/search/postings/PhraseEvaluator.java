@@ -22,7 +22,8 @@ final class PhraseEvaluator {
   /** Whether the phrase has no slop, and one term in each slot. */
   private final boolean isExact;
 
-  private long reservedPositionBytes;
+  private int maxBatchSize;
+  private long reservedBytes;
 
   /**
    * Creates an evaluator; {@code slots} has the postings of the terms that may occupy each slot.
@@ -45,6 +46,10 @@ final class PhraseEvaluator {
 
   /** Sets {@code frequencies[i]} to the frequency in {@code documents[i]}, which may be 0. */
   void computeFrequencies(int[] documents, int count, float[] frequencies, Scratch scratch) {
+    if (count > maxBatchSize) {
+      reserveMemory((count - maxBatchSize) * PhraseTerm.BYTES_PER_DOCUMENT * terms.size());
+      maxBatchSize = count;
+    }
     for (PhraseTerm term : terms) {
       term.locateDocuments(documents, count, scratch);
     }
@@ -54,7 +59,7 @@ final class PhraseEvaluator {
   }
 
   void releaseMemory() {
-    CurrentTask.releaseMemory(reservedPositionBytes);
+    CurrentTask.releaseMemory(reservedBytes);
   }
 
   private float computeFrequency(int batchIndex) {
@@ -95,9 +100,13 @@ final class PhraseEvaluator {
   private void reservePositions(int positionCount) {
     CurrentTask.pollPreemption();
     if (positionCount > 0) {
-      CurrentTask.reserveMemory((long) positionCount * Integer.BYTES);
-      reservedPositionBytes += (long) positionCount * Integer.BYTES;
+      reserveMemory((long) positionCount * Integer.BYTES);
     }
+  }
+
+  private void reserveMemory(long byteCount) {
+    CurrentTask.reserveMemory(byteCount);
+    reservedBytes += byteCount;
   }
 
   private int getFirstStart(PhraseTerm term, int batchIndex) {

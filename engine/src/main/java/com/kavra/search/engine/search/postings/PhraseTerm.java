@@ -13,6 +13,9 @@ final class PhraseTerm {
   /** The position in a document that lacks the term. */
   static final int ABSENT = -1;
 
+  /** The memory that a term holds for each document of its largest batch. */
+  static final long BYTES_PER_DOCUMENT = 3L * Integer.BYTES;
+
   private final int slot;
   private final TermPostings postings;
   private @Nullable IntSequence firstPositions;
