@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -75,7 +76,7 @@ class ExpandingRequestsIT {
     // The write buffer that one case has filled must drain before the next.
     await()
         .atMost(Duration.ofSeconds(30))
-        .until(() -> client.put("/probe/_doc/2", "{}").status() < 300);
+        .until(() -> isWriteApplied(client.put("/probe/_doc/2", "{}")));
   }
 
   @Test
@@ -315,10 +316,18 @@ class ExpandingRequestsIT {
     await()
         .pollDelay(Duration.ZERO)
         .atMost(Duration.ofMinutes(1))
-        .untilAsserted(
-            () ->
-                assertThat(client.post("/" + index + "/_bulk", body).parseJson().findValue("error"))
-                    .isNull());
+        .until(() -> isWriteApplied(client.post("/" + index + "/_bulk", body)));
+  }
+
+  /** Returns false if {@code response} or an item has status 429, and fails on any other error. */
+  private static boolean isWriteApplied(RestResponse response) {
+    JsonNode body = response.parseJson();
+    Set<String> statuses = new HashSet<>(body.findValuesAsString("status"));
+    statuses.add(String.valueOf(response.status()));
+    assertThat(statuses)
+        .as("statuses of a write whose first error is %s", body.findValue("error"))
+        .allMatch(status -> status.matches("2..|429"));
+    return !statuses.contains("429");
   }
 
   private static int sendBulk(String body) {
