@@ -40,7 +40,12 @@ final class Occurrences {
     while (index < end && getDocument(values[index]) < firstDocument) {
       index++;
     }
-    target.reserveDocuments(end - index);
+    if (index == end) {
+      return;
+    }
+    // A few large documents can have millions of entries.
+    int lastEntry = values[end - 1] < 0 ? values[end - 2] : values[end - 1];
+    target.reserveDocuments(Math.min(end - index, getDocument(lastEntry) - firstDocument + 1));
     int lastDocument = -1;
     boolean isSecond = false;
     while (index < end) {
