@@ -239,6 +239,22 @@ class ExpandingRequestsIT {
   }
 
   @Test
+  void emptyHistogramsWithManyMetricsUnderManyBuckets() {
+    String ranges = joinCopies(250, ",", "{'from': 10000#}");
+    String search =
+        formatJson(
+            """
+            {'size': 0, 'aggs': {'outer': {'range': {'field': 'price', 'ranges': [%1$s]},
+              'aggs': {'inner': {'range': {'field': 'price', 'ranges': [%1$s]},
+                'aggs': {'h': {'histogram': {'field': 'price', 'interval': 1}, 'aggs': {%2$s}}}}}}}}""",
+            ranges, joinCopies(250, ",", "'s#': {'stats': {'field': 'price'}}"));
+
+    cluster
+        .postConcurrently(3, "/shop/_search", search)
+        .forEach(ExpandingRequestsIT::assertRefused);
+  }
+
+  @Test
   void phrasesThatRepeatACommonWord() {
     for (int slop : new int[] {0, 5000}) {
       String search =

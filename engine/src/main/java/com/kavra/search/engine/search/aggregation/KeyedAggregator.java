@@ -122,6 +122,7 @@ abstract class KeyedAggregator extends BucketAggregator {
   final PartialAggregation buildHistogram(int parent, long minDocCount, boolean isOnlyResult) {
     PartialAggregation.Buckets result = buildBuckets(listBuckets(parent), 0, isOnlyResult);
     if (minDocCount == 0 && !children.isEmpty()) {
+      BucketLimits.reserveResultBuckets(plan.definition(), 1);
       result
           .buckets()
           .add(buildBucket(new SortValue.Missing(), createBucket(parent, EXCLUDED), isOnlyResult));
