@@ -249,9 +249,10 @@ class ExpandingRequestsIT {
                 'aggs': {'h': {'histogram': {'field': 'price', 'interval': 1}, 'aggs': {%2$s}}}}}}}}""",
             ranges, joinCopies(250, ",", "'s#': {'stats': {'field': 'price'}}"));
 
-    cluster
-        .postConcurrently(3, "/shop/_search", search)
-        .forEach(ExpandingRequestsIT::assertRefused);
+    RestResponse response = client.post("/shop/_search", search);
+
+    assertRefused(response);
+    assertThat(response.status()).isEqualTo(413);
   }
 
   @Test
