@@ -5,7 +5,7 @@
 At 1.5 to 5 times the search capacity, accepted searches waited 4 to 10 s. At ten times the write capacity a node was silent for 6 s
 and sent no 429. Admission watched the workers' queue and the latency of finished writes, and the requests waited elsewhere.
 
-All runs are `--scenario overload` on one node with 2 cores, one copy and 1M listings, on a host whose other cores were saturated. One run each.
+Unless a section names another scenario, runs are `--scenario overload` on one node with 2 cores, one copy and 1M listings, on a host whose other cores were saturated. One run each.
 
 ## Where requests waited
 
@@ -35,3 +35,27 @@ A refusal is mostly two system calls. With 45,000 requests a second, the one eve
 2 s in the client. That was ten times the node's saturation throughput, and 17 times the peak that it sustains within the latency limit.
 
 The first second of a surge still has a p99 of 144 to 375 ms, which lifts the p99 of a 15 s overload above 100 ms.
+
+## With reserved cores for the load generator
+
+One node with 2 reserved cores, a 3 GB heap and 1M listings, at c614b81b with `--seconds 15`. The host's other 24 cores had a load average of 40 to 120.
+Each cell has the figures at 1.5 / 3 / 10 times the peak. These are all the runs.
+
+| Scenario | Generator's cores | Peak a second | Accepted / peak | p99 of the run, ms | Generator's lag at p99, ms | Recovery, s |
+|---|---|---|---|---|---|---|
+| `search-overload` | 6 shared | 5,431 | 1.21 / 1.38 / 1.11 | 289 / 569 / 4,555 | 202 / 15 / 2,310 | 0 / 1 / 2 |
+| `search-overload` | 4 reserved | 4,801 | 1.50 / 1.84 / 0.72 | 16 / 219 / 348 | 0.3 / 0.4 / 1.9 | 0 / 1 / 1 |
+| `write-overload` | 6 shared | 53,438 | 1.50 / 3.03 / 5.32 | 38 / 360 / 13,763 | 6 / 82 / 13,500 | 0 / 1 / none |
+| `write-overload` | 4 reserved | 80,000 | 1.48 / 2.42 / 2.18 | 110 / 492 / 1,229 | 0.6 / 1.3 / 324 | 3 / 1 / 1 |
+
+With shared cores the generator fell behind, and at 10 times the search peak it left 305,655 searches unsent. In the runs with reserved cores:
+
+- At 1.5 times either peak nothing was refused, so that row does not test shedding.
+- At 3 times the search peak, only the first second missed 100 ms, with 287 ms. The others had 41 to 79 ms.
+- At 10 times, 10 of 15 seconds missed it, so the start of the surge is not the only cause. The node refused 44,446 searches a second, and in
+  its worst second answered 422.
+- At 10 times the write peak, at least 36,000 of the updates of every second were accepted.
+- The recovery of 3 s is one second with a write p99 of 88 ms, after two within 50 ms.
+
+The scenario has a lenient check: "p99 of the run" includes the 13 s at the base rate, which were a fifth to two fifths of the accepted searches.
+It also observes recovery for 8 s, where version 0.1.0 observed 20 s, so it misses errors that come later.

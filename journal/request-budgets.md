@@ -55,6 +55,18 @@ Fuzzy terms over 24 characters no longer get an automaton. Ten of 250 characters
 Reading the code found two more: 16 KB of short headers become about 400 KB of objects before a request exists, and a search of
 500 indices compiles 500 copies. Both are now reserved.
 
+Seeds 41 to 44, with 40 rounds each, found three more. Only the first failed the test. The others showed in class histograms after full
+collections (`-Xlog:gc+classhisto*=trace`). The p99 is another client's, on shared cores, from one run before and one after.
+
+| 12 concurrent requests | Outside the budget, on a 400 MB heap | Change | p99, ms |
+|---|---|---|---|
+| Multi-searches of phrases of 1,000 words | 12 bytes for each term and document of a batch. The node exited. | Reserved | 3,526 to 53 |
+| A phrase prefix on buffered documents that repeat a word | 260 MB of `int[]`. Decoding sized two arrays by occurrences. | Sized by documents | 1,842 to 34 |
+| Histograms with many metrics under many buckets | 12.5M results in the templates of empty buckets, with 373 MB live | Reserved | 3,058 to 9 |
+
+Afterwards the seeds 3 and 41 to 44 passed, and no full collection left more than 266 MB. Other seeds may well find more.
+A deferred exact phrase keeps its reservation, up to 12 KB for each term and segment, until the search ends.
+
 ## Collector pauses under large documents
 
 While one bulk updated a 1 MB document 1,000 times, on three nodes with 1 GB heaps that shared 8 cores, another client's
@@ -67,3 +79,27 @@ searches had a p99 of 474 ms. The log showed full collections at half occupancy,
 
 The check of the old generation first used its size after any collection. Under G1 that includes garbage, and bulk requests got 429
 on nodes whose next full collection left 35 of 400 MB. Only full collections count now.
+
+Two cases still miss 50 ms on 8 reserved cores, and the nodes' logs show a full collection behind each:
+
+| Case | p99, ms | Collections |
+|---|---|---|
+| 20 multi-searches for 10,000 hits | 185 | One of 165 ms, from 400 to 103 MB. Promoted garbage fills the heap faster than mixed collections free it. |
+| 3,000 documents of 100 KB | 150 | 14 on the three nodes, of 42 to 111 ms, most with the heap about half full or less |
+
+In the second case they follow humongous allocations. We suspect merges, which hold all positions of a term in one array, but did not confirm it.
+With the same processes confined to 4 cores, and before the three changes above, six cases missed, with up to 330 ms. 1,000 updates of a 1 MB document had 137 ms there, with remark
+pauses of up to 68 ms and no full collection, and 37 ms on 8 cores.
+
+## What the tests tolerate
+
+| Tolerance | Effect |
+|---|---|
+| The probe has 8 connections | Latency counts from the scheduled time, so it hides no stall. The probe cannot queue the 32 searches that start shedding, so a stall that would give a busier client 429 shows only as latency, which is not asserted. |
+| Setup repeats a refused write, and each case waits up to 30 s until a write succeeds | Both first repeated after any error, and now only after 429. Another client's writes may get 429 during that wait. |
+| A bulk with an oversized response may be answered or refused | The document count must equal the acknowledged items. |
+
+## A log entry of version 0.1.0
+
+No automated test has such a directory. In a manual run, three nodes of a4a4688 with 512 MB heaps took 1,001 documents and then 1,000 updates of the one of 1 MB.
+All three exited with `OutOfMemoryError`. c614b81b started on their directories in 27 s. Each node counted the 1,001 documents, showed all updates applied, and took a write.
