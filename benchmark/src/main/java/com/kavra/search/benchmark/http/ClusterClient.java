@@ -9,6 +9,7 @@ import com.kavra.search.client.RestResponse;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +67,10 @@ public final class ClusterClient {
         return createNodeClient(url, REQUEST_TIMEOUT)
             .send(method, path, BodyPublishers.ofString(body));
       } catch (UncheckedIOException e) {
-        if (!(e.getCause() instanceof ConnectException) || attempt == urls.size()) {
+        boolean isUnreachable =
+            e.getCause() instanceof ConnectException
+                || e.getCause() instanceof HttpConnectTimeoutException;
+        if (!isUnreachable || attempt == urls.size()) {
           throw e;
         }
       }
