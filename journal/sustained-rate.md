@@ -54,3 +54,22 @@ Every 2 s we read each thread's CPU time from `/proc`, and each node's `/_kavra/
 ## Where it stands
 
 With merges paced, commit 16c100e ran 22,500 searches a second for three periods of 120 s in a row, on a shared machine. Search p99 was 21, 61 and 46 ms, at 416, 453 and 453 µs an operation. The second period had 941 answers of 429. It is the one in which the statistics are first due to be rebuilt, but no timeline was taken.
+
+## Ten minutes with clustered segments
+
+`small` on an idle 32-core virtual machine, with the harder generator and a new seed for each run. Commit 754ae8b8 alternated with
+a4a4688, which the same generator drove through `--url`. A run stops at its first miss, and the next starts 10% lower. Only the
+new build was compared with the naive model, which found no wrong answer.
+
+| Build | Searches a second | Outcome | Search / write p99, ms | CPU an operation, µs | Bulk load a second | Disk after the load, GB |
+|---|---|---|---|---|---|---|
+| a4a4688 | 24,000, then 21,600 | Missed after 1 s, and after 32 s | 64 / 47 | 458 | 53,610 | 8.7 |
+| 754ae8b8 | 20,000 | Missed after 96 s | 43 / 28 | 512 | 52,825 | 7.3 |
+| a4a4688 | 19,440 | Held its 60 s | 14 / 26 | 473 | 54,679 | 8.0 |
+| 754ae8b8 | 18,000 | Missed in the eighth minute | 40 / 27 | 577 | 60,790 | 7.3 |
+| a4a4688 | 21,384 | Held its 60 s | 31 / 31 | 455 | 57,596 | 8.2 |
+| 754ae8b8 | 16,200 | Held 600 s | 19 / 24 | 594 | 55,659 | 7.1 |
+
+At about 20,000 a second the new build takes a tenth more CPU than the old, and an earlier pair of runs (454f9bd against 5c56949) gave
+17 to 21% more. The old build was not run for ten minutes, so the two held rates cannot be compared. The new build's loads were
+followed by about 30 s of merges.
