@@ -39,10 +39,12 @@ The first second of a surge still has a p99 of 144 to 375 ms, which lifts the p9
 ## With reserved cores for the load generator
 
 One node with 2 reserved cores, a 3 GB heap and 1M listings, at c614b81b with `--seconds 15`. The host's other 24 cores had a load average of 40 to 120.
-Each cell has the figures at 1.5 / 3 / 10 times the peak. These are all the runs.
+Each cell has the figures at 1.5 / 3 / 10 times the peak. One more run of `overload` confirmed no peak in a rate search of 55 s.
+The scenario then ran at a rate of 0 and threw `ArrayIndexOutOfBoundsException`, which is not fixed.
 
 | Scenario | Generator's cores | Peak a second | Accepted / peak | p99 of the run, ms | Generator's lag at p99, ms | Recovery, s |
 |---|---|---|---|---|---|---|
+| `overload` | 4 reserved | 3,200, by `--rate` | 1.07 / 1.27 / 0.41 | 107 / 106 / 602 | 1.2 / 0.7 / 17 | 2 / 1 / 1 |
 | `search-overload` | 6 shared | 5,431 | 1.21 / 1.38 / 1.11 | 289 / 569 / 4,555 | 202 / 15 / 2,310 | 0 / 1 / 2 |
 | `search-overload` | 4 reserved | 4,801 | 1.50 / 1.84 / 0.72 | 16 / 219 / 348 | 0.3 / 0.4 / 1.9 | 0 / 1 / 1 |
 | `write-overload` | 6 shared | 53,438 | 1.50 / 3.03 / 5.32 | 38 / 360 / 13,763 | 6 / 82 / 13,500 | 0 / 1 / none |
