@@ -60,7 +60,7 @@ enum DeliberateBug {
       new Edit(
           "cluster.shard.state.WriteApplier",
           "while (state.isSealed() &&",
-          "while (state.isSealed() && entry.batches().size() == 1 &&")),
+          "while (state.isSealed() && writes.operations.size() == 1 &&")),
   SEARCH_A_FENCED_PARTITION(
       new Edit(
           "cluster.search.serving.CoverResolver",
