@@ -1,5 +1,7 @@
 package com.kavra.search.benchmark;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Ticker;
 import com.kavra.search.benchmark.deployment.LaunchedCluster;
 import com.kavra.search.benchmark.deployment.NodeFault;
@@ -110,6 +112,7 @@ final class TrafficRunner {
     if (options.getRates(configuration).isEmpty()) {
       measureVariants();
       peakRate = highestRates.getOrDefault(variant, 0.0);
+      checkState(peakRate > 0, "no rate was sustained, so the scenario has no peak; pass --rate");
     }
     return kind.runScenario(
         new ScenarioContext(
