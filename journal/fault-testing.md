@@ -114,3 +114,30 @@ On five separate machines, `RunningClusterIT` passed at fab28f4 and at d0c03a8 u
 node and on all, two-way and one-way partitions, a slow disk, a clock jump, and a full disk on one node
 and on all. A destroyed and replaced machine was tested only at fab28f4. Power loss was not tested again after
 the segment files and the deletion of log files had changed.
+
+## Third review
+
+It followed the new search coordinator, postings, write budget, search replicas and snapshots, and was done independently
+of their code. The workload now has power loss, I/O errors, hung disks, search replicas and replaced indices.
+
+Reading found one fault that no run could reach, because every run starts from empty disks. After an upgrade from 0.1.0,
+replicas with different checkpoints [deferred different writes](write-budget.md#fields-that-are-mapped-later), and so lost
+acknowledged ones. cf4a6f9 fixes it. No run below broke a promise. Each cluster had 5 to 8 cores of an overloaded machine.
+
+| Commit | Seeds, on 4 and 5 nodes | Faults | Writes sent | Reads | Moves | Rollovers | Simulation seeds |
+|---|---|---|---|---|---|---|---|
+| cf4a6f9 | 8104, 8105 | 124 | 1,456,000 | 116,000 | 804 | 175 | 1,500 from 8,100,000 |
+| afddf0a | 8204, 8205 | 136 | 1,390,000 | 120,000 | 805 | 138 | 2,500 from 8,200,000 |
+
+`OperationsSimulationTest` passed 100 seeds from 8,150,000 at cf4a6f9. `SnapshotFaultIT` (seed 8160, 19 faults) and
+`LostMajorityIT` passed at c920e83. One edit of `DeliberateBugTest` did not compile; with that repaired, all 16 bugs are caught.
+
+At afddf0a, 17,443 random searches got equal responses from an index of 20 shards and from one of a single shard, with
+80,000 or 700,000 documents, during 750 moves, 21 rollovers and updates of fields that they did not read. The fields that they
+read changed between batches. They covered ties, sorts, later pages, `search_after`, count limits, `collapse`, `rescore` and
+aggregations. Another 164 agreed with a separate implementation of BM25 and of a sort by price.
+
+A first wave needs 64 million documents, so no fault test reaches it. For 13,307 of those searches, its minimum shard size
+and cost in `QueryPhase` were set to 0.
+
+Ending a fan-out's backoff outside its scope, as before 454f9bd, fails 35 of the 62 cases of `FanOutTest`.
