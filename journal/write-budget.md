@@ -64,3 +64,6 @@ The first version let that `_seq_no` differ between replicas: after an upgrade f
 checkpoint. The guess that this changes no outcome was wrong, because the parsed sources count against the budget, and so
 replicas deferred different writes. Of 400 acknowledged updates of 20 KB documents, two replicas lacked 295; under another
 leader, one replica applied them up to four times. Now the first write with a budget sets it, at the same log index everywhere.
+
+Reading the code found a second case of that kind, which was not reproduced: a replica that indexes only part of a huge document,
+for lack of heap, charged the budget for that part alone. It now charges for every token, as the other replicas do.

@@ -47,13 +47,15 @@ final class DocumentIndexer {
 
   /**
    * A document that is within the entry's budget cannot be refused, because other replicas accept
-   * it. If it does not fit this heap, failing would stop the node at every replay of the log.
+   * it. If it does not fit this heap, failing would stop the node at every replay of the log. The
+   * budget is charged for all its tokens, or replicas would defer different writes.
    */
   private PreparedDocument prepareLarge(String id, ParsedDocument parsed, long maxMemoryBytes) {
     TokenCounter counter = new TokenCounter(parsed, Math.min(maxMemoryBytes, MAX_MEMORY_BYTES));
+    TokenCounter fullCounter = counter;
     if (!preparer.tryCountTokens(parsed, counter)) {
-      if (maxMemoryBytes <= MAX_MEMORY_BYTES
-          || !preparer.tryCountTokens(parsed, new TokenCounter(parsed, maxMemoryBytes))) {
+      fullCounter = new TokenCounter(parsed, maxMemoryBytes);
+      if (maxMemoryBytes <= MAX_MEMORY_BYTES || !preparer.tryCountTokens(parsed, fullCounter)) {
         throw ErrorType.TOO_LARGE.createException(
             "[%s]: indexing the document needs more than the limit of %d bytes of memory, a third of the heap; shorten it, or map fewer sub-fields",
             id, maxMemoryBytes);
@@ -63,6 +65,6 @@ final class DocumentIndexer {
           id,
           counter.getTokenCount());
     }
-    return preparer.prepareCounted(parsed, counter.getTokenCount());
+    return preparer.prepareCounted(parsed, counter.getTokenCount(), fullCounter.getIndexingBytes());
   }
 }

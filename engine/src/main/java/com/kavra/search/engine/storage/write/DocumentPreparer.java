@@ -60,7 +60,7 @@ public final class DocumentPreparer {
     DocumentTokens tokens =
         new DocumentTokens(expectedTokenCount, MAX_ORDINARY_TOKEN_COUNT, MAX_ORDINARY_TEXT_BYTES);
     return tryAnalyzeFields(fields, tokens)
-        ? createDocument(parsed.source(), fields, tokens)
+        ? createDocument(parsed.source(), fields, tokens, tokens.getIndexingBytes())
         : null;
   }
 
@@ -72,11 +72,11 @@ public final class DocumentPreparer {
   }
 
   /** Prepares a document of any size, with its first {@code tokenCount} tokens. */
-  PreparedDocument prepareCounted(ParsedDocument parsed, int tokenCount) {
+  PreparedDocument prepareCounted(ParsedDocument parsed, int tokenCount, long tokenBudgetBytes) {
     List<List<FieldValue>> fields = groupByField(parsed);
     DocumentTokens tokens = new DocumentTokens(tokenCount, tokenCount, Long.MAX_VALUE);
     var _ = tryAnalyzeFields(fields, tokens);
-    return createDocument(parsed.source(), fields, tokens);
+    return createDocument(parsed.source(), fields, tokens, tokenBudgetBytes);
   }
 
   private static List<List<FieldValue>> groupByField(ParsedDocument parsed) {
@@ -95,7 +95,7 @@ public final class DocumentPreparer {
   }
 
   private static PreparedDocument createDocument(
-      byte[] json, List<List<FieldValue>> fields, DocumentTokens tokens) {
+      byte[] json, List<List<FieldValue>> fields, DocumentTokens tokens, long tokenBudgetBytes) {
     LongList flatValues = new LongArrayList();
     List<OverflowField> overflowFields = new ArrayList<>();
     List<FieldValue> splicedValues = new ArrayList<>();
@@ -123,7 +123,8 @@ public final class DocumentPreparer {
         SourceRecords.encode(json, splicedValues),
         flatValues.toLongArray(),
         List.copyOf(overflowFields),
-        tokens);
+        tokens,
+        tokenBudgetBytes);
   }
 
   /** Returns false if {@code tokens} reached its limit. */

@@ -10,19 +10,22 @@ import java.util.List;
  *
  * @param flatValues pairs of a field's ordinal and its only value, which a patch can replace in
  *     place
+ * @param tokenBudgetBytes what all the tokens count against the budget, also if {@code tokens} has
+ *     only some
  */
 record PreparedDocument(
     byte[] sourceRecord,
     long[] flatValues,
     List<OverflowField> overflowFields,
-    DocumentTokens tokens) {
+    DocumentTokens tokens,
+    long tokenBudgetBytes) {
 
   /** The values of a numeric, date or boolean field that cannot be updated in place. */
   record OverflowField(int ordinal, long[] values) {}
 
   /** Returns what this document counts against {@code WriteBudget.indexingBytes}. */
   long getIndexingBytes() {
-    return sourceRecord.length + tokens.getIndexingBytes();
+    return sourceRecord.length + tokenBudgetBytes;
   }
 
   int getFieldCount() {

@@ -26,6 +26,7 @@ final class TokenCounter implements FieldTokenSink {
 
   private final BitSet termHashes = new BitSet(HASH_COUNT);
   private long remainingBytes;
+  private long indexingBytes;
   private int tokenCount;
   private int fieldCount;
 
@@ -46,6 +47,11 @@ final class TokenCounter implements FieldTokenSink {
     return tokenCount;
   }
 
+  /** Returns what those tokens count against {@code WriteBudget.indexingBytes}. */
+  long getIndexingBytes() {
+    return indexingBytes;
+  }
+
   @Override
   public void addToken(byte[] utf8, int offset, int length, int positionIncrement) {
     int hash = StringHelper.murmurhash3_x86_32(utf8, offset, length, fieldCount) & (HASH_COUNT - 1);
@@ -58,6 +64,7 @@ final class TokenCounter implements FieldTokenSink {
       throw new TokenLimitException();
     }
     tokenCount++;
+    indexingBytes += Long.BYTES + DocumentTokens.estimateTextBytes(length);
   }
 
   @Override
