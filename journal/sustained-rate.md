@@ -73,3 +73,14 @@ new build was compared with the naive model, which found no wrong answer.
 At about 20,000 a second the new build takes a tenth more CPU than the old, and an earlier pair of runs (454f9bd against 5c56949) gave
 17 to 21% more. The old build was not run for ten minutes, so the two held rates cannot be compared. The new build's loads were
 followed by about 30 s of merges.
+
+Commit 29373050 then alternated with a4a4688 at 20,000 searches a second for 30 s, after 40 s of warm-up, without the naive model.
+Every run held.
+
+| | a4a4688 | 29373050 |
+|---|---|---|
+| CPU an operation, µs | 433 / 451 / 454 | 480 / 504 / 528 |
+| Search p99, ms | 8 / 11 / 11 | 13 / 18 / 26 |
+| Write p99, ms | 18 / 21 / 22 | 23 / 27 / 31 |
+| Bulk load, listings a second | 54,301 / 53,968 / 55,166 | 65,164 / 67,146 / 61,442 |
+| Disk after the load, GB | 8.4 / 8.1 / 8.2 | 7.1 / 7.0 / 7.2 |
