@@ -141,3 +141,12 @@ A first wave needs 64 million documents, so no fault test reaches it. For 13,307
 and cost in `QueryPhase` were set to 0.
 
 Ending a fan-out's backoff outside its scope, as before 454f9bd, fails 35 of the 62 cases of `FanOutTest`.
+
+## After the last budget fix
+
+At 4e4906ed the long fault test passed 35 faults with a new seed. A run of 300 new simulation seeds failed at seed 77100237:
+I11, "node-4 opened shard-5 under the id of its lost disk". In the trace the node's disk was rolled back, it deleted its three old
+replicas, and then it opened a replica of a shard that it had never opened before. So the disk had lost nothing of that shard, and the checker
+may be too strict here. Neither the checker nor the system was changed, and the question is open.
+
+`FailedSyncTest` and `DamagedSegmentIT` both fail on the engine of a4a4688.
