@@ -8,9 +8,7 @@ import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.LogPosition;
-import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.ReadBarrierException;
-import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
@@ -21,7 +19,6 @@ import com.kavra.search.replication.log.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.Target {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
   /** After this many bytes, the replica publishes and lets other tasks run. */
@@ -47,8 +43,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private final ReplicatedLog log;
   private final StateMachine<R> stateMachine;
   private final AppliedLog appliedLog;
-  private final AcknowledgementTracker tracker;
-  private final LagThrottle lagThrottle;
+  private final Leadership<R> leadership;
   private final BacklogPolicy backlogPolicy;
   private final ReadBarrier barrier;
   private final RecoveryCheck recoveryCheck;
@@ -57,12 +52,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private final CompletableFuture<Void> closeStart = new CompletableFuture<>();
   private final CompletableFuture<Void> closeCompletion = new CompletableFuture<>();
 
-  private long term;
-  private @Nullable NodeId leaderNode;
-  private @Nullable GroupLeader<R> leader;
   private @Nullable Throwable failure;
   private volatile GroupStatus status;
-  private volatile List<FollowerProgress> followerProgress = List.of();
 
   GroupReplica(
       GroupContext context,
@@ -74,9 +65,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     this.log = log;
     this.stateMachine = stateMachine;
     appliedLog = new AppliedLog(checkpoint);
-    tracker = new AcknowledgementTracker(context.getLocalNode());
     backlogPolicy = new BacklogPolicy(context.getLocalNode(), log, stateMachine, appliedLog);
-    lagThrottle = new LagThrottle(context.settings().getMaxVoterLagBytes());
     Supplier<PublishedState> publishedState = appliedLog::getPublishedState;
     barrier =
         switch (context.settings().readBarrierMode()) {
@@ -89,27 +78,25 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     checkpointWriter =
         new CheckpointWriter(context, log, stateMachine, checkpoint, appliedLog::toCheckpoint);
     checkpointInstaller = new CheckpointInstaller(context, log, checkpointWriter, this);
+    leadership =
+        new Leadership<>(
+            context, log, appliedLog, checkpointInstaller::isApplyBlocked, this::stopAfterFailure);
     status = createStatus();
   }
 
   @Override
   public CompletableFuture<R> append(byte[] command) {
-    return callLeader(
-        current -> {
-          lagThrottle.recordAppend(command.length);
-          return current.append(command);
-        });
+    return leadership.appendCommand(command);
   }
 
   @Override
   public boolean isThrottled() {
-    return leader != null
-        && lagThrottle.isThrottled(appliedLog.getVoters().current(), context.getMonotonicNanos());
+    return leadership.isThrottled();
   }
 
   @Override
   public CompletableFuture<Void> awaitQuorumApplied() {
-    return callLeader(GroupLeader::awaitQuorumApplied);
+    return leadership.callLeader(GroupLeader::awaitQuorumApplied);
   }
 
   @Override
@@ -124,7 +111,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public CompletableFuture<List<NodeId>> changeVoters(long changeNumber, List<NodeId> newVoters) {
-    return callLeader(current -> current.changeVoters(changeNumber, newVoters));
+    return leadership.callLeader(current -> current.changeVoters(changeNumber, newVoters));
   }
 
   @Override
@@ -154,7 +141,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public CompletableFuture<Void> transferLeadership(NodeId target) {
-    return callLeader(
+    return leadership.callLeader(
         _ -> log.transferLeadership(target).whenCompleteAsync((_, _) -> {}, context.executor()));
   }
 
@@ -181,7 +168,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public List<FollowerProgress> getFollowerProgress() {
-    return status.isLeader() ? followerProgress : List.of();
+    return status.isLeader() ? leadership.getFollowerProgress() : List.of();
   }
 
   @Override
@@ -249,12 +236,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     if (!isRunning()) {
       return;
     }
-    term = newTerm;
-    leaderNode = newLeader;
-    endLeadership("changed before the entry was quorum-applied");
-    if (context.getLocalNode().equals(newLeader)) {
-      leader = new GroupLeader<>(context, log, newTerm, appliedLog, tracker);
-    }
+    leadership.recordLeader(newTerm, newLeader);
     if (newLeader == null) {
       recoveryCheck.stop();
     } else {
@@ -276,7 +258,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     try {
       checkpointInstaller.installIfReady();
       if (checkpointInstaller.isApplyBlocked()
-          || backlogPolicy.shouldPauseApplying(leader != null)
+          || backlogPolicy.shouldPauseApplying(leadership.isLeader())
           || !applyRun()) {
         return;
       }
@@ -296,7 +278,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public List<NodeId> getPeers() {
-    return Stream.concat(Stream.ofNullable(leaderNode), appliedLog.getLogVoters().stream())
+    return Stream.concat(
+            Stream.ofNullable(leadership.getLeaderNode()), appliedLog.getLogVoters().stream())
         .filter(node -> !node.equals(context.getLocalNode()))
         .distinct()
         .toList();
@@ -306,9 +289,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   public void onCheckpointInstalled(GroupCheckpoint checkpoint) {
     appliedLog.restoreCheckpoint(checkpoint);
     if (isRunning()) {
-      if (leader != null) {
-        leader.abandonCommands();
-      }
+      leadership.runIfLeader(GroupLeader::abandonCommands);
       stateMachine.publish(appliedLog.getIndex());
       announceState();
     }
@@ -322,7 +303,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     LOGGER.error("The replica of {} has stopped", context.groupId(), cause);
     failure = cause;
-    leaderNode = null;
+    leadership.forgetLeaderNode();
     stopWork("stopped: " + cause);
     updateStatus();
   }
@@ -344,7 +325,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       }
       appliedLog.advanceTo(entry);
       checkpointWriter.recordAppliedEntry(entry);
-      lagThrottle.recordAppliedEntry(entry.index(), entry.getSizeBytes());
+      leadership.recordAppliedEntry(entry);
       runBytes += entry.getSizeBytes();
     }
     if (runBytes > 0) {
@@ -357,12 +338,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private void applyRecord(LogEntry.Data entry) {
     VoterState voters = appliedLog.getVoters();
     switch (GroupRecord.decode(entry.payload())) {
-      case GroupRecord.Command(byte[] command) -> {
-        R result = stateMachine.apply(entry.index(), command);
-        if (leader != null && leader.getTerm() == entry.term()) {
-          leader.recordResult(entry.index(), result);
-        }
-      }
+      case GroupRecord.Command(byte[] command) ->
+          leadership.recordResult(entry, stateMachine.apply(entry.index(), command));
       case GroupRecord.Voters record ->
           appliedLog.setVoters(voters.withVoters(record, entry.index()));
       case GroupRecord.VotersConfirmed(long votersIndex) ->
@@ -377,33 +354,16 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     appliedLog.publish(recoveryCheck.isRecovered(appliedLog));
     if (appliedLog.mayBeLogVoter(context.getLocalNode())) {
-      reportProgress();
+      leadership.reportProgress(backlogPolicy);
     }
     barrier.onPublished();
     updateStatus();
-    if (leader != null) {
-      leader.advance();
-    }
-  }
-
-  private void reportProgress() {
-    if (leaderNode != null && leader == null) {
-      long backlogBytes = backlogPolicy.getReportedBacklogBytes();
-      ProgressReport report =
-          new ProgressReport(context.groupId(), getAppliedIndex(), backlogBytes, MAX_HEAP_BYTES);
-      context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
-    }
+    leadership.runIfLeader(GroupLeader::advance);
   }
 
   private void recordProgress(FollowerProgress progress) {
-    tracker.recordProgress(progress, context.getMonotonicNanos());
-    lagThrottle.recordProgress(
-        progress.node(), progress.appliedIndex(), context.getMonotonicNanos());
     checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
-    followerProgress = tracker.getFollowerProgress();
-    if (leader != null) {
-      leader.advance();
-    }
+    leadership.recordProgress(progress);
   }
 
   private void runTick() {
@@ -417,16 +377,13 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       return;
     }
     context.executor().schedule(TICK_INTERVAL, this::runTick);
-    reportProgress();
+    leadership.reportProgress(backlogPolicy);
     backlogPolicy.probeDiskIfBacklogged();
     context.executor().execute(this::applyCommittedEntries);
-    tracker.expireReports(context.getMonotonicNanos());
-    followerProgress = tracker.getFollowerProgress();
+    leadership.expireReports();
     checkpointWriter.onTick();
     checkpointInstaller.onTick();
-    if (leader != null) {
-      leader.onTick(checkpointInstaller.isApplyBlocked());
-    }
+    leadership.runIfLeader(leader -> leader.onTick(checkpointInstaller.isApplyBlocked()));
   }
 
   private void updateStatus() {
@@ -439,9 +396,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   private GroupStatus createStatus() {
     return new GroupStatus(
-        term,
-        leaderNode,
-        leader != null && leader.isReady(),
+        leadership.getTerm(),
+        leadership.getLeaderNode(),
+        leadership.isReadyLeader(),
         appliedLog.getVoters().current(),
         appliedLog.getVoters().index(),
         appliedLog.isChangingVoters(),
@@ -458,18 +415,10 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   private CompletableFuture<Void> stopWork(String cause) {
-    endLeadership(cause);
+    leadership.endLeadership(cause);
     recoveryCheck.stop();
     return CompletableFuture.allOf(
         checkpointWriter.close(), checkpointInstaller.close(), log.close());
-  }
-
-  private void endLeadership(String cause) {
-    GroupLeader<R> formerLeader = leader;
-    leader = null;
-    if (formerLeader != null) {
-      formerLeader.endTerm(cause);
-    }
   }
 
   private boolean isRunning() {
@@ -490,45 +439,5 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
               checkRunning();
               return operation.get();
             });
-  }
-
-  /** Unlike {@code SerialExecutor.submit}, passes failures on without a wrapper. */
-  private <T> CompletableFuture<T> callLeader(
-      Function<GroupLeader<R>, CompletableFuture<T>> operation) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    context
-        .executor()
-        .execute(
-            () -> {
-              try {
-                operation
-                    .apply(getReadyLeader())
-                    .whenComplete(
-                        (value, cause) -> {
-                          if (cause == null) {
-                            result.complete(value);
-                          } else {
-                            result.completeExceptionally(KavraException.unwrap(cause));
-                          }
-                        });
-              } catch (RefusedException e) {
-                result.completeExceptionally(e);
-              } catch (RuntimeException e) {
-                // The log may or may not hold the entry, so later results cannot be matched.
-                stopAfterFailure(e);
-                result.completeExceptionally(new OutcomeUnknownException(e.toString()));
-              }
-            });
-    return result;
-  }
-
-  private GroupLeader<R> getReadyLeader() {
-    if (leader == null || !leader.isReady() || checkpointInstaller.isApplyBlocked()) {
-      throw new RefusedException(
-          RefusedException.Reason.NOT_LEADER,
-          context.getLocalNode().equals(leaderNode) ? null : leaderNode,
-          "node " + context.getLocalNode() + " does not lead " + context.groupId());
-    }
-    return leader;
   }
 }

@@ -97,15 +97,8 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       EngineFactory engineFactory,
       Executor writerExecutor,
       Executor fileExecutor) {
-    return CompletableFuture.supplyAsync(
-            () ->
-                new ShardStateMachine(
-                    directory,
-                    engineFactory,
-                    writerExecutor,
-                    fileExecutor,
-                    /* recoversCheckpoint= */ true),
-            fileExecutor)
+    return createInBackground(
+            directory, engineFactory, writerExecutor, fileExecutor, /* recoversCheckpoint= */ true)
         .thenComposeAsync(
             machine -> machine.reloadImports().thenApply(_ -> machine), writerExecutor);
   }
@@ -116,14 +109,20 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       EngineFactory engineFactory,
       Executor writerExecutor,
       Executor fileExecutor) {
+    return createInBackground(
+        directory, engineFactory, writerExecutor, fileExecutor, /* recoversCheckpoint= */ false);
+  }
+
+  private static CompletableFuture<ShardStateMachine> createInBackground(
+      ShardDirectory directory,
+      EngineFactory engineFactory,
+      Executor writerExecutor,
+      Executor fileExecutor,
+      boolean recoversCheckpoint) {
     return CompletableFuture.supplyAsync(
         () ->
             new ShardStateMachine(
-                directory,
-                engineFactory,
-                writerExecutor,
-                fileExecutor,
-                /* recoversCheckpoint= */ false),
+                directory, engineFactory, writerExecutor, fileExecutor, recoversCheckpoint),
         fileExecutor);
   }
 

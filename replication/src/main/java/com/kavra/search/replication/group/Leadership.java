@@ -1,0 +1,196 @@
+package com.kavra.search.replication.group;
+
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.FollowerProgress;
+import com.kavra.search.replication.OutcomeUnknownException;
+import com.kavra.search.replication.RefusedException;
+import com.kavra.search.replication.group.GroupMessages.ProgressReport;
+import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.log.ReplicatedLog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's view of who leads its group. On the leader it runs the leader's operations and
+ * collects the followers' progress; on a follower it reports that progress.
+ *
+ * <p>Confined to the group's executor, except where a method says otherwise.
+ */
+final class Leadership<R> {
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  private final GroupContext context;
+  private final ReplicatedLog log;
+  private final AppliedLog appliedLog;
+  private final BooleanSupplier isApplyBlocked;
+  private final Consumer<Throwable> failureHandler;
+  private final AcknowledgementTracker tracker;
+  private final LagThrottle lagThrottle;
+
+  private long term;
+  private @Nullable NodeId leaderNode;
+  private @Nullable GroupLeader<R> leader;
+  private volatile List<FollowerProgress> followerProgress = List.of();
+
+  /** Creates a view without a leader. {@code failureHandler} must stop the replica. */
+  Leadership(
+      GroupContext context,
+      ReplicatedLog log,
+      AppliedLog appliedLog,
+      BooleanSupplier isApplyBlocked,
+      Consumer<Throwable> failureHandler) {
+    this.context = context;
+    this.log = log;
+    this.appliedLog = appliedLog;
+    this.isApplyBlocked = isApplyBlocked;
+    this.failureHandler = failureHandler;
+    tracker = new AcknowledgementTracker(context.getLocalNode());
+    lagThrottle = new LagThrottle(context.settings().getMaxVoterLagBytes());
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  @Nullable NodeId getLeaderNode() {
+    return leaderNode;
+  }
+
+  boolean isLeader() {
+    return leader != null;
+  }
+
+  boolean isReadyLeader() {
+    return leader != null && leader.isReady();
+  }
+
+  boolean isThrottled() {
+    return leader != null
+        && lagThrottle.isThrottled(appliedLog.getVoters().current(), context.getMonotonicNanos());
+  }
+
+  /** Called on any thread. */
+  List<FollowerProgress> getFollowerProgress() {
+    return followerProgress;
+  }
+
+  void recordLeader(long newTerm, @Nullable NodeId newLeader) {
+    term = newTerm;
+    leaderNode = newLeader;
+    endLeadership("changed before the entry was quorum-applied");
+    if (context.getLocalNode().equals(newLeader)) {
+      leader = new GroupLeader<>(context, log, newTerm, appliedLog, tracker);
+    }
+  }
+
+  void forgetLeaderNode() {
+    leaderNode = null;
+  }
+
+  void endLeadership(String cause) {
+    GroupLeader<R> formerLeader = leader;
+    leader = null;
+    if (formerLeader != null) {
+      formerLeader.endTerm(cause);
+    }
+  }
+
+  /** Called on any thread. */
+  CompletableFuture<R> appendCommand(byte[] command) {
+    return callLeader(
+        current -> {
+          lagThrottle.recordAppend(command.length);
+          return current.append(command);
+        });
+  }
+
+  /**
+   * Unlike {@code SerialExecutor.submit}, passes failures on without a wrapper. Called on any
+   * thread.
+   */
+  <T> CompletableFuture<T> callLeader(Function<GroupLeader<R>, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    context.executor().execute(() -> startOperation(operation, result));
+    return result;
+  }
+
+  void runIfLeader(Consumer<GroupLeader<R>> action) {
+    if (leader != null) {
+      action.accept(leader);
+    }
+  }
+
+  /** Keeps the {@code result} of an applied command for its caller, if this leader appended it. */
+  void recordResult(LogEntry entry, R result) {
+    if (leader != null && leader.getTerm() == entry.term()) {
+      leader.recordResult(entry.index(), result);
+    }
+  }
+
+  void recordAppliedEntry(LogEntry entry) {
+    lagThrottle.recordAppliedEntry(entry.index(), entry.getSizeBytes());
+  }
+
+  /** Sends the published index and the backlog to the leader, if another node leads. */
+  void reportProgress(BacklogPolicy backlogPolicy) {
+    if (leaderNode != null && leader == null) {
+      ProgressReport report =
+          new ProgressReport(
+              context.groupId(),
+              appliedLog.getPublishedState().appliedIndex(),
+              backlogPolicy.getReportedBacklogBytes(),
+              MAX_HEAP_BYTES);
+      context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
+    }
+  }
+
+  void recordProgress(FollowerProgress progress) {
+    tracker.recordProgress(progress, context.getMonotonicNanos());
+    lagThrottle.recordProgress(
+        progress.node(), progress.appliedIndex(), context.getMonotonicNanos());
+    followerProgress = tracker.getFollowerProgress();
+    runIfLeader(GroupLeader::advance);
+  }
+
+  void expireReports() {
+    tracker.expireReports(context.getMonotonicNanos());
+    followerProgress = tracker.getFollowerProgress();
+  }
+
+  private <T> void startOperation(
+      Function<GroupLeader<R>, CompletableFuture<T>> operation, CompletableFuture<T> result) {
+    try {
+      operation
+          .apply(getReadyLeader())
+          .whenComplete(
+              (value, cause) -> {
+                if (cause == null) {
+                  result.complete(value);
+                } else {
+                  result.completeExceptionally(KavraException.unwrap(cause));
+                }
+              });
+    } catch (RefusedException e) {
+      result.completeExceptionally(e);
+    } catch (RuntimeException e) {
+      // The log may or may not hold the entry, so later results cannot be matched.
+      failureHandler.accept(e);
+      result.completeExceptionally(new OutcomeUnknownException(e.toString()));
+    }
+  }
+
+  private GroupLeader<R> getReadyLeader() {
+    if (leader == null || !leader.isReady() || isApplyBlocked.getAsBoolean()) {
+      throw new RefusedException(
+          RefusedException.Reason.NOT_LEADER,
+          context.getLocalNode().equals(leaderNode) ? null : leaderNode,
+          "node " + context.getLocalNode() + " does not lead " + context.groupId());
+    }
+    return leader;
+  }
+}
