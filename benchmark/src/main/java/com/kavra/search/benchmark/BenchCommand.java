@@ -6,7 +6,6 @@ import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.check.ExpectedState;
 import com.kavra.search.benchmark.check.ModelComparison;
 import com.kavra.search.benchmark.deployment.CoreList;
-import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.engine.BacklogBenchCommand;
 import com.kavra.search.benchmark.engine.EngineBenchCommand;
@@ -30,7 +29,6 @@ import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Seeds;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -142,9 +140,9 @@ public final class BenchCommand implements Callable<Integer> {
       createCorpus(trafficOptions.seed);
       checkArgument(
           trafficOptions.scenario == null
-              || (targetOptions.fault == null && !configuration.isScaling()),
+              || (targetOptions.faults.isEmpty() && !configuration.isScaling()),
           "--scenario excludes --fault and the stand-in configurations");
-      if (targetOptions.fault != null) {
+      if (!targetOptions.faults.isEmpty()) {
         validateFaultOptions();
       }
       if (configuration.isScaling()) {
@@ -168,11 +166,6 @@ public final class BenchCommand implements Callable<Integer> {
         "--fault-node must be between 0 and %s, got %s",
         nodeCount - 1,
         targetOptions.faultNodeIndexes);
-    Duration minimum = trafficOptions.getWindow(configuration).multipliedBy(2);
-    checkArgument(
-        trafficOptions.getRunDuration(configuration).compareTo(minimum) >= 0,
-        "--fault needs --seconds of at least two windows, %s",
-        minimum.toSeconds());
   }
 
   private int getNodeCount() {
@@ -203,7 +196,7 @@ public final class BenchCommand implements Callable<Integer> {
       printLine("Latency is p50 / p99 / p99.9.");
       runner.warmUp();
       if (trafficOptions.scenario == null) {
-        scaling = runTraffic(runner, target, index);
+        scaling = runTraffic(runner, target, index, settings);
       } else {
         isolation =
             runner.measureIsolation(trafficOptions.scenario, target.createScenarioCluster());
@@ -265,13 +258,17 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private @Nullable ScalingResult runTraffic(
-      TrafficRunner runner, Target target, BenchmarkIndex index) throws IOException {
-    NodeFault fault = targetOptions.fault;
-    if (fault != null) {
-      for (int nodeIndex : targetOptions.faultNodeIndexes) {
-        runner.measureFault(fault, nodeIndex);
-        index.waitUntilHealthy();
-      }
+      TrafficRunner runner, Target target, BenchmarkIndex index, LoadSettings settings) {
+    if (!targetOptions.faults.isEmpty()) {
+      FaultScenario scenario =
+          new FaultScenario(
+              target,
+              targetOptions.faultNodeIndexes,
+              trafficOptions.getRunDuration(configuration),
+              settings,
+              index::waitUntilHealthy,
+              this::printLine);
+      targetOptions.faults.forEach(fault -> runner.measureFault(scenario, fault));
       return null;
     }
     if (!configuration.isScaling()) {

@@ -112,15 +112,17 @@ final class TargetOptions {
 
   @Option(
       names = "--fault",
-      paramLabel = "kill|pause",
-      description = "Fail a launched node after the first window of a run at --rate.")
-  @Nullable NodeFault fault;
+      split = ",",
+      paramLabel = "kill|pause|restart",
+      description =
+          "One run at --rate for each fault, in which launched nodes fail and recover in turn. A kill or pause lasts --seconds.")
+  List<NodeFault> faults = new ArrayList<>();
 
   @Option(
       names = "--fault-node",
       split = ",",
       paramLabel = "N",
-      description = "The nodes to fail, one run each. Default: 0,1,2.")
+      description = "The nodes to fail. Default: 0,1,2.")
   List<Integer> faultNodeIndexes = new ArrayList<>(List.of(0, 1, 2));
 
   @Nullable CoreList getCores() {

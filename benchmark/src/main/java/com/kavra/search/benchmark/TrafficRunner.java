@@ -3,10 +3,8 @@ package com.kavra.search.benchmark;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
-import com.kavra.search.benchmark.deployment.LaunchedCluster;
 import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.deployment.SearchSystem;
-import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.isolation.ScenarioCluster;
 import com.kavra.search.benchmark.isolation.ScenarioContext;
 import com.kavra.search.benchmark.isolation.ScenarioKind;
@@ -21,16 +19,12 @@ import com.kavra.search.benchmark.report.FaultResult;
 import com.kavra.search.benchmark.report.TextReport;
 import com.kavra.search.benchmark.scaling.ScalingResult;
 import com.kavra.search.benchmark.scaling.ScalingScenario;
-import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -99,10 +93,7 @@ final class TrafficRunner {
   }
 
   ScalingResult measureScenario(ScalingScenario scenario) {
-    Variant variant = options.getVariants(configuration).getFirst();
-    TrafficPlan plan =
-        new TrafficPlan(variant, Purpose.FIXED_RATE, getFirstRate(variant), MAX_SCENARIO_DURATION);
-    return scenario.runScenario(shouldStop -> runPlan(plan, shouldStop));
+    return scenario.runScenario(this::runUntilStopped);
   }
 
   /** Runs an isolation scenario, after a search for the peak rate if no rate was given. */
@@ -126,30 +117,8 @@ final class TrafficRunner {
             progress));
   }
 
-  /** Makes one run in which a node fails at the start of the second window, and recovers it. */
-  void measureFault(NodeFault fault, int nodeIndex) throws IOException {
-    Variant variant = options.getVariants(configuration).getFirst();
-    TrafficPlan plan =
-        new TrafficPlan(
-            variant,
-            Purpose.FIXED_RATE,
-            getFirstRate(variant),
-            options.getRunDuration(configuration));
-    LaunchedCluster cluster = target.getLaunchedCluster();
-    List<URI> otherUrls = new ArrayList<>(target.getClient().getUrls());
-    otherUrls.remove(nodeIndex);
-    Duration delay = generator.getSettings().leadIn().plus(generator.getSettings().window());
-    CompletableFuture<Void> injection =
-        CompletableFuture.runAsync(
-            () -> fault.injectFault(cluster, nodeIndex),
-            CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS));
-    ClusterClient client = new ClusterClient(otherUrls);
-    try {
-      faults.add(FaultResult.summarizeRun(fault, nodeIndex, runPlan(plan, client, () -> false), 1));
-    } finally {
-      injection.join();
-      fault.recoverNode(cluster, nodeIndex);
-    }
+  void measureFault(FaultScenario scenario, NodeFault fault) {
+    faults.addAll(scenario.runScenario(fault, this::runUntilStopped));
   }
 
   List<FaultResult> getFaults() {
@@ -179,13 +148,17 @@ final class TrafficRunner {
     return rates.isEmpty() ? options.getStartRate(variant, system) : rates.getFirst();
   }
 
-  private RunResult runPlan(TrafficPlan plan, BooleanSupplier shouldStop) {
-    return runPlan(plan, target.getClient(), shouldStop);
+  private RunResult runUntilStopped(BooleanSupplier shouldStop) {
+    Variant variant = options.getVariants(configuration).getFirst();
+    return runPlan(
+        new TrafficPlan(variant, Purpose.FIXED_RATE, getFirstRate(variant), MAX_SCENARIO_DURATION),
+        shouldStop);
   }
 
-  private RunResult runPlan(TrafficPlan plan, ClusterClient client, BooleanSupplier shouldStop) {
+  private RunResult runPlan(TrafficPlan plan, BooleanSupplier shouldStop) {
     RunResult run =
-        generator.runPlan(plan, client, () -> target.isShuttingDown() || shouldStop.getAsBoolean());
+        generator.runPlan(
+            plan, target.getClient(), () -> target.isShuttingDown() || shouldStop.getAsBoolean());
     if (target.isShuttingDown()) {
       throw new CancellationException("interrupted during a run at %.0f/s".formatted(plan.rate()));
     }

@@ -1,22 +1,32 @@
 package com.kavra.search.benchmark.deployment;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** A way to fail one node of a launched cluster. */
 public enum NodeFault {
   KILL,
-  PAUSE;
+  PAUSE,
+  /** A graceful stop and an immediate start. Applied to each node, it is a rolling restart. */
+  RESTART;
 
-  public void injectFault(LaunchedCluster cluster, int nodeIndex) {
-    sendSignal(this == KILL ? "KILL" : "STOP", cluster.getProcess(nodeIndex));
-  }
-
-  public void recoverNode(LaunchedCluster cluster, int nodeIndex) throws IOException {
-    if (this == KILL) {
-      cluster.restartNode(nodeIndex);
+  /** Returns when the node serves HTTP again. A restart ignores {@code outageDuration}. */
+  public void failAndRecoverNode(LaunchedCluster cluster, int nodeIndex, Duration outageDuration)
+      throws IOException {
+    ProcessHandle process = cluster.getProcess(nodeIndex);
+    if (this == RESTART) {
+      process.destroy();
+      process.onExit().join();
     } else {
-      sendSignal("CONT", cluster.getProcess(nodeIndex));
+      sendSignal(this == KILL ? "KILL" : "STOP", process);
+      Uninterruptibles.sleepUninterruptibly(outageDuration);
+    }
+    if (this == PAUSE) {
+      sendSignal("CONT", process);
+    } else {
+      cluster.restartNode(nodeIndex);
     }
   }
 

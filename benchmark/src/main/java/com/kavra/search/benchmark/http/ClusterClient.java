@@ -22,11 +22,13 @@ public final class ClusterClient {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_ATTEMPTS = 600;
 
-  private final List<URI> urls;
+  private final List<URI> allUrls;
   private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile List<URI> includedUrls;
 
   public ClusterClient(List<URI> urls) {
-    this.urls = List.copyOf(urls);
+    allUrls = List.copyOf(urls);
+    includedUrls = allUrls;
   }
 
   /** Returns a client for the one node at {@code url}, whose path is ignored. */
@@ -34,8 +36,18 @@ public final class ClusterClient {
     return RestClient.create(url.getScheme() + "://" + url.getRawAuthority()).withTimeout(timeout);
   }
 
+  /** Returns the URLs of the nodes that are not excluded. */
   public List<URI> getUrls() {
-    return urls;
+    return includedUrls;
+  }
+
+  /** Sends no further request to one node, until {@link #includeAllNodes}. */
+  public void excludeNode(int nodeIndex) {
+    includedUrls = allUrls.stream().filter(url -> !url.equals(allUrls.get(nodeIndex))).toList();
+  }
+
+  public void includeAllNodes() {
+    includedUrls = allUrls;
   }
 
   public JsonNode fetchJson(String method, String path, String body) {
@@ -60,6 +72,7 @@ public final class ClusterClient {
 
   /** Sends to the next node that accepts a connection. */
   public RestResponse sendRequest(String method, String path, String body) {
+    List<URI> urls = includedUrls;
     int first = requestCount.getAndIncrement();
     for (int attempt = 1; ; attempt++) {
       URI url = urls.get(Math.floorMod(first + attempt, urls.size()));

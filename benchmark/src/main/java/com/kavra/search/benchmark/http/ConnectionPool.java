@@ -20,8 +20,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -39,12 +41,13 @@ public final class ConnectionPool {
   private record Waiting(Exchange exchange, long submittedNanos) {}
 
   private final Bootstrap bootstrap;
-  private final List<URI> urls;
   private final int maxConnectionCount;
   private final Consumer<RuntimeException> callbackFailureHandler;
   private final List<HttpConnection> connections = new ArrayList<>();
   private final Queue<HttpConnection> idleConnections = new ArrayDeque<>();
   private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final Set<HttpConnection> retiredConnections = new HashSet<>();
+  private List<URI> urls;
   private int connectingCount;
   private int nextUrlIndex;
   private int incompleteCount;
@@ -84,6 +87,20 @@ public final class ConnectionPool {
     for (int count = 0; count < urls.size(); count++) {
       openConnection();
     }
+  }
+
+  /** If the nodes have changed, replaces each connection once it is idle, to spread them evenly. */
+  public void setUrls(List<URI> newUrls) {
+    if (newUrls.equals(urls)) {
+      return;
+    }
+    urls = newUrls;
+    nextUrlIndex = 0;
+    retiredConnections.addAll(connections);
+    while (!idleConnections.isEmpty()) {
+      releaseConnection(idleConnections.remove());
+    }
+    openInitialConnections();
   }
 
   public void submitExchange(Exchange exchange) {
@@ -131,6 +148,10 @@ public final class ConnectionPool {
   }
 
   void releaseConnection(HttpConnection connection) {
+    if (retiredConnections.contains(connection)) {
+      connection.closeConnection(Exchange.Failure.CONNECTION_CLOSED);
+      return;
+    }
     Waiting next = waiting.poll();
     if (next == null) {
       idleConnections.add(connection);
@@ -142,6 +163,7 @@ public final class ConnectionPool {
   void removeConnection(HttpConnection connection) {
     connections.remove(connection);
     idleConnections.remove(connection);
+    retiredConnections.remove(connection);
   }
 
   void completeExchange(Exchange exchange, int status, byte[] body) {

@@ -13,7 +13,6 @@ import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Seeds;
 import com.kavra.search.benchmark.workload.SeenTexts;
 import io.netty.channel.EventLoopGroup;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -85,7 +84,7 @@ public final class LoadGenerator implements AutoCloseable {
       share =
           measureRun(
               new RunContext(settings, plan, state, checks, recorder, checkExecutor, startNanos),
-              client.getUrls(),
+              client,
               shouldStop);
     }
     new BulkLoader(client, settings.index()).applyRepairs(state.takeRepairs());
@@ -120,10 +119,12 @@ public final class LoadGenerator implements AutoCloseable {
             result, recorder.summarizeWindows(runNanos, span), settings.freshness()));
   }
 
-  private RunShare measureRun(RunContext context, List<URI> urls, BooleanSupplier shouldStop) {
+  private RunShare measureRun(
+      RunContext context, ClusterClient client, BooleanSupplier shouldStop) {
     List<LoadWorker> workers =
         Stream.generate(
-                () -> new LoadWorker(context, eventLoops.next(), urls, seenTexts, seeds.nextLong()))
+                () ->
+                    new LoadWorker(context, eventLoops.next(), client, seenTexts, seeds.nextLong()))
             .limit(settings.threadCount())
             .toList();
     CompletableFuture<?>[] completions =

@@ -3,13 +3,12 @@ package com.kavra.search.benchmark.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.http.ConnectionPool;
 import com.kavra.search.benchmark.workload.SearchGenerator;
 import com.kavra.search.benchmark.workload.SeenTexts;
 import io.netty.channel.EventLoop;
-import java.net.URI;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -28,6 +27,7 @@ final class LoadWorker {
 
   private final RunContext context;
   private final EventLoop eventLoop;
+  private final ClusterClient client;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final Map<RequestClass, ConnectionPool> pools;
   private final ArrivalProcess searchArrivals;
@@ -37,16 +37,24 @@ final class LoadWorker {
   private volatile boolean isSending = true;
 
   LoadWorker(
-      RunContext context, EventLoop eventLoop, List<URI> urls, SeenTexts seenTexts, long seed) {
+      RunContext context,
+      EventLoop eventLoop,
+      ClusterClient client,
+      SeenTexts seenTexts,
+      long seed) {
     this.context = context;
     this.eventLoop = eventLoop;
+    this.client = client;
     int threadCount = context.settings().threadCount();
     int connectionCount = context.settings().connectionCount() / threadCount;
     this.pools =
         Recorder.mapClasses(
             _ ->
                 new ConnectionPool(
-                    eventLoop, urls, connectionCount, completion::completeExceptionally));
+                    eventLoop,
+                    client.getUrls(),
+                    connectionCount,
+                    completion::completeExceptionally));
     SplittableRandom seeds = new SplittableRandom(seed);
     TrafficPlan plan = context.plan();
     Duration leadIn = context.settings().leadIn();
@@ -134,7 +142,10 @@ final class LoadWorker {
   }
 
   private void enforceTimeouts() {
-    pools.values().forEach(ConnectionPool::enforceTimeouts);
+    for (ConnectionPool pool : pools.values()) {
+      pool.setUrls(client.getUrls());
+      pool.enforceTimeouts();
+    }
     if (!isSending && pools.values().stream().noneMatch(ConnectionPool::hasIncompleteExchanges)) {
       completion.complete(null);
     }

@@ -3,12 +3,12 @@ package com.kavra.search.benchmark.report;
 import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.load.RequestClass;
 import com.kavra.search.benchmark.load.RunResult;
+import java.util.List;
 
 /**
- * What clients of the other nodes saw while one node was down.
+ * What clients saw from the fault of one node to that of the next, which includes its recovery.
  *
- * @param simpleP99Millis of the searches that were due in the window that starts with the fault
- * @param longestWriteMillis over the whole run; it shows how long writes stalled
+ * @param simpleP99Millis of the worst window
  */
 public record FaultResult(
     NodeFault fault,
@@ -18,21 +18,22 @@ public record FaultResult(
     double longestWriteMillis,
     long writeErrorCount) {
 
-  public static FaultResult summarizeRun(
-      NodeFault fault, int nodeIndex, RunResult run, int faultWindow) {
-    // A window in which nothing succeeded may be absent. The error counts then tell why.
-    double p99 =
-        faultWindow < run.windows().size()
-            ? run.windows().get(faultWindow).getLatency(RequestClass.SIMPLE_SEARCH).p99()
-            : 0;
-    RunResult.Traffic writes = run.getTraffic(RequestClass.WRITE);
+  public static FaultResult summarizeWindows(
+      NodeFault fault, int nodeIndex, List<RunResult.Window> windows) {
+    double p99Millis = 0;
+    long searchErrorCount = 0;
+    double longestWriteMillis = 0;
+    long writeErrorCount = 0;
+    for (RunResult.Window window : windows) {
+      p99Millis = Math.max(p99Millis, window.getLatency(RequestClass.SIMPLE_SEARCH).p99());
+      searchErrorCount +=
+          window.getTraffic(RequestClass.SIMPLE_SEARCH).getErrorCount()
+              + window.getTraffic(RequestClass.PROBE).getErrorCount();
+      longestWriteMillis =
+          Math.max(longestWriteMillis, window.getLatency(RequestClass.WRITE).max());
+      writeErrorCount += window.getTraffic(RequestClass.WRITE).getErrorCount();
+    }
     return new FaultResult(
-        fault,
-        nodeIndex,
-        p99,
-        run.getTraffic(RequestClass.SIMPLE_SEARCH).getErrorCount()
-            + run.getTraffic(RequestClass.PROBE).getErrorCount(),
-        writes.latency().max(),
-        writes.getErrorCount());
+        fault, nodeIndex, p99Millis, searchErrorCount, longestWriteMillis, writeErrorCount);
   }
 }
