@@ -79,7 +79,9 @@ final class BarrierRound {
         appliedIndex == GroupMessages.NO_INDEX ? NOT_ASKED : appliedIndex;
   }
 
-  /** Returns whether a majority of the voters has answered with at most {@code appliedIndex}. */
+  long getAnswer(NodeId peer) { return answers[voters.current().indexOf(peer)]; }
+
+/** Returns whether a majority of the voters has answered with at most {@code appliedIndex}. */
   boolean isSatisfiedBy(long appliedIndex) {
     int voterCount = 0;
     for (long answer : answers) {

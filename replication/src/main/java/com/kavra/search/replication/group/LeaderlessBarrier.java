@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import java.util.function.ObjLongConsumer;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReadBarrierException;
@@ -36,7 +37,8 @@ final class LeaderlessBarrier implements ReadBarrier {
   private final GroupId groupId;
   private final NodeId localNode;
   private final Supplier<PublishedState> publishedState;
-  private final BarrierRoundScheduler scheduler;
+  private final ObjLongConsumer<NodeId> entryRequester;
+ private final BarrierRoundScheduler scheduler;
 
   // Guarded by this.
   private final List<BarrierRound> rounds = new ArrayList<>();
@@ -48,11 +50,11 @@ final class LeaderlessBarrier implements ReadBarrier {
   private long stalledIndex = -1;
   private long stalledSinceNanos;
 
-  LeaderlessBarrier(
-      GroupId groupId,
+  /** {@code entryRequester} is given a peer that stays ahead of this replica, and its index. */
+LeaderlessBarrier( GroupId groupId,
       NodeId localNode,
       Supplier<PublishedState> publishedState,
-      BarrierRoundScheduler scheduler) {
+      ObjLongConsumer<NodeId> entryRequester, BarrierRoundScheduler scheduler) { this.entryRequester = entryRequester;
     this.groupId = groupId;
     this.localNode = localNode;
     this.publishedState = publishedState;
@@ -154,7 +156,7 @@ final class LeaderlessBarrier implements ReadBarrier {
 
   /** Fails the rounds that cannot pass, hedges slow ones, and returns whether any is left. */
   boolean checkRounds(long nowNanos, long hedgeDelayNanos, List<Question> questions) {
-    List<Runnable> failures = new ArrayList<>();
+    List<Runnable> actions = new ArrayList<>();
     boolean hasRounds;
     boolean hasDeferredRound;
     synchronized (this) {
@@ -166,15 +168,14 @@ final class LeaderlessBarrier implements ReadBarrier {
         if (ageNanos >= TIMEOUT.toNanos()
             || (peerAhead != null && isStalled(appliedIndex, nowNanos))) {
           iterator.remove();
-          failures.add(() -> round.getFuture().completeExceptionally(createFailure(peerAhead)));
-        } else if (ageNanos >= hedgeDelayNanos) {
-          addQuestions(round, round.selectRemainingPeers(), questions);
-        }
+          actions.add(() -> round.getFuture().completeExceptionally(createFailure(peerAhead)));
+        } else if (ageNanos >= hedgeDelayNanos) { addQuestions(round, round.selectRemainingPeers(), questions); }
+if (peerAhead != null) { long peerIndex = round.getAnswer(peerAhead); actions.add(() -> entryRequester.accept(peerAhead, peerIndex)); }
       }
       hasRounds = !rounds.isEmpty();
       hasDeferredRound = isStartDeferred;
     }
-    failures.forEach(Runnable::run);
+    actions.forEach(Runnable::run);
     if (hasDeferredRound) {
       startRound(nowNanos, questions);
     }

@@ -1,5 +1,7 @@
 package com.kavra.search.replication.raft;
 
+import com.kavra.search.replication.raft.RaftMessage.CommittedEntries;
+import com.kavra.search.replication.raft.RaftMessage.CatchUpRequest;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.log.LogCheckpoint;
@@ -41,7 +43,8 @@ final class RaftMember implements LogStore.Listener {
   private final LogStore store;
   private final LogListener listener;
   private final StallDetector stallDetector;
-  private final long startNanos;
+  private final PeerCatchUp peerCatchUp;
+ private final long startNanos;
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
 
   private Role role;
@@ -62,7 +65,8 @@ final class RaftMember implements LogStore.Listener {
     this.listener = listener;
     this.startNanos = context.getMonotonicNanos();
     this.stallDetector = new StallDetector(store, listener);
-    this.lastTransferNanos = startNanos - MIN_TRANSFER_INTERVAL_NANOS;
+    this.peerCatchUp = new PeerCatchUp(this);
+ this.lastTransferNanos = startNanos - MIN_TRANSFER_INTERVAL_NANOS;
     this.commitIndex = checkpointIndex;
     this.role = new Follower(this, null);
   }
@@ -220,7 +224,9 @@ final class RaftMember implements LogStore.Listener {
       case Append append -> receiveFromLeader(sender, append.header(), message);
       case CheckpointNotice notice -> receiveFromLeader(sender, notice.header(), message);
       case VoteRequest request -> receiveVoteRequest(sender, request);
-      case VoteResponse response when response.isPreVote() && response.isGranted() ->
+      case CatchUpRequest request -> peerCatchUp.receiveRequest(sender, request);
+case CommittedEntries entries -> { if (role instanceof Follower) { peerCatchUp.receiveEntries(entries); } }
+case VoteResponse response when response.isPreVote() && response.isGranted() ->
           role.receiveMessage(sender, message);
       default -> {
         if (message.term() > getTerm()) {
@@ -232,7 +238,9 @@ final class RaftMember implements LogStore.Listener {
     }
   }
 
-  /** Has the state machine install a checkpoint, unless it is doing so already. */
+  void requestCommittedEntries(NodeId peer, long index) { if (role instanceof Follower follower) { peerCatchUp.requestEntries(peer, index, follower.getLastContactNanos()); } }
+
+/** Has the state machine install a checkpoint, unless it is doing so already. */
   void requestCheckpoint(long minimumIndex) {
     if (!isInstallingCheckpoint) {
       isInstallingCheckpoint = true;

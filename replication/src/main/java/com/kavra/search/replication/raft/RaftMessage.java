@@ -13,7 +13,7 @@ sealed interface RaftMessage {
   int CHECKPOINT_NOTICE = 3;
   int VOTE_REQUEST = 4;
   int VOTE_RESPONSE = 5;
-  int TAKE_OVER = 6;
+  int TAKE_OVER = 6; int CATCH_UP_REQUEST = 7; int COMMITTED_ENTRIES = 8;
 
   /**
    * The sender's term; for a pre-vote and its grant, the term of the election that would follow.
@@ -108,7 +108,13 @@ sealed interface RaftMessage {
   /** Tells a follower that has the whole log to start an election at once. */
   record TakeOver(long term) implements RaftMessage {}
 
-  static void write(BinaryWriter writer, RaftMessage message) {
+  /** Asks any member for the committed entries after {@code commitIndex}. */
+record CatchUpRequest(long term, long commitIndex) implements RaftMessage {}
+
+/** At least one committed entry, after an entry of {@code previousTerm}. */
+record CommittedEntries(long term, long previousTerm, List<LogEntry> entries) implements RaftMessage {}
+
+static void write(BinaryWriter writer, RaftMessage message) {
     switch (message) {
       case Append append -> {
         append.header.write(writer.writeByte(APPEND));
@@ -149,6 +155,8 @@ sealed interface RaftMessage {
               .writeBoolean(response.isPreVote)
               .writeBoolean(response.isGranted);
       case TakeOver takeOver -> writer.writeByte(TAKE_OVER).writeVarLong(takeOver.term);
+case CatchUpRequest request -> writer.writeByte(CATCH_UP_REQUEST).writeVarLong(request.term).writeVarLong(request.commitIndex);
+case CommittedEntries committed -> writer.writeByte(COMMITTED_ENTRIES).writeVarLong(committed.term).writeVarLong(committed.previousTerm).writeList(committed.entries, EntryCodec.INSTANCE::write);
     }
   }
 
@@ -186,6 +194,8 @@ sealed interface RaftMessage {
       case VOTE_RESPONSE ->
           new VoteResponse(reader.readVarLong(), reader.readBoolean(), reader.readBoolean());
       case TAKE_OVER -> new TakeOver(reader.readVarLong());
+case CATCH_UP_REQUEST -> new CatchUpRequest(reader.readVarLong(), reader.readVarLong());
+case COMMITTED_ENTRIES -> new CommittedEntries(reader.readVarLong(), reader.readVarLong(), reader.readList(EntryCodec.INSTANCE::read));
       default -> throw new IllegalArgumentException("unknown Raft message kind " + kind);
     };
   }
