@@ -79,9 +79,11 @@ final class BarrierRound {
         appliedIndex == GroupMessages.NO_INDEX ? NOT_ASKED : appliedIndex;
   }
 
-  long getAnswer(NodeId peer) { return answers[voters.current().indexOf(peer)]; }
+  long getAnswer(NodeId peer) {
+    return answers[voters.current().indexOf(peer)];
+  }
 
-/** Returns whether a majority of the voters has answered with at most {@code appliedIndex}. */
+  /** Returns whether a majority of the voters has answered with at most {@code appliedIndex}. */
   boolean isSatisfiedBy(long appliedIndex) {
     int voterCount = 0;
     for (long answer : answers) {

@@ -71,7 +71,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
         switch (context.settings().readBarrierMode()) {
           case LEADERLESS ->
               new LeaderlessBarrier(
-                  context.groupId(), context.getLocalNode(), publishedState, log::requestCommittedEntries, roundScheduler);
+                  context.groupId(),
+                  context.getLocalNode(),
+                  publishedState,
+                  log::requestCommittedEntries,
+                  roundScheduler);
           case READ_INDEX -> new ReadIndexBarrier(context, log, publishedState);
         };
     recoveryCheck = new RecoveryCheck(context, log, this::announceState);

@@ -1,6 +1,5 @@
 package com.kavra.search.replication.group;
 
-import java.util.function.ObjLongConsumer;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReadBarrierException;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ final class LeaderlessBarrier implements ReadBarrier {
   private final NodeId localNode;
   private final Supplier<PublishedState> publishedState;
   private final ObjLongConsumer<NodeId> entryRequester;
- private final BarrierRoundScheduler scheduler;
+  private final BarrierRoundScheduler scheduler;
 
   // Guarded by this.
   private final List<BarrierRound> rounds = new ArrayList<>();
@@ -51,10 +51,13 @@ final class LeaderlessBarrier implements ReadBarrier {
   private long stalledSinceNanos;
 
   /** {@code entryRequester} is given a peer that stays ahead of this replica, and its index. */
-LeaderlessBarrier( GroupId groupId,
+  LeaderlessBarrier(
+      GroupId groupId,
       NodeId localNode,
       Supplier<PublishedState> publishedState,
-      ObjLongConsumer<NodeId> entryRequester, BarrierRoundScheduler scheduler) { this.entryRequester = entryRequester;
+      ObjLongConsumer<NodeId> entryRequester,
+      BarrierRoundScheduler scheduler) {
+    this.entryRequester = entryRequester;
     this.groupId = groupId;
     this.localNode = localNode;
     this.publishedState = publishedState;
@@ -169,8 +172,13 @@ LeaderlessBarrier( GroupId groupId,
             || (peerAhead != null && isStalled(appliedIndex, nowNanos))) {
           iterator.remove();
           actions.add(() -> round.getFuture().completeExceptionally(createFailure(peerAhead)));
-        } else if (ageNanos >= hedgeDelayNanos) { addQuestions(round, round.selectRemainingPeers(), questions); }
-if (peerAhead != null) { long peerIndex = round.getAnswer(peerAhead); actions.add(() -> entryRequester.accept(peerAhead, peerIndex)); }
+        } else if (ageNanos >= hedgeDelayNanos) {
+          addQuestions(round, round.selectRemainingPeers(), questions);
+        }
+        if (peerAhead != null) {
+          long peerIndex = round.getAnswer(peerAhead);
+          actions.add(() -> entryRequester.accept(peerAhead, peerIndex));
+        }
       }
       hasRounds = !rounds.isEmpty();
       hasDeferredRound = isStartDeferred;

@@ -32,8 +32,11 @@ public interface ReplicatedLog {
    */
   List<LogEntry> readCommitted(long firstIndex, int maxBytes);
 
-/** Reports that {@code peer} has committed {@code index}, so that the log may copy the entries from it if the leader is silent. May be called on any thread. */
-default void requestCommittedEntries(NodeId peer, long index) {}
+  /**
+   * Reports that {@code peer} has committed {@code index}, so that the log may copy the entries
+   * from it if the leader is silent. May be called on any thread.
+   */
+  default void requestCommittedEntries(NodeId peer, long index) {}
 
   /**
    * Returns an index at or past every entry that was committed before this call, confirmed by the

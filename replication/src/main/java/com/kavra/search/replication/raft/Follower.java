@@ -85,10 +85,12 @@ final class Follower implements Role {
         && nowNanos - lastContactNanos < context.getElectionTimeoutNanos() * 3 / 4;
   }
 
-  long getLastContactNanos() { return lastContactNanos; }
+  long getLastContactNanos() {
+    return lastContactNanos;
+  }
 
-/**
- * The followers of one leader lose it at the same moment. They time out in the order of the
+  /**
+   * The followers of one leader lose it at the same moment. They time out in the order of the
    * configuration, which avoids both a split vote and a long random wait.
    */
   private static long drawStaggeredTimeoutNanos(RaftMember member, NodeId leader) {

@@ -37,7 +37,9 @@ final class PeerCatchUp {
     nextRequestNanos = context.getMonotonicNanos();
   }
 
-  /** Asks {@code peer} for the entries up to {@code index}, unless the leader may still send them. */
+  /**
+   * Asks {@code peer} for the entries up to {@code index}, unless the leader may still send them.
+   */
   void requestEntries(NodeId peer, long index, long lastLeaderContactNanos) {
     long nowNanos = context.getMonotonicNanos();
     if (index > member.getCommitIndex()

@@ -66,9 +66,13 @@ final class RaftLog implements ReplicatedLog {
     return store.readFromDisk(firstIndex, lastIndexOnDisk, maxBytes);
   }
 
-  @Override public void requestCommittedEntries(NodeId peer, long index) { member.runIfActive(() -> member.requestCommittedEntries(peer, index)); }
+  @Override
+  public void requestCommittedEntries(NodeId peer, long index) {
+    member.runIfActive(() -> member.requestCommittedEntries(peer, index));
+  }
 
-@Override public CompletableFuture<Long> requestReadIndex() {
+  @Override
+  public CompletableFuture<Long> requestReadIndex() {
     RaftContext context = member.getContext();
     NodeId leader;
     synchronized (store) {

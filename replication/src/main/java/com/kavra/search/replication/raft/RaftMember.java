@@ -1,14 +1,14 @@
 package com.kavra.search.replication.raft;
 
-import com.kavra.search.replication.raft.RaftMessage.CommittedEntries;
-import com.kavra.search.replication.raft.RaftMessage.CatchUpRequest;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogListener;
 import com.kavra.search.replication.raft.RaftMessage.Append;
 import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
+import com.kavra.search.replication.raft.RaftMessage.CatchUpRequest;
 import com.kavra.search.replication.raft.RaftMessage.CheckpointNotice;
+import com.kavra.search.replication.raft.RaftMessage.CommittedEntries;
 import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
 import com.kavra.search.replication.raft.RaftMessage.MemberKind;
 import com.kavra.search.replication.raft.RaftMessage.VoteRequest;
@@ -44,7 +44,7 @@ final class RaftMember implements LogStore.Listener {
   private final LogListener listener;
   private final StallDetector stallDetector;
   private final PeerCatchUp peerCatchUp;
- private final long startNanos;
+  private final long startNanos;
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
 
   private Role role;
@@ -66,7 +66,7 @@ final class RaftMember implements LogStore.Listener {
     this.startNanos = context.getMonotonicNanos();
     this.stallDetector = new StallDetector(store, listener);
     this.peerCatchUp = new PeerCatchUp(this);
- this.lastTransferNanos = startNanos - MIN_TRANSFER_INTERVAL_NANOS;
+    this.lastTransferNanos = startNanos - MIN_TRANSFER_INTERVAL_NANOS;
     this.commitIndex = checkpointIndex;
     this.role = new Follower(this, null);
   }
@@ -225,8 +225,12 @@ final class RaftMember implements LogStore.Listener {
       case CheckpointNotice notice -> receiveFromLeader(sender, notice.header(), message);
       case VoteRequest request -> receiveVoteRequest(sender, request);
       case CatchUpRequest request -> peerCatchUp.receiveRequest(sender, request);
-case CommittedEntries entries -> { if (role instanceof Follower) { peerCatchUp.receiveEntries(entries); } }
-case VoteResponse response when response.isPreVote() && response.isGranted() ->
+      case CommittedEntries entries -> {
+        if (role instanceof Follower) {
+          peerCatchUp.receiveEntries(entries);
+        }
+      }
+      case VoteResponse response when response.isPreVote() && response.isGranted() ->
           role.receiveMessage(sender, message);
       default -> {
         if (message.term() > getTerm()) {
@@ -238,9 +242,13 @@ case VoteResponse response when response.isPreVote() && response.isGranted() ->
     }
   }
 
-  void requestCommittedEntries(NodeId peer, long index) { if (role instanceof Follower follower) { peerCatchUp.requestEntries(peer, index, follower.getLastContactNanos()); } }
+  void requestCommittedEntries(NodeId peer, long index) {
+    if (role instanceof Follower follower) {
+      peerCatchUp.requestEntries(peer, index, follower.getLastContactNanos());
+    }
+  }
 
-/** Has the state machine install a checkpoint, unless it is doing so already. */
+  /** Has the state machine install a checkpoint, unless it is doing so already. */
   void requestCheckpoint(long minimumIndex) {
     if (!isInstallingCheckpoint) {
       isInstallingCheckpoint = true;

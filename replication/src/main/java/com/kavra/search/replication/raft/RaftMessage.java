@@ -13,7 +13,9 @@ sealed interface RaftMessage {
   int CHECKPOINT_NOTICE = 3;
   int VOTE_REQUEST = 4;
   int VOTE_RESPONSE = 5;
-  int TAKE_OVER = 6; int CATCH_UP_REQUEST = 7; int COMMITTED_ENTRIES = 8;
+  int TAKE_OVER = 6;
+  int CATCH_UP_REQUEST = 7;
+  int COMMITTED_ENTRIES = 8;
 
   /**
    * The sender's term; for a pre-vote and its grant, the term of the election that would follow.
@@ -109,12 +111,13 @@ sealed interface RaftMessage {
   record TakeOver(long term) implements RaftMessage {}
 
   /** Asks any member for the committed entries after {@code commitIndex}. */
-record CatchUpRequest(long term, long commitIndex) implements RaftMessage {}
+  record CatchUpRequest(long term, long commitIndex) implements RaftMessage {}
 
-/** At least one committed entry, after an entry of {@code previousTerm}. */
-record CommittedEntries(long term, long previousTerm, List<LogEntry> entries) implements RaftMessage {}
+  /** At least one committed entry, after an entry of {@code previousTerm}. */
+  record CommittedEntries(long term, long previousTerm, List<LogEntry> entries)
+      implements RaftMessage {}
 
-static void write(BinaryWriter writer, RaftMessage message) {
+  static void write(BinaryWriter writer, RaftMessage message) {
     switch (message) {
       case Append append -> {
         append.header.write(writer.writeByte(APPEND));
@@ -155,8 +158,17 @@ static void write(BinaryWriter writer, RaftMessage message) {
               .writeBoolean(response.isPreVote)
               .writeBoolean(response.isGranted);
       case TakeOver takeOver -> writer.writeByte(TAKE_OVER).writeVarLong(takeOver.term);
-case CatchUpRequest request -> writer.writeByte(CATCH_UP_REQUEST).writeVarLong(request.term).writeVarLong(request.commitIndex);
-case CommittedEntries committed -> writer.writeByte(COMMITTED_ENTRIES).writeVarLong(committed.term).writeVarLong(committed.previousTerm).writeList(committed.entries, EntryCodec.INSTANCE::write);
+      case CatchUpRequest request ->
+          writer
+              .writeByte(CATCH_UP_REQUEST)
+              .writeVarLong(request.term)
+              .writeVarLong(request.commitIndex);
+      case CommittedEntries committed ->
+          writer
+              .writeByte(COMMITTED_ENTRIES)
+              .writeVarLong(committed.term)
+              .writeVarLong(committed.previousTerm)
+              .writeList(committed.entries, EntryCodec.INSTANCE::write);
     }
   }
 
@@ -194,8 +206,12 @@ case CommittedEntries committed -> writer.writeByte(COMMITTED_ENTRIES).writeVarL
       case VOTE_RESPONSE ->
           new VoteResponse(reader.readVarLong(), reader.readBoolean(), reader.readBoolean());
       case TAKE_OVER -> new TakeOver(reader.readVarLong());
-case CATCH_UP_REQUEST -> new CatchUpRequest(reader.readVarLong(), reader.readVarLong());
-case COMMITTED_ENTRIES -> new CommittedEntries(reader.readVarLong(), reader.readVarLong(), reader.readList(EntryCodec.INSTANCE::read));
+      case CATCH_UP_REQUEST -> new CatchUpRequest(reader.readVarLong(), reader.readVarLong());
+      case COMMITTED_ENTRIES ->
+          new CommittedEntries(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readList(EntryCodec.INSTANCE::read));
       default -> throw new IllegalArgumentException("unknown Raft message kind " + kind);
     };
   }

@@ -97,18 +97,23 @@ final class GroupReplicaTest {
 
   @Test
   void copiesTheLastCommitOfAPausedLeaderFromTheOtherFollower() {
- group.network.cutBothWays(leader.getHost(), follower.getHost()); simulator.waitFor(leader.append(1));
- leader.process.pause();
+    group.network.cutBothWays(leader.getHost(), follower.getHost());
+    simulator.waitFor(leader.append(1));
+    leader.process.pause();
 
- CompletableFuture<Void> barrier = follower.getGroup().awaitReadBarrier();
- simulator.runFor(Duration.ofMillis(20));
+    CompletableFuture<Void> barrier = follower.getGroup().awaitReadBarrier();
+    simulator.runFor(Duration.ofMillis(20));
 
- assertThat(barrier).isCompleted();
- assertThat(follower.getGroup().getAppliedIndex()).isEqualTo(otherFollower.getGroup().getAppliedIndex());
-}
+    assertThat(barrier).isCompleted();
+    assertThat(follower.getGroup().getAppliedIndex())
+        .isEqualTo(otherFollower.getGroup().getAppliedIndex());
+  }
 
-@Test void namesThePeerThatIsAheadWhenItCannotCatchUp() { group.network.cutBothWays(leader.getHost(), follower.getHost()); simulator.waitFor(leader.append(1));
-group.network.dropMessageTypes("raft.message"::equals);
+  @Test
+  void namesThePeerThatIsAheadWhenItCannotCatchUp() {
+    group.network.cutBothWays(leader.getHost(), follower.getHost());
+    simulator.waitFor(leader.append(1));
+    group.network.dropMessageTypes("raft.message"::equals);
 
     CompletableFuture<Void> barrier = follower.getGroup().awaitReadBarrier();
     simulator.runFor(Duration.ofMillis(50));

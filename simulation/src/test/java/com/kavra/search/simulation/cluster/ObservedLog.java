@@ -74,9 +74,13 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
     return log.forceSoleVoter(createPayloads);
   }
 
-  @Override public void requestCommittedEntries(NodeId peer, long index) { log.requestCommittedEntries(peer, index); }
+  @Override
+  public void requestCommittedEntries(NodeId peer, long index) {
+    log.requestCommittedEntries(peer, index);
+  }
 
-@Override public void probeDisk() {
+  @Override
+  public void probeDisk() {
     log.probeDisk();
   }
 

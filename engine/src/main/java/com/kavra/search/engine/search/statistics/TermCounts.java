@@ -28,6 +28,8 @@ final class TermCounts implements FieldTerms {
 
   private static final int BYTES_PER_TERM = Integer.BYTES + Long.BYTES;
 
+  private static final int MAX_CACHED_INDEX_COUNT = 1 << 17;
+
   private final byte[] termBytes;
 
   /** The start of each term in {@link #termBytes}, and then the end of the last. */
@@ -38,20 +40,37 @@ final class TermCounts implements FieldTerms {
   /** No unlisted term has a higher frequency. It is 0 if every term is listed. */
   private final long unlistedLimit;
 
+  /**
+   * By hash of a term, the index that the last such lookup found. It spares the cache misses of a
+   * binary search. Readers verify it, so writes may race.
+   */
+  private final int[] cachedIndexes;
+
   private TermCounts(byte[] termBytes, int[] offsets, long[] counts, long unlistedLimit) {
     this.termBytes = termBytes;
     this.offsets = offsets;
     this.counts = counts;
     this.unlistedLimit = unlistedLimit;
+    cachedIndexes =
+        new int[Integer.highestOneBit(Math.clamp(counts.length, 1, MAX_CACHED_INDEX_COUNT))];
   }
 
   /** Returns the frequency of {@code term} but at least 1, or {@link CountTable#UNKNOWN}. */
   long getFrequency(BytesRef term) {
-    int index = findCeilingIndex(term);
-    if (index < counts.length && getTerm(index).equals(term)) {
-      return counts[index];
+    int slot = term.hashCode() & (cachedIndexes.length - 1);
+    int index = cachedIndexes[slot];
+    if (!hasTermAt(index, term)) {
+      index = findCeilingIndex(term);
+      if (!hasTermAt(index, term)) {
+        return unlistedLimit <= 1 ? 1 : CountTable.UNKNOWN;
+      }
+      cachedIndexes[slot] = index;
     }
-    return unlistedLimit <= 1 ? 1 : CountTable.UNKNOWN;
+    return counts[index];
+  }
+
+  private boolean hasTermAt(int index, BytesRef term) {
+    return index < counts.length && getTerm(index).equals(term);
   }
 
   /** Like {@link #getFrequency}, for the most frequent term of {@code pattern}. */
