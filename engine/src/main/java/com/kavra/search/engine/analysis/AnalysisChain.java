@@ -8,7 +8,9 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 
-/** Character filters, a tokenizer and token filters. */
+/**
+ * Character filters, a tokenizer and token filters, within the limits of an {@link ExpansionMeter}.
+ */
 final class AnalysisChain extends Analyzer {
   private final List<UnaryOperator<Reader>> charFilters;
   private final Supplier<Tokenizer> tokenizerFactory;
@@ -31,7 +33,16 @@ final class AnalysisChain extends Analyzer {
 
   @Override
   protected Reader initReader(String fieldName, Reader text) {
-    return applyFilters(charFilters, text);
+    Reader output = ExpansionMeter.getCurrent().startText(text);
+    for (UnaryOperator<Reader> charFilter : charFilters) {
+      output = ExpansionMeter.meterChars(charFilter.apply(output));
+    }
+    return output;
+  }
+
+  @Override
+  protected Reader initReaderForNormalization(String fieldName, Reader text) {
+    return ExpansionMeter.getCurrent().startText(text);
   }
 
   @Override
@@ -45,11 +56,12 @@ final class AnalysisChain extends Analyzer {
     return applyFilters(normalizingFilters, stream);
   }
 
-  private static <T> T applyFilters(List<UnaryOperator<T>> filters, T input) {
-    T output = input;
-    for (UnaryOperator<T> filter : filters) {
-      output = filter.apply(output);
+  private static TokenStream applyFilters(
+      List<UnaryOperator<TokenStream>> filters, TokenStream input) {
+    TokenStream output = input;
+    for (UnaryOperator<TokenStream> filter : filters) {
+      output = filter.apply(ExpansionMeter.meterTokens(output));
     }
-    return output;
+    return ExpansionMeter.creditResult(output);
   }
 }

@@ -1,7 +1,6 @@
 package com.kavra.search.engine.analysis;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
@@ -23,6 +21,9 @@ record ChainDefinition(
     List<ComponentParameters> charFilters,
     ComponentParameters tokenizer,
     List<ComponentParameters> filters) {
+  /** Each filter calls the previous one, so this bounds the depth of the stack. */
+  private static final int MAX_FILTER_COUNT = 100;
+
   /**
    * Resolves components, each of which is a definition or has only a {@code type} that names one.
    */
@@ -50,41 +51,31 @@ record ChainDefinition(
         Lists.transform(definition.getValues("filter"), Definition::ofType));
   }
 
-  /**
-   * Builds the analyzer, or throws a 400.
-   *
-   * @param isSingleUse whether it serves one request, to which {@link ExpansionLimits} apply
-   */
-  TextAnalyzer createAnalyzer(boolean isSingleUse) {
-    ExpansionLimits limits =
-        ExpansionLimits.forChain(
-            Streams.concat(charFilters.stream(), Stream.of(tokenizer), filters.stream())
-                .filter(component -> component.hasParameter("pattern"))
-                .count());
-    UnaryOperator<Reader> charLimiter = isSingleUse ? limits::limitChars : UnaryOperator.identity();
-    List<UnaryOperator<Reader>> readers = new ArrayList<>(List.of(charLimiter));
-    for (ComponentParameters charFilter : charFilters) {
-      readers.add(CharFilters.createCharFilter(charFilter));
-      readers.add(charLimiter);
+  /** Builds the analyzer, or throws a 400. */
+  TextAnalyzer createAnalyzer() {
+    if (charFilters.size() + filters.size() > MAX_FILTER_COUNT) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "an analyzer may have at most %d filters, got %d",
+          MAX_FILTER_COUNT, charFilters.size() + filters.size());
     }
+    List<UnaryOperator<Reader>> readers =
+        charFilters.stream().map(CharFilters::createCharFilter).toList();
     Supplier<Tokenizer> tokenizerFactory = Tokenizers.createTokenizer(tokenizer);
-    UnaryOperator<TokenStream> limiter =
-        isSingleUse ? limits::limitTokens : UnaryOperator.identity();
-    List<UnaryOperator<TokenStream>> stages = new ArrayList<>(List.of(limiter));
+    List<UnaryOperator<TokenStream>> stages = new ArrayList<>();
     // Synonym rules pass through the earlier filters, but cannot have two tokens at one position.
-    List<UnaryOperator<TokenStream>> ruleStages = new ArrayList<>(stages);
+    List<UnaryOperator<TokenStream>> ruleStages = new ArrayList<>();
     List<UnaryOperator<TokenStream>> normalizingStages = new ArrayList<>();
     boolean hasShingles = false;
     for (ComponentParameters filter : filters) {
       UnaryOperator<TokenStream> stage =
           TokenFilters.createFilter(
               filter, () -> new AnalysisChain(readers, tokenizerFactory, ruleStages, List.of()));
-      stages.addAll(List.of(stage, limiter));
+      stages.add(stage);
       String type = filter.getType();
       UnaryOperator<TokenStream> singleTokenStage =
           type.equals("asciifolding") ? ASCIIFoldingFilter::new : stage;
       if (!TokenFilters.stacksTokens(type)) {
-        ruleStages.addAll(List.of(singleTokenStage, limiter));
+        ruleStages.add(singleTokenStage);
       }
       if (TokenFilters.isNormalizing(type)) {
         normalizingStages.add(singleTokenStage);

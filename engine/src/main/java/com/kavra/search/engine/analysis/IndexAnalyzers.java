@@ -51,7 +51,7 @@ public final class IndexAnalyzers {
               List.of(),
               Definition.ofType("whitespace"),
               List.of(Definition.ofType(name)))
-          .createAnalyzer(/* isSingleUse= */ false)
+          .createAnalyzer()
           .getLuceneAnalyzer()
           .close();
     }
@@ -114,8 +114,7 @@ public final class IndexAnalyzers {
       List<Definition> filters,
       List<String> texts) {
     TextAnalyzer analyzer =
-        ChainDefinition.resolve(settings, charFilters, tokenizer, filters)
-            .createAnalyzer(/* isSingleUse= */ true);
+        ChainDefinition.resolve(settings, charFilters, tokenizer, filters).createAnalyzer();
     try (Analyzer _ = analyzer.getLuceneAnalyzer()) {
       return analyzer.listTokens(texts);
     }
@@ -198,7 +197,7 @@ public final class IndexAnalyzers {
     }
     parameters.checkSupported("char_filter", "tokenizer", "filter");
     parameters.requireStrings("tokenizer");
-    return ChainDefinition.resolve(settings, definition).createAnalyzer(/* isSingleUse= */ false);
+    return ChainDefinition.resolve(settings, definition).createAnalyzer();
   }
 
   private static TextAnalyzer createNormalizer(
@@ -214,6 +213,6 @@ public final class IndexAnalyzers {
         throw filter.createError("normalizer [" + name + "] may not use it");
       }
     }
-    return chain.createAnalyzer(/* isSingleUse= */ false);
+    return chain.createAnalyzer();
   }
 }

@@ -55,12 +55,16 @@ final class PatternComponents {
             if (!input.incrementToken()) {
               return false;
             }
-            Matcher matcher = pattern.matcher(term.toString());
-            term.setEmpty()
-                .append(
-                    replacesAll
-                        ? matcher.replaceAll(replacement)
-                        : matcher.replaceFirst(replacement));
+            ExpansionMeter meter = ExpansionMeter.getCurrent();
+            Matcher matcher = pattern.matcher(new MeteredText(term.toString(), pattern));
+            StringBuilder result = new StringBuilder();
+            for (boolean isFound = matcher.find();
+                isFound;
+                isFound = replacesAll && matcher.find()) {
+              meter.checkTokenLength(result.length() + countCopiedChars(matcher, replacement));
+              matcher.appendReplacement(result, replacement);
+            }
+            term.setEmpty().append(matcher.appendTail(result));
             return true;
           }
         };
@@ -90,6 +94,55 @@ final class PatternComponents {
               .formatted(MAX_REPLACEMENT_LENGTH, replacement));
     }
     return replacement;
+  }
+
+  /** Returns the total length of the groups that {@code replacement} refers to. */
+  private static long countCopiedChars(Matcher matcher, String replacement) {
+    long charCount = 0;
+    for (int i = 0; i < replacement.length(); i++) {
+      if (replacement.charAt(i) == '\\') {
+        i++;
+      } else if (replacement.charAt(i) == '$') {
+        int group = replacement.charAt(i + 1) - '0';
+        charCount += matcher.end(group) - matcher.start(group);
+      }
+    }
+    return charCount;
+  }
+
+  /** Counts what a matcher reads. Finding all matches can take time quadratic in the text. */
+  private static final class MeteredText implements CharSequence {
+    private static final int INSTRUCTIONS_PER_CHAR = 100;
+
+    private final ExpansionMeter meter = ExpansionMeter.getCurrent();
+    private final String text;
+    private final int weight;
+
+    MeteredText(String text, Pattern pattern) {
+      this.text = text;
+      this.weight = 1 + pattern.programSize() / INSTRUCTIONS_PER_CHAR;
+    }
+
+    @Override
+    public char charAt(int index) {
+      meter.addIntermediateChars(weight);
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
   }
 
   private static final class MatchTokenizer extends Tokenizer {
@@ -147,7 +200,7 @@ final class PatternComponents {
 
     private void setText(String newText) {
       text = newText;
-      matcher.reset(text);
+      matcher.reset(new MeteredText(text, matcher.pattern()));
       previousMatchEnd = 0;
       isExhausted = false;
     }
@@ -175,8 +228,10 @@ final class PatternComponents {
     /** Maps the end of a replacement to the end of its match, and any surplus to the last char. */
     private String replaceMatches(String text) {
       StringBuilder result = new StringBuilder();
-      Matcher matcher = pattern.matcher(text);
+      Matcher matcher = pattern.matcher(new MeteredText(text, pattern));
+      ExpansionMeter meter = ExpansionMeter.getCurrent();
       while (matcher.find()) {
+        meter.checkFilteredChars(result.length() + countCopiedChars(matcher, replacement));
         matcher.appendReplacement(result, replacement);
         int lastCharOffset = Math.max(matcher.start(), matcher.end() - 1);
         for (int i = matcher.end() - getLastCumulativeDiff(); i < result.length(); i++) {

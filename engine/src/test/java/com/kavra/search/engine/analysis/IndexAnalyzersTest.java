@@ -81,6 +81,36 @@ class IndexAnalyzersTest {
         .hasMessageContaining("may produce at most");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          "char_filter": ["map", "copy"]; all character filters
+          "char_filter": ["map", "map", "map"]; all character filters
+          "filter": ["copy", "copy"]; one token
+          "filter": ["grams", "grams", "unique"]; intermediate tokens
+          "filter": ["quadratic"]; regular expressions
+          """)
+  void refusesATextThatAnIndexAnalyzerExpandsTooMuch(String components, String expectedSubject) {
+    TextAnalyzer analyzer =
+        parse(
+                """
+                {"analyzer": {"a": {"tokenizer": "keyword", %s}},
+                 "char_filter": {"map": {"type": "mapping", "mappings": ["a => aaaaaaaaaa"]},
+                   "copy": {"type": "pattern_replace", "pattern": "a+", "replacement": "%2$s"}},
+                 "filter": {"grams": {"type": "ngram", "max_gram": 30},
+                   "copy": {"type": "pattern_replace", "pattern": "a+", "replacement": "%2$s"},
+                   "quadratic": {"type": "pattern_replace", "pattern": "a*b|a"}}}"""
+                    .formatted(components, "$0".repeat(32)))
+            .getAnalyzer("a");
+
+    assertThatThrownBy(() -> analyze(analyzer, "a".repeat(20_000)))
+        .hasMessageContaining("for a text of 20000 characters")
+        .hasMessageContaining(expectedSubject);
+    assertThat(analyze(analyzer, "x")).containsExactly("x+1");
+  }
+
   @Test
   void gramsOfALongValueCountCodePoints() {
     TextAnalyzer analyzer =
