@@ -176,6 +176,8 @@ final class Follower implements Role {
   private void recordContact(LeaderHeader header) {
     lastContactNanos = context.getMonotonicNanos();
     round = Math.max(round, header.round());
+    member.setFirstNeededIndex(
+        header.receiverKind() == MemberKind.VOTER ? header.firstNeededIndex() : Long.MAX_VALUE);
     verifiedIndex = Math.max(verifiedIndex, member.getCommitIndex());
   }
 

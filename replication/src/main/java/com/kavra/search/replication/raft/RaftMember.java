@@ -52,6 +52,7 @@ final class RaftMember implements LogStore.Listener {
   private @Nullable NodeId leaderNode;
   private long announcedTerm;
   private long firstUnreleasedIndex;
+  private long firstNeededIndex;
   private List<NodeId> learners = List.of();
   private long lastTransferNanos;
 
@@ -192,14 +193,25 @@ final class RaftMember implements LogStore.Listener {
     }
   }
 
-  /** Discards the entries before {@code index}, as soon as no follower needs them. */
+  /** Discards the entries before {@code index}, as soon as no member needs them. */
   void releaseEntriesBefore(long index) {
     firstUnreleasedIndex = Math.min(index, commitIndex + 1);
-    long firstNeededIndex =
-        role instanceof Leader leader && store.hasCatchUpSpace()
-            ? leader.getFirstNeededIndex()
-            : Long.MAX_VALUE;
-    store.discardBefore(Math.min(firstUnreleasedIndex, firstNeededIndex));
+    if (role instanceof Leader leader) {
+      firstNeededIndex = leader.getFirstNeededIndex();
+    }
+    store.discardBefore(
+        store.hasCatchUpSpace()
+            ? Math.min(firstUnreleasedIndex, firstNeededIndex)
+            : firstUnreleasedIndex);
+  }
+
+  /** See {@link RaftMessage.LeaderHeader#firstNeededIndex}. */
+  long getFirstNeededIndex() {
+    return firstNeededIndex;
+  }
+
+  void setFirstNeededIndex(long index) {
+    firstNeededIndex = index;
   }
 
   void changeRole(Role newRole, @Nullable NodeId newLeader) {

@@ -31,17 +31,29 @@ sealed interface RaftMessage {
     LEARNER
   }
 
-  /** What a leader adds to each message. */
-  record LeaderHeader(long term, long round, MemberKind receiverKind) {
+  /**
+   * What a leader adds to each message.
+   *
+   * @param firstNeededIndex the first entry that some member may lack. Every voter keeps the log
+   *     from there on, because it may be the next leader.
+   */
+  record LeaderHeader(long term, long round, long firstNeededIndex, MemberKind receiverKind) {
     private static final MemberKind[] MEMBER_KINDS = MemberKind.values();
 
     void write(BinaryWriter writer) {
-      writer.writeVarLong(term).writeVarLong(round).writeEnum(receiverKind);
+      writer
+          .writeVarLong(term)
+          .writeVarLong(round)
+          .writeVarLong(firstNeededIndex)
+          .writeEnum(receiverKind);
     }
 
     static LeaderHeader read(BinaryReader reader) {
       return new LeaderHeader(
-          reader.readVarLong(), reader.readVarLong(), reader.readEnum(MEMBER_KINDS));
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readEnum(MEMBER_KINDS));
     }
   }
 

@@ -208,7 +208,8 @@ final class Replicator {
   private LeaderHeader createHeader() {
     MemberKind votingKind =
         member.getVoters().contains(follower) ? MemberKind.VOTER : MemberKind.JOINER;
-    return new LeaderHeader(term, sentRound, isLearner ? MemberKind.LEARNER : votingKind);
+    return new LeaderHeader(
+        term, sentRound, member.getFirstNeededIndex(), isLearner ? MemberKind.LEARNER : votingKind);
   }
 
   private void readFromDisk() {

@@ -275,6 +275,20 @@ final class GroupReplicaTest {
   }
 
   @Test
+  void nextLeaderHasTheEntriesThatAnAbsentFollowerLacks() {
+    follower.process.crash();
+    appendValues(80);
+    simulator.waitFor(otherFollower.getGroup().writeCheckpoint());
+    simulator.runFor(Duration.ofSeconds(3));
+    simulator.waitFor(leader.getGroup().transferLeadership(otherFollower.id));
+
+    follower.start();
+
+    simulator.waitUntil(() -> follower.stateMachine.getPublishedCount() == 80);
+    assertThat(follower.stateMachine.getInstallCount()).isZero();
+  }
+
+  @Test
   void leaderThatLosesPacketsHandsOverAndIsNotGivenTheLeadershipBack() {
     loseMessagesFrom(leader);
     simulator.runFor(Duration.ofSeconds(20));

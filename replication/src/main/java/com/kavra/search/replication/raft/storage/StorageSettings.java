@@ -6,7 +6,7 @@ package com.kavra.search.replication.raft.storage;
  * @param segmentBytes a log file is closed at this size; truncation deletes whole files
  * @param cacheBytes how much of the durable end of each log stays in memory
  * @param minFreeDiskBytes with less free space, a leader refuses commands
- * @param maxCatchUpBytes a leader keeps the entries that a follower lacks until its log has this
+ * @param maxCatchUpBytes a voter keeps the entries that another member lacks until its log has this
  *     size, or half that of the free space
  */
 public record StorageSettings(
