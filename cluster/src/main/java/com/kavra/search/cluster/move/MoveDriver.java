@@ -57,13 +57,10 @@ final class MoveDriver {
   private static final Logger LOG = LoggerFactory.getLogger(MoveDriver.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  /** Bounds the time for which one batch occupies either writer thread, and so the cutover. */
-  private static final int MAX_CHANGE_BATCH_BYTES = 128 << 10;
-
   /**
-   * Leaves space in a log entry for a schema, and exceeds a full batch followed by the largest
-   * document that one write can store. Only a document that partial updates have grown further
-   * aborts the move, and the next move carries it in its export.
+   * Leaves space in a log entry for a schema, and exceeds the largest document that one write can
+   * store. Only a document that partial updates have grown further aborts the move, and the next
+   * move carries it in its export.
    */
   private static final int MAX_CHANGE_RECORD_BYTES =
       ReplicatedGroup.MAX_COMMAND_BYTES - (768 << 10);
@@ -76,6 +73,7 @@ final class MoveDriver {
   private final MoveId move;
   private final ShardLocation target;
   private final long term;
+  private final CatchUpControl catchUp = new CatchUpControl();
   private @Nullable PartitionExport export;
   private long copiedBytes;
   private long targetSequenceNumber;
@@ -121,6 +119,14 @@ final class MoveDriver {
         && status.isLeader()
         && status.term() == term
         && outgoing.equals(getMetadata().findOutgoingMove(move.partition()));
+  }
+
+  /** Returns whether the source's writes must wait, so that the target can catch up. */
+  boolean shouldDelayWrites() {
+    return !isFenceQuorumApplied
+        && catchUp.shouldDelayWrites(
+            getEngine().getNextSequenceNumber(move.partition()),
+            source.getWriterExecutor().getMonotonicNanos());
   }
 
   /** Adds this driver's progress to {@code loggedPhase}, the phase in the source's log. */
@@ -234,6 +240,10 @@ final class MoveDriver {
         "the target has _seq_no %s, but this replica only %s",
         state.nextSequenceNumber(),
         endSequenceNumber);
+    catchUp.recordAnswer(
+        endSequenceNumber,
+        state.nextSequenceNumber(),
+        source.getWriterExecutor().getMonotonicNanos());
     ChangeBatch changes = collectChanges(state, endSequenceNumber);
     boolean isCaughtUp = changes.endSequenceNumber() == endSequenceNumber;
     if (changes.encodedStates().length > MAX_CHANGE_RECORD_BYTES) {
@@ -259,13 +269,14 @@ final class MoveDriver {
     long batchEnd = endSequenceNumber;
     for (Map.Entry<Long, String> change :
         outgoing.getChangedIds(state.nextSequenceNumber()).entrySet()) {
-      if (states.getSize() >= MAX_CHANGE_BATCH_BYTES) {
+      DocumentState document =
+          requireNonNull(getEngine().getDocumentState(move.partition(), change.getValue()));
+      int sourceBytes = document.source() == null ? 0 : document.source().length;
+      if (states.getSize() > 0 && states.getSize() + sourceBytes > catchUp.getBatchBytes()) {
         batchEnd = change.getKey();
         break;
       }
-      DocumentState.CODEC.write(
-          states,
-          requireNonNull(getEngine().getDocumentState(move.partition(), change.getValue())));
+      DocumentState.CODEC.write(states, document);
     }
     return new ChangeBatch(
         state.nextSequenceNumber(),

@@ -36,6 +36,10 @@ final class ReplicaMoves {
     this.context = context;
     downloader = new ImportDownloader(replica, context.fileTransfer());
     batcher = new ExportBatcher(replica);
+    replica.setWriteThrottle(
+        () ->
+            !drivers.isEmpty()
+                && drivers.values().stream().anyMatch(MoveDriver::shouldDelayWrites));
   }
 
   ImportDownloader getDownloader() {

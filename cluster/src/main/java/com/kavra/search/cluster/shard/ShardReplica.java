@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -162,6 +163,11 @@ public final class ShardReplica implements ReadableReplica {
     return group
         .append(new ShardEntry.Command(command).encode())
         .thenApply(CommandResult.class::cast);
+  }
+
+  /** Makes client writes wait while {@code throttle} returns true. Call on the writer thread. */
+  public void setWriteThrottle(BooleanSupplier throttle) {
+    writeBatcher.setThrottle(throttle);
   }
 
   CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch) {

@@ -42,6 +42,7 @@ final class WriteBatcher {
   private final SerialExecutor writerExecutor;
   private final ShardSettings settings;
   private final Queue<QueuedBatch> queue = new ArrayDeque<>();
+  private BooleanSupplier throttle = () -> false;
   private long queuedBytes;
   private int entriesInFlight;
   private long lastEntryNanos;
@@ -83,6 +84,10 @@ final class WriteBatcher {
     }
   }
 
+  void setThrottle(BooleanSupplier throttle) {
+    this.throttle = throttle;
+  }
+
   /** Refuses the queued batches and all later ones. */
   void close() {
     isClosed = true;
@@ -94,7 +99,7 @@ final class WriteBatcher {
 
   private void appendEntries() {
     while (!queue.isEmpty() && entriesInFlight < getPipelineDepth()) {
-      if (group.isThrottled()) {
+      if (group.isThrottled() || throttle.getAsBoolean()) {
         pauseAppends(THROTTLE_CHECK_INTERVAL);
         return;
       }

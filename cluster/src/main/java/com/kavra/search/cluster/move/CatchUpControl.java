@@ -1,0 +1,64 @@
+package com.kavra.search.cluster.move;
+
+import java.time.Duration;
+
+/**
+ * Makes the catch-up phase of a move end under any write rate. The <em>lag</em> is the number of
+ * changes that the target lacks. While it shrinks slowly, batches grow. If that is not enough, the
+ * source's writes wait, so that the lag falls by a quarter of what the target applies.
+ *
+ * <p>Confined to the source's writer thread. See journal/cutover.md.
+ */
+final class CatchUpControl {
+  /** Bounds the time for which one batch occupies either writer thread, and so the cutover. */
+  static final int MIN_BATCH_BYTES = 128 << 10;
+
+  static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** By so many changes the lag may grow at first, so that a burst delays no write. */
+  private static final long LAG_MARGIN = 20_000;
+
+  private static final int REQUIRED_GAIN_DIVISOR = 4;
+
+  /** A target that has stopped answering must not stop the source. */
+  private static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private boolean hasStarted;
+  private int batchBytes = MIN_BATCH_BYTES;
+  private long lastSourceSequenceNumber;
+  private long lastTargetSequenceNumber;
+  private long lastAnswerNanos;
+  private long maxLag;
+
+  /**
+   * Records the next {@code _seq_no} of the partition on both shards, at an answer of the target.
+   */
+  void recordAnswer(long sourceSequenceNumber, long targetSequenceNumber, long nowNanos) {
+    if (hasStarted) {
+      long appliedCount = targetSequenceNumber - lastTargetSequenceNumber;
+      long writtenCount = sourceSequenceNumber - lastSourceSequenceNumber;
+      batchBytes =
+          Math.clamp(
+              2 * writtenCount > appliedCount ? batchBytes * 5L / 4 : batchBytes * 4L / 5,
+              MIN_BATCH_BYTES,
+              MAX_BATCH_BYTES);
+      maxLag = Math.max(0, maxLag - Math.ceilDiv(appliedCount, REQUIRED_GAIN_DIVISOR));
+    } else {
+      hasStarted = true;
+      maxLag = sourceSequenceNumber - targetSequenceNumber + LAG_MARGIN;
+    }
+    lastSourceSequenceNumber = sourceSequenceNumber;
+    lastTargetSequenceNumber = targetSequenceNumber;
+    lastAnswerNanos = nowNanos;
+  }
+
+  int getBatchBytes() {
+    return batchBytes;
+  }
+
+  boolean shouldDelayWrites(long sourceSequenceNumber, long nowNanos) {
+    return hasStarted
+        && sourceSequenceNumber - lastTargetSequenceNumber > maxLag
+        && nowNanos - lastAnswerNanos < PROGRESS_TIMEOUT_NANOS;
+  }
+}
