@@ -32,7 +32,7 @@ final class IndexNameRun {
             seed,
             NODE_COUNT,
             SimulationSettings.DEFAULT.withController(
-                new ControllerSettings(REPAIR_DELAY, Duration.ofSeconds(1), 2, 8)));
+                ControllerSettings.DEFAULT.withDelays(REPAIR_DELAY, Duration.ofSeconds(1))));
     cluster.createIndex(2, 2);
     Simulator simulator = cluster.getSimulator();
     SplittableRandom random = simulator.getRandom().split();

@@ -81,7 +81,7 @@ public final class RandomRun {
             Duration.ofSeconds(40),
             Duration.ofSeconds(4));
     return defaults
-        .withController(new ControllerSettings(repairDelay, Duration.ofSeconds(1), 2, 8))
+        .withController(ControllerSettings.DEFAULT.withDelays(repairDelay, Duration.ofSeconds(1)))
         .withShard(random.nextBoolean() ? shard : expiringShard);
   }
 }

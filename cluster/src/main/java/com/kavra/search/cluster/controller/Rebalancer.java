@@ -109,7 +109,10 @@ final class Rebalancer {
             .flatMap(shard -> context.reports().getShardLoads(shard).stream())
             .mapToLong(GenerationLoad::sizeBytes)
             .sum();
-    return new LayoutContext(clusterBytes, context.metadataGroup().supportsLearners());
+    return new LayoutContext(
+        clusterBytes,
+        context.settings().maxGroupBytes(),
+        context.metadataGroup().supportsLearners());
   }
 
   private boolean hasPlacementWork(ClusterMap map) {

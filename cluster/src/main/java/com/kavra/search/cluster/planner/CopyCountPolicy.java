@@ -9,15 +9,13 @@ import java.util.List;
  * Decides how many copies each shard of an index has.
  *
  * <p>A search of four small shards costs far more CPU time than a search of one that holds the same
- * documents. Unless {@code index.number_of_replicas} is set, nodes that join a cluster with little
- * data therefore receive further copies, and the shards stay whole. See journal/search-replicas.md.
+ * documents. Unless {@code index.number_of_replicas} is set, nodes that join a cluster whose data
+ * fits its memory therefore receive further copies, and the shards stay whole. See
+ * journal/search-replicas.md.
  */
 final class CopyCountPolicy {
   /** Below this size for each group of nodes, an index is taken to be at the start of its load. */
   static final long MIN_GROUP_BYTES = 256L << 20;
-
-  /** While a node would hold more than this of all indices, partitions move to further groups. */
-  static final long MAX_GROUP_BYTES = 4L << 30;
 
   /** Every copy applies every write, so a group is split when it can form two of this size. */
   private static final int TARGET_GROUP_NODE_COUNT = 12;
@@ -48,7 +46,7 @@ final class CopyCountPolicy {
     long minGroupCount =
         Math.max(
             nodeCount / TARGET_GROUP_NODE_COUNT,
-            Math.ceilDiv(context.clusterBytes(), MAX_GROUP_BYTES));
+            Math.ceilDiv(context.clusterBytes(), context.maxGroupBytes()));
     return (int) Math.max(configuredCount, nodeCount / Math.max(currentGroupCount, minGroupCount));
   }
 }

@@ -33,6 +33,8 @@ import java.util.random.RandomGenerator;
  * steps would copy. The unit is one replica of one partition.
  */
 final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
+  static final long MAX_GROUP_BYTES = 4L << 30;
+
   static final GenerationSizes EQUAL_SIZES = _ -> 1 << 20;
 
   private static final IndexId INDEX_ID = new IndexId(1);
@@ -162,7 +164,7 @@ final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
             map,
             getIndex(),
             _ -> indexBytes / getIndex().slotCount(),
-            new LayoutContext(indexBytes, true));
+            new LayoutContext(indexBytes, MAX_GROUP_BYTES, true));
     apply(layout);
     List<MapChange> searchReplicaChanges = SearchReplicaPlanner.planChanges(map, this);
     apply(searchReplicaChanges);

@@ -49,11 +49,11 @@ final class SearchReplicaPlacementTest {
     growToTwelveNodes("{}", SMALL_INDEX_BYTES);
     assertLayout(1, 12);
 
-    model.setIndexBytes(2 * CopyCountPolicy.MAX_GROUP_BYTES);
+    model.setIndexBytes(2 * PlacementModel.MAX_GROUP_BYTES);
     model.converge();
     assertLayout(2, 6);
 
-    model.setIndexBytes(10 * CopyCountPolicy.MAX_GROUP_BYTES);
+    model.setIndexBytes(10 * PlacementModel.MAX_GROUP_BYTES);
     model.converge();
     assertLayout(4, 3);
   }
@@ -97,7 +97,7 @@ final class SearchReplicaPlacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {CopyCountPolicy.MIN_GROUP_BYTES / 2, 4 * CopyCountPolicy.MAX_GROUP_BYTES})
+  @ValueSource(longs = {CopyCountPolicy.MIN_GROUP_BYTES / 2, 4 * PlacementModel.MAX_GROUP_BYTES})
   void partitionsMoveIfTheIndexIsTinyOrLarge(long indexBytes) {
     growToTwelveNodes("{}", indexBytes);
     assertLayout(4, 3);

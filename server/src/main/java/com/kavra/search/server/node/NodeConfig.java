@@ -10,6 +10,8 @@ import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.scheduler.SchedulerConfig;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -107,12 +109,17 @@ public record NodeConfig(
   }
 
   private static ControllerSettings readControllerSettings(PropertyReader reader) {
-    ControllerSettings defaults = ControllerSettings.DEFAULT;
+    ControllerSettings defaults =
+        ControllerSettings.createForMemory(
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+            Runtime.getRuntime().maxMemory());
     return new ControllerSettings(
         reader.getDuration("cluster.repair_delay", defaults.repairDelay()),
         reader.getDuration("cluster.rebalance_delay", defaults.rebalanceDelay()),
         reader.getPositiveInt("cluster.max_moves_per_node", defaults.maxMovesPerNode()),
-        reader.getPositiveInt("cluster.max_moves_per_host", defaults.maxMovesPerHost()));
+        reader.getPositiveInt("cluster.max_moves_per_host", defaults.maxMovesPerHost()),
+        (long) reader.getPositiveInt("cluster.max_group_mb", (int) (defaults.maxGroupBytes() >> 20))
+            << 20);
   }
 
   private static ReplicationSettings readReplicationSettings(PropertyReader reader) {

@@ -16,7 +16,7 @@ public record SimulationSettings(
   /** Checkpoints come every few dozen writes, so that restarts and installs use them. */
   public static final SimulationSettings DEFAULT =
       new SimulationSettings(
-          new ControllerSettings(Duration.ofSeconds(60), Duration.ofSeconds(1), 2, 8),
+          ControllerSettings.DEFAULT.withDelays(Duration.ofSeconds(60), Duration.ofSeconds(1)),
           new ReplicationSettings(
               4096,
               1000,
