@@ -6,10 +6,13 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 
 /**
- * Keeps files that no search reads, such as exports, from evicting the searched ones from the
+ * Keeps sequential passes over files, such as copies, from evicting the searched pages from the
  * kernel's page cache. It has no effect outside Linux. See journal/partition-export.md.
  */
 public final class PageCache {
+  /** A sequential pass releases its pages in ranges of this size. */
+  public static final int RELEASE_INTERVAL_BYTES = 8 << 20;
+
   /** Above the share of free memory at which the kernel starts to evict. */
   private static final double MIN_FREE_SHARE = 0.08;
 
@@ -19,13 +22,16 @@ public final class PageCache {
   private PageCache() {}
 
   /**
-   * Evicts the pages of a range that are neither dirty nor mapped, unless memory is plentiful. Does
-   * nothing if {@code file} is gone. Blocks.
+   * Reports that a pass over {@code file} has reached {@code position}. At the end of each
+   * interval, and unless memory is plentiful, this evicts the interval's pages that are neither
+   * dirty nor mapped. Searches map what they read. Does nothing if {@code file} is gone. Blocks.
    */
-  public static void releaseIfScarce(Path file, long offset, long length) {
-    if ((double) SYSTEM.getFreeMemorySize()
-        < MIN_FREE_SHARE * (double) SYSTEM.getTotalMemorySize()) {
-      releaseRange(file, offset, length);
+  public static void releaseBefore(Path file, long position) {
+    if (position > 0
+        && position % RELEASE_INTERVAL_BYTES == 0
+        && (double) SYSTEM.getFreeMemorySize()
+            < MIN_FREE_SHARE * (double) SYSTEM.getTotalMemorySize()) {
+      releaseRange(file, position - RELEASE_INTERVAL_BYTES, RELEASE_INTERVAL_BYTES);
     }
   }
 

@@ -10,8 +10,8 @@ import com.kavra.search.cluster.shard.state.ImportStore.DamagedExportException;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.FileDownload;
-import com.kavra.search.replication.files.FileSet;
 import com.kavra.search.replication.files.FileTransfer;
+import com.kavra.search.replication.files.Relay;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -63,11 +63,7 @@ final class ImportDownloader {
       return new Progress(StageMessage.State.DAMAGED, 0, 0);
     }
     StageMessage.State state = StageMessage.State.READY;
-    if (imports.isPrepared(export)) {
-      fileTransfer.share(
-          getShareName(export, /* isAtSource= */ false),
-          new FileSet(imports.getPath(export), request.fileNames(), () -> {}));
-    } else {
+    if (!imports.isPrepared(export)) {
       if (!staging.isRunning) {
         startAttempt(source, request, staging);
       }
@@ -96,16 +92,19 @@ final class ImportDownloader {
 
   private void startAttempt(NodeId source, StageMessage.Request request, Staging staging) {
     staging.isRunning = true;
+    String shareName = StageMessage.getShareName(replica.getShardId(), request.export());
+    // An earlier attempt may have failed because of the relay's copy.
+    Relay relay =
+        request.relay() == null || staging.download != null
+            ? null
+            : new Relay(request.relay(), shareName);
     var _ =
         imports
             .stageExport(
                 request.export(),
                 directory -> {
                   FileDownload download =
-                      fileTransfer.download(
-                          request.origin(),
-                          getShareName(request.export(), request.origin().equals(source)),
-                          directory);
+                      fileTransfer.download(source, shareName, relay, directory);
                   staging.download = download;
                   return download.getCompletion();
                 })
@@ -145,13 +144,8 @@ final class ImportDownloader {
   /** A replica that has closed keeps its partial files, and resumes when it opens again. */
   private void discardStaging(ExportId export) {
     stagings.remove(export);
-    fileTransfer.unshare(getShareName(export, /* isAtSource= */ false));
     if (!replica.isClosed()) {
       imports.deletePartialExport(export);
     }
-  }
-
-  private String getShareName(ExportId export, boolean isAtSource) {
-    return StageMessage.getShareName(replica.getShardId(), export, isAtSource);
   }
 }

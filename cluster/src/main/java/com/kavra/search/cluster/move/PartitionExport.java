@@ -27,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The copy phase of a move: one export on the source's leader, and its download by each voter of
@@ -50,7 +49,7 @@ final class PartitionExport {
   private final CompletableFuture<Void> filesShared;
   private final Map<NodeId, Long> failingSinceNanos = new HashMap<>();
   private final Set<NodeId> damageReporters = new HashSet<>();
-  private List<String> fileNames = List.of();
+
   private boolean isDamaged;
   private long copyStartNanos;
   private long copiedBytes;
@@ -115,9 +114,7 @@ final class PartitionExport {
                       .getLeaderDirectory()
                       .listReplicas(target, leader.orElse(null));
               List<CompletableFuture<Progress>> replies =
-                  replicas.stream()
-                      .map(replica -> pollReplica(replica, routes.findOrigin(replica, replicas)))
-                      .toList();
+                  replicas.stream().map(replica -> pollReplica(replica, replicas)).toList();
               return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
                   .thenApplyAsync(
                       _ ->
@@ -174,12 +171,12 @@ final class PartitionExport {
             });
   }
 
-  private CompletableFuture<Progress> pollReplica(NodeId replica, @Nullable NodeId origin) {
-    if (origin == null) {
+  private CompletableFuture<Progress> pollReplica(NodeId replica, List<NodeId> replicas) {
+    if (!routes.mayDownload(replica)) {
       return CompletableFuture.completedFuture(Progress.WAITING);
     }
     StageMessage.Request request =
-        new StageMessage.Request(target.shardId(), id, fileNames, origin);
+        new StageMessage.Request(target.shardId(), id, routes.findRelay(replica, replicas));
     return context
         .transport()
         .send(replica, StageMessage.TYPE, request, STAGE_TIMEOUT)
@@ -187,11 +184,11 @@ final class PartitionExport {
   }
 
   private String getShareName() {
-    return StageMessage.getShareName(target.shardId(), id, /* isAtSource= */ true);
+    return StageMessage.getShareName(target.shardId(), id);
   }
 
-  private void shareFiles(List<String> names) {
-    fileNames = names;
+  private void shareFiles(List<String> fileNames) {
+
     routes.requestUpload(uploads);
     context
         .fileTransfer()
@@ -205,12 +202,12 @@ final class PartitionExport {
 
   private Optional<ShardCommand.Import> evaluateProgress(
       List<NodeId> voters, List<NodeId> replicas, List<Progress> replies) {
+    routes.recordProgress(replicas, replies);
     long nowNanos = executor.getMonotonicNanos();
     List<NodeId> readyVoters = new ArrayList<>();
     boolean isWaiting = false;
     for (int i = 0; i < replicas.size(); i++) {
       NodeId replica = replicas.get(i);
-      routes.recordProgress(replica, replies.get(i), replicas);
       StageMessage.State state = replies.get(i).state();
       if (state == StageMessage.State.DAMAGED && voters.contains(replica)) {
         damageReporters.add(replica);

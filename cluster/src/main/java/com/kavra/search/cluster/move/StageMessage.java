@@ -5,7 +5,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.MessageType;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The message by which a source's leader has each replica of the target download an export. */
 final class StageMessage {
@@ -17,19 +17,23 @@ final class StageMessage {
   private StageMessage() {}
 
   /**
-   * Asks a replica of shard {@code targetId} to download from {@code origin}, which is the sender
-   * or a replica that is ready.
+   * Asks a replica of shard {@code targetId} to download from the sender, through {@code relay} if
+   * that is not null.
    */
-  record Request(ShardId targetId, ExportId export, List<String> fileNames, NodeId origin) {}
+  record Request(ShardId targetId, ExportId export, @Nullable NodeId relay) {}
 
-  /** Returns the name under which the source, or else a replica of the target, shares an export. */
-  static String getShareName(ShardId targetId, ExportId export, boolean isAtSource) {
-    return (isAtSource ? "export-" : "import-") + targetId + "-" + export;
+  /** Returns the name under which the source shares an export. */
+  static String getShareName(ShardId targetId, ExportId export) {
+    return "export-" + targetId + "-" + export;
   }
 
   record Progress(State state, long copiedBytes, long totalBytes) {
     static final Progress WAITING = new Progress(State.RUNNING, 0, 0);
     static final Progress FAILING = new Progress(State.FAILING, 0, 0);
+
+    boolean isCopied() {
+      return state == State.READY || (totalBytes > 0 && copiedBytes == totalBytes);
+    }
   }
 
   enum State {

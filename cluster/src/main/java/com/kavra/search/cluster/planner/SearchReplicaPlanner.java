@@ -20,8 +20,8 @@ import java.util.function.Predicate;
  * change of the map is all that it takes.
  */
 public final class SearchReplicaPlanner {
-  /** All of them copy from the shard's leader. */
-  private static final int MAX_COPIES_PER_SHARD = 3;
+  /** They form one chain, to which the shard's leader sends its files once. */
+  private static final int MAX_COPIES_PER_SHARD = 16;
 
   /** What the nodes last reported about their replicas. */
   public interface ReplicaStates {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.cluster.move.StageMessage.Progress;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.AsyncSemaphore;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,16 +17,16 @@ final class CopyRoutesTest {
   private final AsyncSemaphore uploads = new AsyncSemaphore(1);
 
   @Test
-  void sourceSendsOneExportAtATimeToOneReplica() {
+  void sourceSendsOneExportAtATimeToTheFirstOfAChain() {
     CopyRoutes first = createRoutes();
     CopyRoutes second = createRoutes();
-    assertThat(listOrigins(first)).containsExactly(SOURCE, null, null);
-    assertThat(listOrigins(second)).containsOnlyNulls();
+    assertThat(REPLICAS).allMatch(first::mayDownload).noneMatch(second::mayDownload);
+    assertThat(REPLICAS.stream().map(replica -> first.findRelay(replica, REPLICAS)))
+        .containsExactly(null, REPLICAS.get(0), REPLICAS.get(1));
 
-    first.recordProgress(REPLICAS.getFirst(), READY, REPLICAS);
+    first.recordProgress(REPLICAS, List.of(READY, Progress.WAITING, Progress.WAITING));
 
-    assertThat(listOrigins(first)).containsOnly(REPLICAS.getFirst());
-    assertThat(listOrigins(second)).containsExactly(SOURCE, null, null);
+    assertThat(REPLICAS).allMatch(second::mayDownload);
   }
 
   @Test
@@ -33,21 +34,16 @@ final class CopyRoutesTest {
     CopyRoutes first = createRoutes();
     CopyRoutes second = createRoutes();
 
-    first.recordProgress(REPLICAS.getFirst(), Progress.FAILING, REPLICAS);
-    assertThat(listOrigins(first)).containsExactly(SOURCE, SOURCE, null);
+    first.recordProgress(REPLICAS, List.of(Progress.FAILING, Progress.WAITING, Progress.WAITING));
+    assertThat(REPLICAS).allMatch(first::mayDownload).noneMatch(second::mayDownload);
 
-    REPLICAS.forEach(replica -> first.recordProgress(replica, Progress.FAILING, REPLICAS));
-    assertThat(listOrigins(first)).containsOnly(SOURCE);
-    assertThat(listOrigins(second)).containsExactly(SOURCE, null, null);
+    first.recordProgress(REPLICAS, Collections.nCopies(3, Progress.FAILING));
+    assertThat(REPLICAS).allMatch(first::mayDownload).allMatch(second::mayDownload);
   }
 
   private CopyRoutes createRoutes() {
     CopyRoutes routes = new CopyRoutes(SOURCE, /* rotation= */ 0);
     routes.requestUpload(uploads);
     return routes;
-  }
-
-  private static List<NodeId> listOrigins(CopyRoutes routes) {
-    return REPLICAS.stream().map(replica -> routes.findOrigin(replica, REPLICAS)).toList();
   }
 }

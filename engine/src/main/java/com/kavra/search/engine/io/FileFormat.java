@@ -90,7 +90,12 @@ public record FileFormat(String name, int oldestVersion, int version) {
 
   /** Verifies the footer of any framed file, Lucene's own included. */
   public static void verifyChecksum(Directory directory, String fileName) throws IOException {
-    try (ChecksumIndexInput input = directory.openChecksumInput(fileName)) {
+    verifyChecksum(directory.openChecksumInput(fileName));
+  }
+
+  /** Reads {@code input} to its footer, verifies that, and closes it. */
+  public static void verifyChecksum(ChecksumIndexInput input) throws IOException {
+    try (input) {
       input.seek(Math.max(0, input.length() - CodecUtil.footerLength()));
       CodecUtil.checkFooter(input);
     }

@@ -30,7 +30,7 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
  */
 final class LargeWriteDirectory extends MMapDirectory {
   private static final int BLOCK_BYTES = 2 << 20;
-  private static final int SYNC_INTERVAL_BYTES = 4 * BLOCK_BYTES;
+  private static final int SYNC_INTERVAL_BYTES = PageCache.RELEASE_INTERVAL_BYTES;
   private static final int CHECKSUM_BUFFER_BYTES = 16 << 10;
 
   private final boolean isSearched;
@@ -112,8 +112,7 @@ final class LargeWriteDirectory extends MMapDirectory {
     private void syncInterval() throws IOException {
       channel.force(/* metaData= */ false);
       if (!isSearched) {
-        PageCache.releaseIfScarce(
-            path, channel.position() - SYNC_INTERVAL_BYTES, SYNC_INTERVAL_BYTES);
+        PageCache.releaseBefore(path, channel.position());
       }
     }
 

@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.apache.lucene.store.BufferedChecksumIndexInput;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOUtils;
 
@@ -90,10 +92,16 @@ public final class WorkingDirectory {
     }
   }
 
-  /** Throws unless each of {@code files} has the checksum in its footer. */
-  public void verifyChecksums(LeafFiles files) throws IOException {
+  /**
+   * Throws unless each of {@code files} has the checksum in its footer.
+   *
+   * @param isPreloaded accepts the names of the files that stay in memory even if that is scarce
+   */
+  public void verifyChecksums(LeafFiles files, Predicate<String> isPreloaded) throws IOException {
     for (String fileName : files.getFileNames()) {
-      FileFormat.verifyChecksum(directory, fileName);
+      FileFormat.verifyChecksum(
+          new BufferedChecksumIndexInput(
+              new SequentialInput(path.resolve(fileName), isPreloaded.test(fileName))));
     }
   }
 

@@ -112,6 +112,11 @@ public final class Segment implements LeafContent, IdHashIndex {
                 : SegmentMetadata.readFrom(input).getFileIds(files));
   }
 
+  /** Returns whether {@code fileName} holds source records, which only fetches and updates read. */
+  public static boolean isSourceFile(String fileName) {
+    return fileName.contains("." + SegmentMetadata.SOURCE_EXTENSION_PREFIX);
+  }
+
   /** Returns whether a merge has ordered the documents by the topic of their text. */
   public boolean isClustered() {
     return metadata.isClustered();
@@ -277,7 +282,7 @@ public final class Segment implements LeafContent, IdHashIndex {
 
   @Override
   public void verifyChecksums() throws IOException {
-    workingDirectory.verifyChecksums(files);
+    workingDirectory.verifyChecksums(files, _ -> false);
   }
 
   @Override

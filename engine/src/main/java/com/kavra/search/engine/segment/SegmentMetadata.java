@@ -37,6 +37,7 @@ record SegmentMetadata(
     DocumentPartitions partitions) {
   static final String METADATA_EXTENSION = "metadata";
   static final String DOCUMENTS_EXTENSION = "documents";
+  static final String SOURCE_EXTENSION_PREFIX = "source";
 
   static final FileFormat METADATA_FORMAT =
       new FileFormat("KavraSegment", SegmentUpgrader.OLD_VERSION, 4);
@@ -44,7 +45,7 @@ record SegmentMetadata(
   static final FileFormat SOURCE_FORMAT = new FileFormat("KavraSegmentSource", 1, 2);
 
   static String getSourceExtension(int fileNumber) {
-    return "source" + fileNumber;
+    return SOURCE_EXTENSION_PREFIX + fileNumber;
   }
 
   /** Implements {@link Segment#readFileIds}. The first source file has the segment's own id. */

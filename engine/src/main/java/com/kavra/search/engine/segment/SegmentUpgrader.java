@@ -95,7 +95,7 @@ final class SegmentUpgrader {
       closer.register(() -> workingDirectory.delete(upgraded));
       new SegmentUpgrader(workingDirectory, files, closer).writeFiles(directory, upgraded);
       // Otherwise damage since the files were opened would have received valid checksums.
-      workingDirectory.verifyChecksums(files);
+      workingDirectory.verifyChecksums(files, _ -> false);
       for (String extension : upgraded.extensions()) {
         directory.rename(upgraded.getFileName(extension), files.getFileName(extension));
       }

@@ -1,15 +1,11 @@
 package com.kavra.search.replication.files;
 
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.files.FileMessages.Chunk;
-import com.kavra.search.replication.files.FileMessages.ChunkRequest;
 import com.kavra.search.replication.files.FileMessages.FileInfo;
+import com.kavra.search.replication.files.FileMessages.FileRange;
 import com.kavra.search.scheduler.SerialExecutor;
-import com.kavra.search.transport.MessageType;
-import com.kavra.search.transport.Transport;
-import com.kavra.search.transport.TransportException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -25,20 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkedDownload implements FileDownload {
   private static final int WORKER_COUNT = 4;
-  private static final int MAX_ATTEMPTS = 4;
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
-  /** All downloads from {@code node} share {@code requests}. */
-  record Source(NodeId node, String setName, AsyncSemaphore requests) {}
-
-  private record Range(String fileName, long offset, int length) {}
-
-  private final Transport transport;
   private final SerialExecutor timerExecutor;
   private final Executor fileExecutor;
   private final ByteRateLimiter rateLimiter;
-  private final Source source;
+  private final ChunkSource source;
   private final DownloadDirectory directory;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
@@ -50,13 +37,12 @@ final class ChunkedDownload implements FileDownload {
   private @Nullable Throwable failure;
 
   ChunkedDownload(
-      Transport transport,
       SerialExecutor timerExecutor,
       Executor fileExecutor,
       ByteRateLimiter rateLimiter,
-      Source source,
+      ChunkSource source,
       DownloadDirectory directory) {
-    this.transport = transport;
+
     this.timerExecutor = timerExecutor;
     this.fileExecutor = fileExecutor;
     this.rateLimiter = rateLimiter;
@@ -65,7 +51,8 @@ final class ChunkedDownload implements FileDownload {
   }
 
   void start() {
-    sendWithRetries(FileMessages.LIST_FILES, source.setName(), 1)
+    source
+        .listFiles()
         .thenAcceptAsync(this::prepareFiles, fileExecutor)
         .whenComplete(
             (_, cause) -> {
@@ -93,7 +80,7 @@ final class ChunkedDownload implements FileDownload {
 
   @Override
   public void cancel() {
-    recordFailure(new CancellationException("the copy of " + source.setName() + " was cancelled"));
+    recordFailure(new CancellationException("the copy of " + source + " was cancelled"));
   }
 
   private void prepareFiles(List<FileInfo> listing) {
@@ -106,7 +93,7 @@ final class ChunkedDownload implements FileDownload {
   }
 
   private void copyNextChunk() {
-    Range range = takeNextRange();
+    FileRange range = takeNextRange();
     if (range == null) {
       stopWorker();
       return;
@@ -124,13 +111,13 @@ final class ChunkedDownload implements FileDownload {
             });
   }
 
-  private synchronized @Nullable Range takeNextRange() {
+  private synchronized @Nullable FileRange takeNextRange() {
     while (failure == null && nextFileIndex < files.size()) {
       FileInfo file = files.get(nextFileIndex);
       if (nextOffset < file.sizeBytes()) {
         int length = (int) Math.min(FileMessages.CHUNK_BYTES, file.sizeBytes() - nextOffset);
         nextOffset += length;
-        return new Range(file.name(), nextOffset - length, length);
+        return new FileRange(file.name(), nextOffset - length, length);
       }
       nextFileIndex++;
       nextOffset = 0;
@@ -139,14 +126,11 @@ final class ChunkedDownload implements FileDownload {
   }
 
   /** Returns how long the worker must pause. */
-  private CompletableFuture<Duration> copyChunk(Range range) {
-    byte[] localContent = directory.readChunk(range.fileName, range.offset, range.length);
+  private CompletableFuture<Duration> copyChunk(FileRange range) {
+    byte[] localContent = directory.readChunk(range);
     Integer localChecksum = localContent == null ? null : Crc32c.computeChecksum(localContent);
-    return sendWithRetries(
-            FileMessages.READ_CHUNK,
-            new ChunkRequest(
-                source.setName, range.fileName, range.offset, range.length, localChecksum),
-            1)
+    return source
+        .readChunk(range, localChecksum)
         .thenApplyAsync(chunk -> storeChunk(range, chunk, localContent), fileExecutor);
   }
 
@@ -154,16 +138,16 @@ final class ChunkedDownload implements FileDownload {
    * Writes a chunk even if the file already holds it. After a failed fsync of an earlier attempt,
    * the kernel keeps the pages but considers them clean, so an fsync alone would not write them.
    */
-  private Duration storeChunk(Range range, Chunk chunk, byte @Nullable [] localContent) {
+  private Duration storeChunk(FileRange range, Chunk chunk, byte @Nullable [] localContent) {
     byte[] content = chunk.content() == null ? localContent : chunk.content();
     if (content == null
-        || content.length != range.length
+        || content.length != range.length()
         || Crc32c.computeChecksum(content) != chunk.checksum()) {
       throw new IllegalStateException("checksum mismatch in " + range + " of " + source);
     }
-    directory.writeChunk(range.fileName, range.offset, content);
+    directory.writeChunk(range, content);
     synchronized (this) {
-      copiedBytes += range.length;
+      copiedBytes += range.length();
     }
     return chunk.content() == null
         ? Duration.ZERO
@@ -185,32 +169,19 @@ final class ChunkedDownload implements FileDownload {
     }
     Throwable cause = getFailure();
     if (cause == null) {
+      directory.getRelayedFiles().closeWhenIdle();
       completion.complete(null);
     } else {
+      // The next attempt modifies the files in place.
+      directory.getRelayedFiles().close();
       completion.completeExceptionally(cause);
     }
-  }
-
-  private <Q, R> CompletableFuture<R> sendWithRetries(
-      MessageType<Q, R> type, Q request, int attempt) {
-    return source
-        .requests
-        .runWithPermit(() -> transport.send(source.node(), type, request, REQUEST_TIMEOUT))
-        .exceptionallyCompose(
-            cause -> {
-              boolean isTransient = KavraException.unwrap(cause) instanceof TransportException;
-              if (!isTransient || attempt == MAX_ATTEMPTS || getFailure() != null) {
-                return CompletableFuture.failedFuture(cause);
-              }
-              CompletableFuture<Void> delay = new CompletableFuture<>();
-              timerExecutor.schedule(RETRY_DELAY, () -> delay.complete(null));
-              return delay.thenCompose(_ -> sendWithRetries(type, request, attempt + 1));
-            });
   }
 
   private synchronized void recordFailure(@Nullable Throwable cause) {
     if (failure == null && cause != null) {
       failure = KavraException.unwrap(cause);
+      source.stopRetrying();
     }
   }
 

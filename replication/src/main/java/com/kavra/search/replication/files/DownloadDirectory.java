@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.kavra.search.replication.files.FileMessages.FileInfo;
+import com.kavra.search.replication.files.FileMessages.FileRange;
+import com.kavra.search.scheduler.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -20,15 +22,24 @@ import org.jspecify.annotations.Nullable;
 /** The local side of a copy. Methods block, and may run concurrently for different chunks. */
 final class DownloadDirectory {
   /** Dirty data is flushed this often, so that the final fsync does not stall the logs' fsyncs. */
-  private static final long SYNC_INTERVAL_BYTES = 32L * FileMessages.CHUNK_BYTES;
+  private static final long SYNC_INTERVAL_BYTES = PageCache.RELEASE_INTERVAL_BYTES;
 
   /** Leaves space for the logs, which grow during a copy. */
   private static final double REQUIRED_SPACE_FACTOR = 1.1;
 
-  private final Path directory;
+  /** The next node of a chain reads what was just written, so this much of a file stays cached. */
+  private static final long CACHED_TAIL_BYTES = 8 * SYNC_INTERVAL_BYTES;
 
-  DownloadDirectory(Path directory) {
+  private final Path directory;
+  private final RelayedFiles relayedFiles;
+
+  DownloadDirectory(Path directory, RelayedFiles relayedFiles) {
     this.directory = directory.toAbsolutePath().normalize();
+    this.relayedFiles = relayedFiles;
+  }
+
+  RelayedFiles getRelayedFiles() {
+    return relayedFiles;
   }
 
   /** Creates {@code files}, no longer than their final size, and deletes every other file. */
@@ -45,6 +56,7 @@ final class DownloadDirectory {
           channel.truncate(file.sizeBytes());
           missingBytes += file.sizeBytes() - channel.size();
         }
+        relayedFiles.openFile(file.name(), path);
       }
       for (Path path : listTree()) {
         if (!expectedPaths.contains(path) && !Files.isDirectory(path)) {
@@ -62,21 +74,24 @@ final class DownloadDirectory {
   }
 
   /** Returns the bytes of a range, or null if the file ends before the range does. */
-  byte @Nullable [] readChunk(String fileName, long offset, int length) {
-    try (FileChannel channel = FileChannel.open(resolveFile(fileName))) {
-      return channel.size() < offset + length
+  byte @Nullable [] readChunk(FileRange range) {
+    try (FileChannel channel = FileChannel.open(resolveFile(range.fileName()))) {
+      return channel.size() < range.getEnd()
           ? null
-          : DurableFiles.readFully(channel, offset, length);
+          : DurableFiles.readFully(channel, range.offset(), range.length());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  void writeChunk(String fileName, long offset, byte[] content) {
-    try (FileChannel channel = FileChannel.open(resolveFile(fileName), WRITE)) {
-      DurableFiles.writeFully(channel, ByteBuffer.wrap(content), offset);
-      if ((offset + content.length) % SYNC_INTERVAL_BYTES == 0) {
+  void writeChunk(FileRange range, byte[] content) {
+    Path path = resolveFile(range.fileName());
+    try (FileChannel channel = FileChannel.open(path, WRITE)) {
+      DurableFiles.writeFully(channel, ByteBuffer.wrap(content), range.offset());
+      relayedFiles.recordStoredChunk(range);
+      if (range.getEnd() % SYNC_INTERVAL_BYTES == 0) {
         channel.force(false);
+        PageCache.releaseBefore(path, range.getEnd() - CACHED_TAIL_BYTES);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,11 +1,13 @@
 package com.kavra.search.replication.files;
 
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of a file copy. The receiver pulls, so the source keeps no state for it. */
@@ -14,20 +16,52 @@ final class FileMessages {
 
   record FileInfo(String name, long sizeBytes) {}
 
+  record FileRange(String fileName, long offset, int length) {
+    long getEnd() {
+      return offset + length;
+    }
+  }
+
   /**
    * Asks for a range of a file.
    *
    * @param localChecksum of the bytes that the receiver already has in that range, if it has them
    */
-  record ChunkRequest(
-      String setName, String fileName, long offset, int length, @Nullable Integer localChecksum) {}
+  record ChunkRequest(String setName, FileRange range, @Nullable Integer localChecksum) {
+    static final Codec<ChunkRequest> CODEC =
+        Codec.of(
+            (writer, request) ->
+                writer
+                    .writeString(request.setName)
+                    .writeString(request.range.fileName)
+                    .writeVarLong(request.range.offset)
+                    .writeVarInt(request.range.length)
+                    .writeNullable(request.localChecksum, BinaryWriter::writeInt),
+            reader ->
+                new ChunkRequest(
+                    reader.readString(),
+                    new FileRange(reader.readString(), reader.readVarLong(), reader.readVarInt()),
+                    reader.readNullable(BinaryReader::readInt)));
+  }
+
+  /** Asks a node for a chunk of its own download from {@code source}. */
+  record RelayRequest(NodeId source, ChunkRequest chunk) {}
 
   /**
    * A range of a file.
    *
    * @param content null if {@code checksum} equals the receiver's
    */
-  record Chunk(int checksum, byte @Nullable [] content) {}
+  record Chunk(int checksum, byte @Nullable [] content) {
+    static final Codec<Chunk> CODEC =
+        Codec.of(
+            (writer, chunk) ->
+                writer
+                    .writeInt(chunk.checksum)
+                    .writeNullable(chunk.content, BinaryWriter::writeByteArray),
+            reader ->
+                new Chunk(reader.readInt(), reader.readNullable(BinaryReader::readByteArray)));
+  }
 
   static final MessageType<String, List<FileInfo>> LIST_FILES =
       new MessageType<>(
@@ -42,31 +76,21 @@ final class FileMessages {
                   reader.readList(_ -> new FileInfo(reader.readString(), reader.readLong()))));
 
   static final MessageType<ChunkRequest, Chunk> READ_CHUNK =
+      new MessageType<>("files.read", Lane.BULK, ChunkRequest.CODEC, Chunk.CODEC);
+
+  /** The answer is empty if the relay is still waiting for the chunk itself. */
+  static final MessageType<RelayRequest, Optional<Chunk>> RELAY_CHUNK =
       new MessageType<>(
-          "files.read",
+          "files.relay",
           Lane.BULK,
           Codec.of(
               (writer, request) ->
-                  writer
-                      .writeString(request.setName)
-                      .writeString(request.fileName)
-                      .writeVarLong(request.offset)
-                      .writeVarInt(request.length)
-                      .writeNullable(request.localChecksum, BinaryWriter::writeInt),
+                  ChunkRequest.CODEC.write(writer.writeLong(request.source.value()), request.chunk),
               reader ->
-                  new ChunkRequest(
-                      reader.readString(),
-                      reader.readString(),
-                      reader.readVarLong(),
-                      reader.readVarInt(),
-                      reader.readNullable(BinaryReader::readInt))),
+                  new RelayRequest(new NodeId(reader.readLong()), ChunkRequest.CODEC.read(reader))),
           Codec.of(
-              (writer, chunk) ->
-                  writer
-                      .writeInt(chunk.checksum)
-                      .writeNullable(chunk.content, BinaryWriter::writeByteArray),
-              reader ->
-                  new Chunk(reader.readInt(), reader.readNullable(BinaryReader::readByteArray))));
+              (writer, chunk) -> writer.writeNullable(chunk.orElse(null), Chunk.CODEC::write),
+              reader -> Optional.ofNullable(reader.readNullable(Chunk.CODEC::read))));
 
   private FileMessages() {}
 }

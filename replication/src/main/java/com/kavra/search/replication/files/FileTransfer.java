@@ -6,6 +6,8 @@ import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.files.FileMessages.Chunk;
 import com.kavra.search.replication.files.FileMessages.ChunkRequest;
 import com.kavra.search.replication.files.FileMessages.FileInfo;
+import com.kavra.search.replication.files.FileMessages.FileRange;
+import com.kavra.search.replication.files.FileMessages.RelayRequest;
 import com.kavra.search.scheduler.PageCache;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
@@ -17,18 +19,23 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares sets of immutable files with other nodes, and copies theirs. Thread-safe.
  *
  * <p>Each chunk carries a checksum. A copy resumes by sending the checksums of the chunks that the
  * target directory already holds, so it is right whatever an earlier attempt or a crash left there.
+ *
+ * <p>Nodes that need the same files form a chain, in which each is the {@link Relay} of the next.
+ * The source then sends them once, and all copies end at about the same time.
  */
 public final class FileTransfer {
-  private static final int RELEASE_INTERVAL_BYTES = 32 * FileMessages.CHUNK_BYTES;
+  private record DownloadKey(NodeId source, String setName) {}
 
   /** More chunks would queue on a slow link, ahead of searches and log entries. */
   private static final int MAX_REQUESTS_PER_PEER = 3;
@@ -39,6 +46,7 @@ public final class FileTransfer {
   private final ByteRateLimiter rateLimiter;
   private final Map<NodeId, AsyncSemaphore> requestsByPeer = new ConcurrentHashMap<>();
   private final Map<String, FileSet> sharedSets = new ConcurrentHashMap<>();
+  private final Map<DownloadKey, RelayedFiles> relayedDownloads = new ConcurrentHashMap<>();
 
   /** {@code bytesPerSecond} limits all downloads of this node together. */
   public FileTransfer(
@@ -56,6 +64,7 @@ public final class FileTransfer {
     transport.register(
         FileMessages.READ_CHUNK,
         (_, request) -> CompletableFuture.supplyAsync(() -> readChunk(request), fileExecutor));
+    transport.register(FileMessages.RELAY_CHUNK, (_, request) -> relayChunk(request));
   }
 
   /**
@@ -81,19 +90,20 @@ public final class FileTransfer {
    * Starts to make {@code directory} an exact copy of the set that {@code source} shares as {@code
    * name}. Existing files are modified in place, and files outside the set are deleted.
    */
-  public FileDownload download(NodeId source, String name, Path directory) {
+  public FileDownload download(NodeId source, String name, @Nullable Relay relay, Path directory) {
+    DownloadKey key = new DownloadKey(source, name);
+    RelayedFiles relayedFiles = new RelayedFiles(timerExecutor, fileExecutor);
+    relayedDownloads.put(key, relayedFiles);
+    var _ = relayedFiles.awaitClose().thenRun(() -> relayedDownloads.remove(key, relayedFiles));
+    AsyncSemaphore sourceRequests =
+        requestsByPeer.computeIfAbsent(source, _ -> new AsyncSemaphore(MAX_REQUESTS_PER_PEER));
     ChunkedDownload download =
         new ChunkedDownload(
-            transport,
             timerExecutor,
             fileExecutor,
             rateLimiter,
-            new ChunkedDownload.Source(
-                source,
-                name,
-                requestsByPeer.computeIfAbsent(
-                    source, _ -> new AsyncSemaphore(MAX_REQUESTS_PER_PEER))),
-            new DownloadDirectory(directory));
+            new ChunkSource(transport, timerExecutor, source, name, sourceRequests, relay),
+            new DownloadDirectory(directory, relayedFiles));
     download.start();
     return download;
   }
@@ -113,31 +123,37 @@ public final class FileTransfer {
 
   private Chunk readChunk(ChunkRequest request) {
     FileSet files = getSharedSet(request.setName());
-    if (!files.fileNames().contains(request.fileName())
-        || request.length() > FileMessages.CHUNK_BYTES) {
+    FileRange range = request.range();
+    if (!files.fileNames().contains(range.fileName())
+        || range.length() > FileMessages.CHUNK_BYTES) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException("invalid chunk request: %s", request);
     }
-    Path path = files.directory().resolve(request.fileName());
+    Path path = files.directory().resolve(range.fileName());
     try (FileChannel channel = FileChannel.open(path)) {
-      byte[] content = DurableFiles.readFully(channel, request.offset(), request.length());
-      releasePages(path, request.offset() + request.length());
-      int checksum = Crc32c.computeChecksum(content);
-      Integer localChecksum = request.localChecksum();
-      return new Chunk(
-          checksum, localChecksum != null && localChecksum == checksum ? null : content);
+      byte[] content = DurableFiles.readFully(channel, range.offset(), range.length());
+      PageCache.releaseBefore(path, range.getEnd());
+      return createChunk(request, content);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** A file with another link may belong to a segment that searches read. */
-  private static void releasePages(Path path, long end) throws IOException {
-    if (end > 0
-        && end % RELEASE_INTERVAL_BYTES == 0
-        && path.getFileSystem().supportedFileAttributeViews().contains("unix")
-        && Files.getAttribute(path, "unix:nlink").equals(1)) {
-      PageCache.releaseIfScarce(path, end - RELEASE_INTERVAL_BYTES, RELEASE_INTERVAL_BYTES);
+  private CompletableFuture<Optional<Chunk>> relayChunk(RelayRequest request) {
+    ChunkRequest chunk = request.chunk();
+    RelayedFiles files = relayedDownloads.get(new DownloadKey(request.source(), chunk.setName()));
+    if (files == null) {
+      throw ErrorType.NOT_FOUND.createException(
+          "node %s does not download file set [%s]", transport.getLocalNodeId(), chunk.setName());
     }
+    return files
+        .readChunk(chunk.range())
+        .thenApply(stored -> stored.map(content -> createChunk(chunk, content)));
+  }
+
+  private static Chunk createChunk(ChunkRequest request, byte[] content) {
+    int checksum = Crc32c.computeChecksum(content);
+    Integer localChecksum = request.localChecksum();
+    return new Chunk(checksum, localChecksum != null && localChecksum == checksum ? null : content);
   }
 
   private FileSet getSharedSet(String name) {

@@ -108,7 +108,10 @@ final class CheckpointDownloader {
     if (isClosed) {
       throw new CancellationException("group " + context.groupId() + " is closed");
     }
-    download = context.fileTransfer().download(peer, offer.fileSetName(), getDownloadDirectory());
+    download =
+        context
+            .fileTransfer()
+            .download(peer, offer.fileSetName(), offer.relay(), getDownloadDirectory());
     lastFileWork =
         download.getCompletion().thenRunAsync(this::renameDownload, context.fileExecutor());
     return lastFileWork.thenApply(

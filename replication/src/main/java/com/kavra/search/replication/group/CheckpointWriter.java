@@ -4,6 +4,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.files.Relay;
 import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.ReplicatedLog;
@@ -11,11 +12,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +39,13 @@ final class CheckpointWriter {
   private static final long IDLE_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final int IDLE_THRESHOLD_DIVISOR = 64;
+
+  /**
+   * A copy starts from a recent checkpoint, because the log after it is sent to each peer
+   * separately.
+   */
+  private static final int LEASE_THRESHOLD_DIVISOR = 8;
+
   private static final int MARKS_PER_RETENTION = 8;
 
   /** {@code neededIndex} is the first log entry that the peer has not applied or copied. */
@@ -49,7 +60,9 @@ final class CheckpointWriter {
   private final ReplicatedLog log;
   private final StateMachine<?> stateMachine;
   private final Supplier<GroupCheckpoint> appliedState;
-  private final Map<NodeId, Lease> leases = new TreeMap<>();
+
+  /** In the order of their creation. */
+  private final SequencedMap<NodeId, Lease> leases = new LinkedHashMap<>();
 
   /** Applied indexes, oldest first, that divide the retained bytes into equal parts. */
   private final Deque<Long> retentionMarks = new ArrayDeque<>();
@@ -144,15 +157,14 @@ final class CheckpointWriter {
           "the replica of %s is at index %d, before %d",
           context.groupId(), appliedIndex, minimumIndex);
     }
-    Lease lease = leases.get(peer);
-    if (lease != null && !lease.isCopied() && lease.offer.index() >= minimumIndex) {
-      renewLease(peer); // The peer resumes an interrupted copy.
-      return CompletableFuture.completedFuture(lease.offer);
-    }
-    return enqueueOperation(
-        () ->
-            writeUnlessCovered(minimumIndex)
-                .thenApply(checkpoint -> createLease(peer, checkpoint)));
+    return resumeLease(peer, minimumIndex)
+        .orElseGet(
+            () ->
+                enqueueOperation(
+                    // The peer may have repeated its request while a checkpoint was written.
+                    () ->
+                        resumeLease(peer, minimumIndex)
+                            .orElseGet(() -> startLease(peer, minimumIndex))));
   }
 
   /** Ends the lease of a peer that could not use it, and checks the newest checkpoint's files. */
@@ -233,11 +245,38 @@ final class CheckpointWriter {
             context.executor());
   }
 
+  private Optional<CompletableFuture<CheckpointOffer>> resumeLease(NodeId peer, long minimumIndex) {
+    Lease lease = leases.get(peer);
+    if (lease == null || lease.isCopied() || lease.offer.index() < minimumIndex) {
+      return Optional.empty();
+    }
+    renewLease(peer);
+    return Optional.of(CompletableFuture.completedFuture(lease.offer));
+  }
+
+  private CompletableFuture<CheckpointOffer> startLease(NodeId peer, long minimumIndex) {
+    boolean isOutdated =
+        findRelay(peer) == null
+            && bytesSinceCheckpoint > settings.checkpointLogBytes() / LEASE_THRESHOLD_DIVISOR;
+    return writeUnlessCovered(isOutdated ? appliedState.get().getIndex() : minimumIndex)
+        .thenApply(checkpoint -> createLease(peer, checkpoint));
+  }
+
+  /** Returns the end of the chain of peers that copy the newest checkpoint, if there is one. */
+  private @Nullable Relay findRelay(NodeId peer) {
+    Map.Entry<NodeId, Lease> last = leases.lastEntry();
+    return last == null
+            || last.getKey().equals(peer)
+            || last.getValue().offer.index() != durableCheckpoint.getIndex()
+        ? null
+        : new Relay(last.getKey(), last.getValue().offer.fileSetName());
+  }
+
   private CheckpointOffer createLease(NodeId peer, GroupCheckpoint checkpoint) {
     checkOpen();
     releaseLease(peer);
     String name = "checkpoint/" + context.groupId() + "/" + peer + "/" + checkpoint.getIndex();
-    CheckpointOffer offer = new CheckpointOffer(name, checkpoint.getIndex());
+    CheckpointOffer offer = new CheckpointOffer(name, checkpoint.getIndex(), findRelay(peer));
     context.fileTransfer().share(name, stateMachine.pinCheckpoint());
     leases.put(
         peer, new Lease(offer, offer.index() + 1, context.getMonotonicNanos() + LEASE_NANOS));

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class FileTransferTest {
   private static final NodeId SOURCE = new NodeId(1);
+  private static final Relay RELAY = new Relay(new NodeId(3), "set");
   private static final int BYTES_PER_SECOND = FileMessages.CHUNK_BYTES;
   private static final int LARGE_FILE_BYTES = 20 * FileMessages.CHUNK_BYTES + 5;
   private static final List<String> FILE_NAMES = List.of("empty", "nested/large", "small");
@@ -33,7 +34,21 @@ final class FileTransferTest {
   private final Path targetDirectory = targetMachine.getDataDirectory();
   private final FileTransfer source = startTransfer(sourceMachine, SOURCE);
   private final FileTransfer target = startTransfer(targetMachine, new NodeId(2));
+  private final SimulatedMachine relayMachine = new SimulatedMachine(simulator, network, "relay");
+  private final FileTransfer relay = startTransfer(relayMachine, RELAY.node());
   private final AtomicInteger releaseCount = new AtomicInteger();
+
+  private final AtomicInteger sourceReadCount = new AtomicInteger();
+
+  @BeforeEach
+  void countSourceReads() {
+    network.addListener(
+        message -> {
+          if (message.typeName().equals("files.read")) {
+            sourceReadCount.incrementAndGet();
+          }
+        });
+  }
 
   @BeforeEach
   void shareFiles() throws IOException {
@@ -54,6 +69,51 @@ final class FileTransferTest {
   }
 
   @Test
+  void copyThroughARelayEndsWithTheRelaysAndReadsNoChunkFromTheSource() throws IOException {
+    Path relayDirectory = relayMachine.getDataDirectory().resolve("partial");
+    FileDownload download = target.download(SOURCE, "set", RELAY, targetDirectory);
+    simulator.runFor(Duration.ofMillis(500));
+    simulator.waitFor(relay.download(SOURCE, "set", null, relayDirectory).getCompletion());
+
+    assertThat(simulator.runUntil(download.getCompletion()::isDone, Duration.ofSeconds(2)))
+        .isTrue();
+    assertThat(sourceReadCount).hasValue(22);
+    assertDirectoriesEqual();
+  }
+
+  @Test
+  void relayServesFilesThatItsOwnerHasRenamed() throws IOException {
+    Path relayDirectory = relayMachine.getDataDirectory().resolve("partial");
+    simulator.waitFor(relay.download(SOURCE, "set", null, relayDirectory).getCompletion());
+    Files.move(relayDirectory, relayDirectory.resolveSibling("complete"));
+
+    simulator.waitFor(target.download(SOURCE, "set", RELAY, targetDirectory).getCompletion());
+
+    assertThat(sourceReadCount).hasValue(22);
+    assertDirectoriesEqual();
+  }
+
+  @Test
+  void continuesFromTheSourceWhenTheRelayFails() throws IOException {
+    FileDownload relayed = relay.download(SOURCE, "set", null, relayMachine.getDataDirectory());
+    FileDownload download = target.download(SOURCE, "set", RELAY, targetDirectory);
+    simulator.runFor(Duration.ofSeconds(8));
+    relayed.cancel();
+
+    simulator.waitFor(download.getCompletion());
+    assertDirectoriesEqual();
+  }
+
+  @Test
+  void continuesFromTheSourceWhenTheChainIsACycle() throws IOException {
+    FileDownload relayed = relay.download(SOURCE, "set", RELAY, relayMachine.getDataDirectory());
+
+    simulator.waitFor(target.download(SOURCE, "set", RELAY, targetDirectory).getCompletion());
+    simulator.waitFor(relayed.getCompletion());
+    assertDirectoriesEqual();
+  }
+
+  @Test
   void retriesLostMessages() throws IOException {
     network.setLossProbability(0.05);
     measureDownload();
@@ -62,7 +122,7 @@ final class FileTransferTest {
 
   @Test
   void resumesAfterACancelledCopy() throws IOException {
-    FileDownload first = target.download(SOURCE, "set", targetDirectory);
+    FileDownload first = target.download(SOURCE, "set", null, targetDirectory);
     simulator.runFor(Duration.ofSeconds(12));
     first.cancel();
     assertThatThrownBy(() -> simulator.waitFor(first.getCompletion()))
@@ -92,11 +152,11 @@ final class FileTransferTest {
       throws IOException {
     FaultyDisk disk = new FaultyDisk(directory);
     disk.failNextSync(path -> path.endsWith("large"));
-    FileDownload first = target.download(SOURCE, "set", disk.getRoot());
+    FileDownload first = target.download(SOURCE, "set", null, disk.getRoot());
     assertThatThrownBy(() -> simulator.waitFor(first.getCompletion()))
         .hasMessageContaining("injected");
 
-    simulator.waitFor(target.download(SOURCE, "set", disk.getRoot()).getCompletion());
+    simulator.waitFor(target.download(SOURCE, "set", null, disk.getRoot()).getCompletion());
     disk.losePower();
 
     assertThat(
@@ -110,7 +170,7 @@ final class FileTransferTest {
     SimulatedMachine smallMachine =
         new SimulatedMachine(simulator, network, "small", LARGE_FILE_BYTES);
 
-    FileDownload download = target.download(SOURCE, "set", smallMachine.getDataDirectory());
+    FileDownload download = target.download(SOURCE, "set", null, smallMachine.getDataDirectory());
 
     assertThatThrownBy(() -> simulator.waitFor(download.getCompletion()))
         .hasCauseInstanceOf(InsufficientSpaceException.class);
@@ -119,7 +179,7 @@ final class FileTransferTest {
 
   @Test
   void failsAndReleasesWhenTheSetIsNoLongerShared() {
-    FileDownload download = target.download(SOURCE, "set", targetDirectory);
+    FileDownload download = target.download(SOURCE, "set", null, targetDirectory);
     simulator.runFor(Duration.ofSeconds(2));
     source.unshare("set");
     source.unshare("set");
@@ -133,7 +193,8 @@ final class FileTransferTest {
   void refusesAFileNameOutsideTheDirectory() {
     source.share(
         "outside", new FileSet(sourceDirectory.resolve("nested"), List.of("../small"), () -> {}));
-    FileDownload download = target.download(SOURCE, "outside", targetDirectory.resolve("inner"));
+    FileDownload download =
+        target.download(SOURCE, "outside", null, targetDirectory.resolve("inner"));
 
     assertThatThrownBy(() -> simulator.waitFor(download.getCompletion()))
         .hasMessageContaining("outside the download directory");
@@ -143,6 +204,7 @@ final class FileTransferTest {
   private FileTransfer startTransfer(SimulatedMachine machine, NodeId node) {
     SimulatedMachine.Boot boot = machine.boot(node);
     boot.transport().setAddress(SOURCE, SimulatedNetwork.getAddress("source"));
+    boot.transport().setAddress(RELAY.node(), SimulatedNetwork.getAddress("relay"));
     return new FileTransfer(
         boot.transport(),
         boot.process().createSerialExecutor(),
@@ -152,7 +214,7 @@ final class FileTransferTest {
 
   private Duration measureDownload() {
     long startNanos = simulator.getNowNanos();
-    simulator.waitFor(target.download(SOURCE, "set", targetDirectory).getCompletion());
+    simulator.waitFor(target.download(SOURCE, "set", null, targetDirectory).getCompletion());
     return Duration.ofNanos(simulator.getNowNanos() - startNanos);
   }
 

@@ -37,6 +37,7 @@ final class WriteCoordinatorScenarioTest {
 
   private SimulatedCluster cluster;
   private Simulator simulator;
+  private SimulatedNode leader;
   private SimulatedNode coordinator;
 
   @BeforeEach
@@ -50,7 +51,7 @@ final class WriteCoordinatorScenarioTest {
                 defaults.controller(), defaults.replication(), defaults.shard(), SETTINGS));
     cluster.createIndex(2, 1);
     simulator = cluster.getSimulator();
-    SimulatedNode leader =
+    leader =
         cluster.findLeader(cluster.getNewestMap().getShards().iterator().next().id()).orElseThrow();
     coordinator =
         cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
@@ -116,7 +117,7 @@ final class WriteCoordinatorScenarioTest {
     CompletableFuture<List<WriteOutcome>> outcomes = write(createRequests(1));
     simulator.waitUntil(() -> batches.getHeldCount() > 0);
     IndexId oldIndexId = cluster.getIndex().id();
-    ShardMetadata metadata = coordinator.getReplicas().getFirst().getStateMachine().getMetadata();
+    ShardMetadata metadata = leader.getReplicas().getFirst().getStateMachine().getMetadata();
     coordinator.getClusterNode().getAdmin().deleteIndices(INDEX);
     // Once the replicas are gone nobody can refuse the batch, and its outcome is unknown.
     simulator.waitUntil(metadata::isIndexDeleted);

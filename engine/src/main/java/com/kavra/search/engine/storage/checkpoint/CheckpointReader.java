@@ -88,7 +88,7 @@ public final class CheckpointReader {
       if (files.extensions().contains(BufferChunk.EXTENSION)) {
         return BufferChunk.load(workingDirectory, files);
       }
-      workingDirectory.verifyChecksums(files);
+      workingDirectory.verifyChecksums(files, fileName -> !Segment.isSourceFile(fileName));
       return Segment.open(workingDirectory, files);
     } catch (IOException e) {
       workingDirectory.delete(files);

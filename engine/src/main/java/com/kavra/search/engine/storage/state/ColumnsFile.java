@@ -59,7 +59,7 @@ public final class ColumnsFile {
   /** Throws if the file fails its checksum. */
   public synchronized void verifyChecksum() throws IOException {
     if (stored != null) {
-      stored.directory.verifyChecksums(stored.files);
+      stored.directory.verifyChecksums(stored.files, _ -> false);
     }
   }
 
