@@ -1,4 +1,5 @@
 package com.kavra.search.cluster.membership;
+import com.google.common.collect.Sets;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -114,6 +115,8 @@ final class DiskEpochMonitor {
 
   /** Sets the nodes that share a group with this one. */
   void setPeers(SortedSet<NodeId> newPeers) {
+    // A timeout from before a node became a peer says nothing about whether it is down now.
+    Sets.difference(newPeers, peers).forEach(peer -> confirmations.remove(peer, false));
     peers = newPeers;
     newPeers.stream()
         .filter(peer -> !confirmations.containsKey(peer))
@@ -157,8 +160,20 @@ final class DiskEpochMonitor {
                     "Cannot store the disk epoch: {}", KavraException.unwrap(failure).toString());
               }
               peers.forEach(this::announceUnlessInFlight);
+              listUnconfirmedFormerPeers().forEach(this::announceUnlessInFlight);
               environment.executor().schedule(ADVANCE_INTERVAL, this::advancePeriodically);
             });
+  }
+
+  /**
+   * A node that no longer shares a group may still remember this disk. Its evidence must be heard
+   * now, and not after this node has become a voter of new groups.
+   */
+  private List<NodeId> listUnconfirmedFormerPeers() {
+    return peerEpochs.keySet().stream()
+        .filter(peer -> !confirmations.getOrDefault(peer, false))
+        .filter(peer -> mapExchange.getMap().findNode(peer) != null)
+        .toList();
   }
 
   private CompletableFuture<Void> writeNextEpoch() {

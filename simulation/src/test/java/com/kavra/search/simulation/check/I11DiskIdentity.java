@@ -1,4 +1,7 @@
 package com.kavra.search.simulation.check;
+import com.kavra.search.replication.CorruptCheckpointException;
+import static com.google.common.base.Preconditions.checkState;
+import java.time.Duration;
 
 import static java.util.Comparator.comparingLong;
 
@@ -24,7 +27,7 @@ import java.util.function.Predicate;
 
 /**
  * I11: a node with an emptied, rolled-back or damaged disk opens no affected log under its old id,
- * and founds no cluster. No replica stops unless its disk has been full or damaged.
+ * and founds no cluster. Once the faults have ended, no node runs under the id of a rolled-back disk, unless the cluster had removed that id. A replica stops only with an I/O error on a disk that has been full, or because its own checkpoint is damaged.
  *
  * <p>After damage, a group is exempt once its log has committed voters without the node, which then
  * joins as a new member of that group.
@@ -34,6 +37,9 @@ import java.util.function.Predicate;
  * committed that entry, and so stored all earlier ones, on a majority without this node.
  */
 final class I11DiskIdentity extends Checker {
+  /** An announcement that times out, and the next one. */
+  private static final Duration ROLLBACK_DETECTION_TIMEOUT = Duration.ofSeconds(3);
+
   private final Map<NodeId, Predicate<GroupId>> lostGroupsByNode = new HashMap<>();
 
   /** The newest committed configuration of each group's log. */
@@ -42,6 +48,10 @@ final class I11DiskIdentity extends Checker {
   /** For each damaged node, the groups that have not removed it since. */
   private final Map<NodeId, Set<GroupId>> unchangedGroupsByNode = new HashMap<>();
 
+  /** The ids of rolled-back disks that have been in every map since. */
+  private final Set<NodeId> rolledBackMembers = new HashSet<>();
+
+  private final Set<ShardReplica> replicasWithDamagedCheckpoint = new HashSet<>();
   private final long clusterId;
 
   I11DiskIdentity(SimulatedCluster cluster) {
@@ -53,7 +63,11 @@ final class I11DiskIdentity extends Checker {
   public void onConfigurationCommitted(GroupId group, LogEntry.Configuration configuration) {
     configurations.merge(
         group, configuration, BinaryOperator.maxBy(comparingLong(LogEntry::index)));
-    unchangedGroupsByNode.forEach((node, groups) -> groups.removeIf(it -> !isVoter(node, it)));
+    unchangedGroupsByNode.forEach((node, groups) -> {
+      if (!configurations.get(group).voters().contains(node)) {
+        groups.remove(group);
+      }
+    });
   }
 
   @Override
@@ -63,20 +77,36 @@ final class I11DiskIdentity extends Checker {
         group ->
             !configurations.containsKey(group)
                 || getHosts(mapAtLoss, group).containsAll(configurations.get(group).voters());
-    Set<GroupId> votingGroups = new HashSet<>(configurations.keySet());
-    votingGroups.removeIf(group -> !isVoter(node.getId(), group));
-    unchangedGroupsByNode.put(node.getId(), votingGroups);
     lostGroupsByNode.put(
         node.getId(),
         switch (loss) {
           case EMPTIED -> isLost;
-          case ROLLED_BACK -> isLost.and(hasNoNewVoter);
-          case DAMAGED -> isLost.and(votingGroups::contains);
+          case ROLLED_BACK -> {
+            rolledBackMembers.add(node.getId());
+            yield isLost.and(hasNoNewVoter);
+          }
+          case DAMAGED -> {
+            Set<GroupId> votingGroups = findVotingGroups(mapAtLoss, node.getId());
+            unchangedGroupsByNode.put(node.getId(), votingGroups);
+            yield isLost.and(votingGroups::contains);
+          }
         });
   }
 
-  private boolean isVoter(NodeId node, GroupId group) {
-    return configurations.get(group).voters().contains(node);
+  @Override
+  public void onCheckpointDamaged(ShardReplica replica) {
+    replicasWithDamagedCheckpoint.add(replica);
+  }
+
+  private static Set<GroupId> findVotingGroups(ClusterMap map, NodeId node) {
+    Set<GroupId> groups = new HashSet<>();
+    if (map.getMetadataGroup().voters().contains(node)) {
+      groups.add(MetadataReplica.GROUP_ID);
+    }
+    map.getShards().stream()
+        .filter(shard -> shard.getVoters().contains(node))
+        .forEach(shard -> groups.add(ShardService.toGroupId(shard.id())));
+    return groups;
   }
 
   @Override
@@ -92,11 +122,12 @@ final class I11DiskIdentity extends Checker {
 
   @Override
   void checkState() {
+    rolledBackMembers.removeIf(id -> cluster.getNewestMap().findNode(id) == null);
     for (SimulatedNode node : cluster.getNodes()) {
       for (ShardReplica replica : node.getReplicas()) {
         Throwable failure = replica.getGroup().getStatus().failure();
         check(
-            failure == null || (hasHadDiskFault(node) && isCausedByIo(failure)),
+            failure == null || isInjectedFailure(node, replica, failure),
             "shard %s on %s has stopped: %s",
             replica.getShardId(),
             node,
@@ -105,12 +136,24 @@ final class I11DiskIdentity extends Checker {
     }
   }
 
-  private boolean hasHadDiskFault(SimulatedNode node) {
-    return node.getMachine().hasDiskBeenFull() || unchangedGroupsByNode.containsKey(node.getId());
+  @Override
+  void checkSettledState() {
+    if (hasRolledBackMember()) {
+      cluster.getSimulator().runFor(ROLLBACK_DETECTION_TIMEOUT);
+      check(!hasRolledBackMember(), "the rollback of %s was not detected", rolledBackMembers);
+      cluster.waitUntilSettled();
+    }
   }
 
-  private static boolean isCausedByIo(Throwable failure) {
-    return Throwables.getCausalChain(failure).stream().anyMatch(IOException.class::isInstance);
+  private boolean hasRolledBackMember() {
+    return cluster.getNodeIds().stream().anyMatch(rolledBackMembers::contains);
+  }
+
+  private boolean isInjectedFailure(SimulatedNode node, ShardReplica replica, Throwable failure) {
+    return (node.getMachine().hasDiskBeenFull()
+            && Throwables.getCausalChain(failure).stream().anyMatch(IOException.class::isInstance))
+        || (replicasWithDamagedCheckpoint.contains(replica)
+            && failure instanceof CorruptCheckpointException);
   }
 
   private static List<NodeId> getHosts(ClusterMap map, GroupId group) {

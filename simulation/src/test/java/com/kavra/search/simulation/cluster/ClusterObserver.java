@@ -1,4 +1,5 @@
 package com.kavra.search.simulation.cluster;
+import com.kavra.search.cluster.shard.ShardReplica;
 
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.model.PartitionId;
@@ -25,6 +26,9 @@ public interface ClusterObserver {
    * time.
    */
   default void onConfigurationCommitted(GroupId group, LogEntry.Configuration configuration) {}
+
+  /** The checkpoint files of the running {@code replica} have been damaged. */
+  default void onCheckpointDamaged(ShardReplica replica) {}
 
   /** The disk of {@code node}, which is down, has lost what it held of the matching groups. */
   default void onDiskLost(SimulatedNode node, DiskLoss loss, Predicate<GroupId> isLost) {}

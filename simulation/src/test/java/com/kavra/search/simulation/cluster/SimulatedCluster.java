@@ -100,6 +100,10 @@ public final class SimulatedCluster {
     observers.forEach(observer -> observer.onDiskLost(node, loss, isLost));
   }
 
+  public void reportCheckpointDamage(ShardReplica replica) {
+    observers.forEach(observer -> observer.onCheckpointDamaged(replica));
+  }
+
   public Simulator getSimulator() {
     return simulator;
   }

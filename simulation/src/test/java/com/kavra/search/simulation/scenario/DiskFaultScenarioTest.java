@@ -54,7 +54,7 @@ final class DiskFaultScenarioTest {
       invertByte(file, 10);
     }
 
-    cluster.reportDiskLoss(leader, DiskLoss.DAMAGED, _ -> false);
+    cluster.reportCheckpointDamage(leader.findReplica(shard));
     follower.ensureRunning();
     simulator.runFor(Duration.ofSeconds(15));
     assertRecovered();

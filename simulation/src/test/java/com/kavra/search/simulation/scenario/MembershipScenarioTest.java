@@ -77,6 +77,28 @@ final class MembershipScenarioTest {
   }
 
   @Test
+  void rollbackIsDetectedAfterTheNodeHasLeftAllItsGroups() {
+    SimulatedNode node = scenario.getFollower(scenario.source);
+    NodeId oldId = node.getId();
+    DiskImage backup = DiskImage.capture(node.getDataDirectory());
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+    Hold announcements =
+        cluster.getNetwork().holdMessages(message -> message.typeName().equals("membership.announce_epoch") && message.fromHost().equals(node.getName()));
+    restartWithDisk(node, DiskLoss.ROLLED_BACK, backup);
+    scenario.simulator.waitFor(scenario.getAdmin().drainNodes(List.of(node.getName())));
+    scenario.simulator.waitUntil(() -> !node.getMap().hostsAnyReplica(oldId));
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+    node.restart();
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+
+    announcements.release();
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(node.getId()).isNotEqualTo(oldId);
+    scenario.assertInvariantsAndNoClientError();
+  }
+
+  @Test
   void damageThatEveryNodeSharesCostsNoNodeItsIdentity() {
     List<NodeId> ids = cluster.getNodeIds();
     cluster.getNodes().forEach(SimulatedNode::crash);
