@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.client.RestClient;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Numbered documents for tests that check which writes an index holds. */
@@ -35,5 +36,12 @@ public final class Documents {
         "{\"query\":{\"bool\":{\"must\":{\"match\":{\"title\":\"oak\"}},\"filter\":{\"range\":{\"price\":{\"lt\":%d}}}}}}"
             .formatted(endId);
     return client.post("/" + index + "/_count", query).requireSuccess().get("count").asInt();
+  }
+
+  /** Joins {@code template}, formatted with each number below {@code count}. */
+  public static String joinNumbered(int count, String template, String delimiter) {
+    return IntStream.range(0, count)
+        .mapToObj(template::formatted)
+        .collect(Collectors.joining(delimiter));
   }
 }

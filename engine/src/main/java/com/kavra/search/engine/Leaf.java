@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One segment or one chunk of the write buffer, as of a snapshot. Documents are numbered from 0.
  * Thread-safe, and valid while its snapshot is retained.
+ *
+ * <p>Asking for the terms or the column of a field throws a 503 if this replica has not indexed all
+ * its values.
  */
 public interface Leaf {
   /**
@@ -18,6 +21,9 @@ public interface Leaf {
    * include documents that are not live.
    */
   @Nullable FieldTerms getTerms(String fieldName);
+
+  /** Like {@link #getTerms}, but also for a field that lacks values. Only for estimates. */
+  @Nullable FieldTerms getIndexedTerms(String fieldName);
 
   /** Returns the token counts of a text or keyword field, or null if no document has the field. */
   @Nullable FieldLengths getFieldLengths(String fieldName);

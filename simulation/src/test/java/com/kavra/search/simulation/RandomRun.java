@@ -1,6 +1,7 @@
 package com.kavra.search.simulation;
 
 import com.kavra.search.cluster.controller.ControllerSettings;
+import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.check.Checkers;
@@ -82,6 +83,7 @@ public final class RandomRun {
             Duration.ofSeconds(4));
     return defaults
         .withController(ControllerSettings.DEFAULT.withDelays(repairDelay, Duration.ofSeconds(1)))
-        .withShard(random.nextBoolean() ? shard : expiringShard);
+        .withShard(random.nextBoolean() ? shard : expiringShard)
+        .withWaves(random.nextBoolean() ? WaveSettings.ALWAYS : WaveSettings.DEFAULT);
   }
 }

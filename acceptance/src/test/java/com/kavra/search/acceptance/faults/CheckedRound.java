@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.acceptance.faults.check.Checkers;
 import com.kavra.search.acceptance.faults.check.Violation;
 import com.kavra.search.acceptance.faults.history.History;

@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.kavra.search.acceptance.PreviousRelease;
 import com.kavra.search.acceptance.faults.inject.FaultInjector;
 import com.kavra.search.acceptance.faults.inject.FaultKind;
 import com.kavra.search.acceptance.faults.inject.MinorityCut;
@@ -14,6 +15,7 @@ import java.util.SplittableRandom;
 import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -40,11 +42,34 @@ final class FaultToleranceIT {
   @Tag("long")
   void keepsEveryPromiseUnderManyFaults() throws IOException {
     runFaults(
-        Long.getLong("faults.seed", System.currentTimeMillis()),
+        getLongRunSeed(),
         Integer.getInteger("faults.nodes", 5),
         Integer.getInteger("faults.dedicated.nodes", 2),
         Integer.getInteger("faults.count", 500),
         List.of("cluster.repair_delay=" + System.getProperty("faults.repair.delay", "5s")));
+  }
+
+  /** One history spans both releases, so every write that the old one acknowledged is checked. */
+  @Test
+  @Tag("long")
+  @EnabledIfSystemProperty(named = PreviousRelease.PROPERTY, matches = ".+")
+  void keepsEveryPromiseAcrossAnUpgrade() throws IOException {
+    long seed = getLongRunSeed();
+    try (var cluster = new ProxiedCluster(directory, 4, 0, List.of())) {
+      cluster.startPreviousRelease();
+      var injector = new FaultInjector(cluster, new SplittableRandom(seed), CheckedRound::logEvent);
+      CheckedRound.run(
+          cluster.getClients(),
+          seed,
+          directory,
+          () -> {
+            sleepUninterruptibly(Duration.ofSeconds(40));
+            cluster.upgradeNodes(/* stopInterval= */ Duration.ofSeconds(5));
+            CheckedRound.logEvent("upgraded");
+            injector.injectUntil(FaultKind.values().length);
+          });
+      cluster.assertNoNodeExited();
+    }
   }
 
   /** Of two shards on six nodes, one has its majority outside the metadata group. */
@@ -64,6 +89,10 @@ final class FaultToleranceIT {
             });
       }
     }
+  }
+
+  private static long getLongRunSeed() {
+    return Long.getLong("faults.seed", System.currentTimeMillis());
   }
 
   private void runFaults(

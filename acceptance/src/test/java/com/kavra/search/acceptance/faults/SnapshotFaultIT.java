@@ -1,5 +1,6 @@
 package com.kavra.search.acceptance.faults;
 
+import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.acceptance.faults.inject.FaultInjector;
 import com.kavra.search.acceptance.faults.inject.FaultKind;
 import com.kavra.search.acceptance.faults.inject.ProxiedCluster;

@@ -3,9 +3,9 @@ package com.kavra.search.acceptance.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.acceptance.Documents;
 import com.kavra.search.acceptance.TestCluster;
-import com.kavra.search.acceptance.faults.ClusterProbe;
 import com.kavra.search.cli.KavraCommand;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;

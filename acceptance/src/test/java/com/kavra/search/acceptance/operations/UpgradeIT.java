@@ -1,21 +1,18 @@
 package com.kavra.search.acceptance.operations;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.Documents;
+import com.kavra.search.acceptance.PreviousRelease;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.cli.local.LocalCluster;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,7 +28,7 @@ import tools.jackson.databind.JsonNode;
  * Upgrades a three-node cluster that the release unpacked in {@code previous.release} has written.
  */
 @Tag("long")
-@EnabledIfSystemProperty(named = "previous.release", matches = ".+")
+@EnabledIfSystemProperty(named = PreviousRelease.PROPERTY, matches = ".+")
 final class UpgradeIT {
   private static final int DOCUMENT_COUNT = 100_000;
   private static final int LARGE_DOCUMENT_COUNT = 400;
@@ -44,7 +41,8 @@ final class UpgradeIT {
     int basePort = TestCluster.findBasePort(3);
     JsonNode definition;
     try {
-      runPreviousRelease("start", clusterDirectory, "--base-port", "" + basePort, "--heap", "1g");
+      PreviousRelease.runClusterCommand(
+          "start", clusterDirectory, "--base-port", "" + basePort, "--heap", "1g");
       LocalCluster previous = LocalCluster.find(clusterDirectory).orElseThrow();
       RestClient client = previous.getNode(0).getClient();
       definition = fillIndex(client);
@@ -63,7 +61,7 @@ final class UpgradeIT {
         previous.getNodes().forEach(LocalNode::kill);
       }
     } finally {
-      runPreviousRelease("stop", clusterDirectory);
+      PreviousRelease.runClusterCommand("stop", clusterDirectory);
     }
     for (LocalNode node : LocalCluster.find(clusterDirectory).orElseThrow().getNodes()) {
       Files.writeString(
@@ -107,7 +105,8 @@ final class UpgradeIT {
       throws Exception {
     int basePort = TestCluster.findBasePort(3);
     try {
-      runPreviousRelease("start", directory, "--base-port", "" + basePort, "--heap", "1g");
+      PreviousRelease.runClusterCommand(
+          "start", directory, "--base-port", "" + basePort, "--heap", "1g");
       LocalCluster previous = LocalCluster.find(directory).orElseThrow();
       writeLargeDocuments(
           previous.getNode(0).getClient(),
@@ -118,7 +117,7 @@ final class UpgradeIT {
       // The other replicas write a checkpoint after 10 idle seconds.
       Thread.sleep(Duration.ofSeconds(14));
     } finally {
-      runPreviousRelease("stop", directory);
+      PreviousRelease.runClusterCommand("stop", directory);
     }
 
     try (TestCluster cluster = TestCluster.start(directory, 3, Map.of(), basePort)) {
@@ -173,22 +172,5 @@ final class UpgradeIT {
     assertThat(Documents.countBelow(client, index, 0)).isEqualTo(1);
     assertThat(client.get("/" + index + "/_doc/7").requireSuccess().get("_version").asInt())
         .isEqualTo(2);
-  }
-
-  private static void runPreviousRelease(
-      String subcommand, Path clusterDirectory, String... options)
-      throws IOException, InterruptedException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("previous.release"), "bin", "kavra").toString(),
-                "cluster",
-                subcommand,
-                "--dir",
-                clusterDirectory.toString()));
-    command.addAll(List.of(options));
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
   }
 }

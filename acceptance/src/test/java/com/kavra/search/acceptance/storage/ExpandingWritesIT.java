@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.acceptance.Documents;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
@@ -9,8 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,19 +21,13 @@ final class ExpandingWritesIT {
   void nodeSurvivesAndRecoversEveryAcknowledgedWrite(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 1)) {
       RestClient client = cluster.getClient(0);
-      String subFields = joinNumbered(30, "\"f%d\": {\"type\": \"text\"}", ",");
-      client
-          .put(
-              "/shop",
-              "{\"mappings\": {\"properties\": {\"wide\": {\"type\": \"text\", \"fields\": {%s}}}}}"
-                  .formatted(subFields))
-          .requireSuccess();
-      String text = joinNumbered(150_000, "w%d", " ");
+      client.put("/shop", ExpandingEntry.INDEX_DEFINITION).requireSuccess();
+      String text = Documents.joinNumbered(150_000, "w%d", " ");
       client.put("/shop/_doc/1", "{\"text\": \"" + text + "\", \"tag\": \"a\"}").requireSuccess();
 
       RestResponse wide = client.put("/shop/_doc/2", "{\"wide\": \"" + text.repeat(13) + "\"}");
       String updates =
-          joinNumbered(
+          Documents.joinNumbered(
               UPDATE_COUNT, "{\"update\": {\"_id\": \"1\"}}\n{\"doc\": {\"tag\": \"t%d\"}}\n", "");
       List<Integer> statuses =
           client
@@ -53,11 +46,5 @@ final class ExpandingWritesIT {
       assertThat(client.get("/shop/_doc/1?_source=false").requireSuccess().get("_version").asInt())
           .isEqualTo(1 + Collections.frequency(statuses, 200));
     }
-  }
-
-  private static String joinNumbered(int count, String template, String delimiter) {
-    return IntStream.range(0, count)
-        .mapToObj(template::formatted)
-        .collect(Collectors.joining(delimiter));
   }
 }

@@ -1,8 +1,12 @@
 package com.kavra.search.acceptance.storage;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
@@ -49,16 +53,21 @@ record StoredFormatFixture(Path directory) {
     Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(getAnswersFile(), answers);
   }
 
-  List<Answer> readAnswers() {
-    return List.of(Json.MAPPER.readValue(getAnswersFile(), Answer[].class));
-  }
-
   void archiveData(Path dataDirectory) throws IOException {
     createArchive(DATA_ARCHIVE, dataDirectory);
   }
 
-  void extractData(Path dataDirectory) throws IOException {
-    extractArchive(DATA_ARCHIVE, dataDirectory);
+  /** Restarts the only node of {@code cluster} on the fixture, and checks the recorded answers. */
+  void assertSameAnswers(TestCluster cluster) throws IOException {
+    LocalNode node = cluster.getNode(0);
+    node.kill();
+    MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    extractArchive(DATA_ARCHIVE, node.getDataDirectory());
+    cluster.getLocalCluster().start(1);
+    for (Answer expected : Json.MAPPER.readValue(getAnswersFile(), Answer[].class)) {
+      assertThat(Answer.fetch(node.getClient(), expected.path(), expected.body()))
+          .isEqualTo(expected);
+    }
   }
 
   void archiveRepository(Path clusterDirectory) throws IOException {

@@ -2,11 +2,7 @@ package com.kavra.search.acceptance.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.kavra.search.acceptance.TestCluster;
-import com.kavra.search.acceptance.storage.StoredFormatFixture.Answer;
-import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,17 +33,10 @@ final class StoredFormatIT {
     StoredFormatFixture fixture =
         new StoredFormatFixture(StoredFormatFixture.ROOT.resolve(version));
     try (TestCluster cluster = StoredFormatFixture.startNode(directory)) {
-      LocalNode node = cluster.getNode(0);
-      node.kill();
-      MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
-      fixture.extractData(node.getDataDirectory());
       fixture.extractRepository(directory);
-      cluster.getLocalCluster().start(1);
-      RestClient client = node.getClient();
+      fixture.assertSameAnswers(cluster);
 
-      for (Answer expected : fixture.readAnswers()) {
-        assertThat(Answer.fetch(client, expected.path(), expected.body())).isEqualTo(expected);
-      }
+      RestClient client = cluster.getClient(0);
 
       long version7 = client.get("/listings/_doc/7").requireSuccess().path("_version").asLong();
       JsonNode updated =

@@ -1,9 +1,9 @@
 package com.kavra.search.cluster.membership;
-import com.google.common.collect.Sets;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.membership.StoredEpochs.PeerEpoch;
 import com.kavra.search.cluster.metadata.CoalescedOperation;

@@ -117,6 +117,7 @@ public final class ClusterNode {
                 resources.scheduler(),
                 mapSource,
                 resources.searcher(),
+                settings.waves(),
                 createRandom.get()),
             shardService::findReplica);
     warmUpState = new WarmUpState(environment, mapSource, shardService, searchService);

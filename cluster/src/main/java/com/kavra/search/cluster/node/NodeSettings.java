@@ -2,6 +2,7 @@ package com.kavra.search.cluster.node;
 
 import com.kavra.search.cluster.controller.ControllerSettings;
 import com.kavra.search.cluster.membership.NodeDescription;
+import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.replication.ReplicationSettings;
@@ -22,7 +23,8 @@ public record NodeSettings(
     ControllerSettings controller,
     ReplicationSettings replication,
     ShardSettings shard,
-    WriteSettings write) {
+    WriteSettings write,
+    WaveSettings waves) {
   public NodeSettings {
     seeds = List.copyOf(seeds);
   }

@@ -19,4 +19,5 @@ public record SearchEnvironment(
     Scheduler scheduler,
     ClusterMapSource mapSource,
     SnapshotSearcher searcher,
+    WaveSettings waves,
     RandomGenerator random) {}

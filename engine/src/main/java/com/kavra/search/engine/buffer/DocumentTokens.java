@@ -70,6 +70,12 @@ public final class DocumentTokens implements FieldTokenSink {
     fieldLength = 0;
   }
 
+  /** Adds a field that has {@code length} tokens, without them. */
+  public void addOmittedField(int fieldOrdinal, boolean hasPositions, int length) {
+    fieldLength = length;
+    finishField(fieldOrdinal, hasPositions);
+  }
+
   public int getTokenCount() {
     return terms.getCount();
   }

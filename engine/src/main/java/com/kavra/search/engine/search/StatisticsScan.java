@@ -42,7 +42,7 @@ final class StatisticsScan {
     List<VisibleLeaf> fieldLeaves = new ArrayList<>();
     List<TermIterator> iterators = new ArrayList<>();
     for (VisibleLeaf visible : leaves) {
-      FieldTerms terms = visible.leaf().getTerms(field);
+      FieldTerms terms = visible.leaf().getIndexedTerms(field);
       if (terms != null) {
         fieldLeaves.add(visible);
         iterators.add(terms.openIterator());

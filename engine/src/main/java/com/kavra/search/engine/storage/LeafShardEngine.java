@@ -79,12 +79,7 @@ final class LeafShardEngine implements ShardEngine {
     totals = new PartitionTotals(context.tokenPipeline());
     store =
         new DocumentStore(
-            context.tokenPipeline(),
-            leaves,
-            totals,
-            schema,
-            content.textChangeCount(),
-            this::onLayoutChange);
+            context, leaves, totals, schema, content.textChangeCount(), this::onLayoutChange);
     meter = new ResourceMeter(context, leaves, nodeBacklogBytes);
     verifier = new SegmentVerifier(context, leaves);
     mergeScheduler =
@@ -149,7 +144,13 @@ final class LeafShardEngine implements ShardEngine {
     long version = context.undoLog().getPosition();
     List<LeafView> views = new ArrayList<>(leaves.getLeaves().size());
     for (OpenLeaf leaf : leaves.getLeaves()) {
-      views.add(new LeafView(leaf, store.getMapping(), version, leaves.isGrowing(leaf)));
+      views.add(
+          new LeafView(
+              leaf,
+              store.getMapping(),
+              totals.getOmittedFields(),
+              version,
+              leaves.isGrowing(leaf)));
     }
     LeafSnapshot snapshot =
         new LeafSnapshot(

@@ -51,7 +51,8 @@ class ConcurrentSearchTest {
     try (EngineHarness harness =
             new EngineHarness(
                 directory,
-                new EngineSettings(3_000, 1 << 26, Duration.ZERO, 1 << 30, 64, 3, 0.3, 50));
+                new EngineSettings(
+                    3_000, 1 << 26, Duration.ZERO, 1 << 30, 64, 3, 0.3, 50, 1 << 30));
         ExecutorService executor = Executors.newFixedThreadPool(READER_COUNT)) {
       harness.setSchema(RandomDocuments.SCHEMA);
       publishWrites(harness, random, ID_COUNT, 1);

@@ -57,7 +57,8 @@ final class SearchFixture implements AutoCloseable {
     harness =
         new EngineHarness(
             directory,
-            new EngineSettings(16_384, 1 << 26, Duration.ZERO, 1 << 30, 64, 2, 0.3, 50_000));
+            new EngineSettings(
+                16_384, 1 << 26, Duration.ZERO, 1 << 30, 64, 2, 0.3, 50_000, 1 << 30));
     harness.setSchema(schema);
   }
 

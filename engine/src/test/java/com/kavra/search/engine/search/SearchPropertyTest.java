@@ -103,7 +103,8 @@ class SearchPropertyTest {
     searcher = new LeafSearcher(cache);
     RandomRequests requests = new RandomRequests(random, idCount);
     EngineSettings settings =
-        new EngineSettings(chunkDocumentCount, 1 << 26, Duration.ZERO, 1 << 30, 64, 3, 0.3, 5);
+        new EngineSettings(
+            chunkDocumentCount, 1 << 26, Duration.ZERO, 1 << 30, 64, 3, 0.3, 5, 1 << 30);
     try (EngineHarness harness = new EngineHarness(directory, settings)) {
       harness.setSchema(RandomDocuments.SCHEMA);
       for (int round = 0; round < 6; round++) {

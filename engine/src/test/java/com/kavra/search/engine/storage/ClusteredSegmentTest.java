@@ -78,7 +78,8 @@ final class ClusteredSegmentTest {
 
   private List<MergedDocument> mergeDocuments(IntFunction<String> sources) throws IOException {
     EngineSettings settings =
-        new EngineSettings(DOCUMENT_COUNT / 3, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 0.3, 10);
+        new EngineSettings(
+            DOCUMENT_COUNT / 3, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 0.3, 10, 1 << 30);
     try (EngineHarness harness = new EngineHarness(directory, settings)) {
       for (int number = 0; number < DOCUMENT_COUNT; number++) {
         harness.index(Integer.toString(number), sources.apply(number));

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.OperationOutcome;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -62,7 +64,7 @@ public final class EngineHarness implements AutoCloseable {
   /** Returns settings that flush every {@code chunkDocumentCount} documents. */
   static EngineSettings createSettings(int chunkDocumentCount) {
     return new EngineSettings(
-        chunkDocumentCount, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000);
+        chunkDocumentCount, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000, 1 << 30);
   }
 
   public static IndexSchema parseSchema(String mappingJson) {
@@ -121,6 +123,20 @@ public final class EngineHarness implements AutoCloseable {
 
   OperationOutcome apply(WriteOperation operation) {
     return apply(PARTITION, operation, 1);
+  }
+
+  /** Returns whether each write was admitted. Those must succeed. */
+  List<Boolean> applyEntry(List<WriteOperation> operations, WriteBudget budget) {
+    List<Boolean> admissions = new ArrayList<>();
+    try (WriteSequence sequence = engine.startWrites(operations, 1, budget)) {
+      for (int index = 0; index < operations.size(); index++) {
+        admissions.add(sequence.tryAdmit(index, PARTITION));
+        if (admissions.getLast()) {
+          assertThat(sequence.apply(index, PARTITION)).isInstanceOf(OperationOutcome.Success.class);
+        }
+      }
+    }
+    return admissions;
   }
 
   OperationOutcome index(String id, String source) {

@@ -64,7 +64,8 @@ final class StoragePropertyTest {
             random.nextInt(64),
             random.nextInt(2, 5),
             0.3,
-            50);
+            50,
+            1 << 30);
     harness = new EngineHarness(directory, settings);
     for (int step = 0; step < STEP_COUNT; step++) {
       runStep();

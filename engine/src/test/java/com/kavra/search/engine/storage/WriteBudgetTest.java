@@ -13,7 +13,6 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -57,7 +56,7 @@ final class WriteBudgetTest {
             createUpdate("other", "{\"stock\":2}"),
             createUpdate("small", "{\"brand\":\"a\"}"));
 
-    assertThat(applyEntry(operations, new WriteBudget(1 << 20, 1 << 26)))
+    assertThat(harness.applyEntry(operations, new WriteBudget(1 << 20, 1 << 26)))
         .containsExactly(true, false, false, true, true);
   }
 
@@ -68,7 +67,7 @@ final class WriteBudgetTest {
     List<WriteOperation> operations =
         Collections.nCopies(3, createUpdate("large", "{\"brand\":\"a\"}"));
 
-    assertThat(applyEntry(operations, new WriteBudget(1 << 20, 1 << 26)))
+    assertThat(harness.applyEntry(operations, new WriteBudget(1 << 20, 1 << 26)))
         .containsExactly(true, true, false);
   }
 
@@ -80,7 +79,7 @@ final class WriteBudgetTest {
             .mapToObj(i -> createUpdate("large", "{\"brand\":\"b" + i + "\"}"))
             .toList();
 
-    assertThat(applyEntry(operations, WriteBudget.UNLIMITED)).containsOnly(true);
+    assertThat(harness.applyEntry(operations, WriteBudget.UNLIMITED)).containsOnly(true);
 
     harness.getEngine().createSnapshot().release();
     // The limit, one chunk of the settings' size, and a growing one.
@@ -98,7 +97,7 @@ final class WriteBudgetTest {
   @ValueSource(booleans = {false, true})
   void firstUpdateAfterAnEntryWithoutBudgetCountsTheSource(boolean isReopened) throws IOException {
     List<String> ids = List.of("a", "b", "c");
-    applyEntry(
+    harness.applyEntry(
         ids.stream().map(id -> EngineHarness.createIndex(id, LARGE_SOURCE)).toList(),
         WriteBudget.UNLIMITED);
     if (isReopened) {
@@ -108,8 +107,8 @@ final class WriteBudgetTest {
         ids.stream().map(id -> createUpdate(id, "{\"stock\":2}")).toList();
     WriteBudget budget = new WriteBudget(1 << 20, 1 << 26);
 
-    assertThat(applyEntry(updates, budget)).containsExactly(true, true, false);
-    assertThat(applyEntry(updates, budget)).containsExactly(true, true, true);
+    assertThat(harness.applyEntry(updates, budget)).containsExactly(true, true, false);
+    assertThat(harness.applyEntry(updates, budget)).containsExactly(true, true, true);
   }
 
   @Test
@@ -156,21 +155,6 @@ final class WriteBudgetTest {
       sequence.apply(1, EngineHarness.PARTITION);
     }
     assertThat(harness.getSource("small")).isEqualTo("{\"stock\":2}");
-  }
-
-  /** Returns whether each write was admitted. */
-  private List<Boolean> applyEntry(List<WriteOperation> operations, WriteBudget budget) {
-    List<Boolean> admissions = new ArrayList<>();
-    try (WriteSequence sequence = harness.getEngine().startWrites(operations, 1, budget)) {
-      for (int index = 0; index < operations.size(); index++) {
-        admissions.add(sequence.tryAdmit(index, EngineHarness.PARTITION));
-        if (admissions.getLast()) {
-          assertThat(sequence.apply(index, EngineHarness.PARTITION))
-              .isInstanceOf(OperationOutcome.Success.class);
-        }
-      }
-    }
-    return admissions;
   }
 
   private static WriteOperation createUpdate(String id, String patch) {

@@ -25,13 +25,14 @@ public final class DocumentParser {
 
   private final DynamicUpdateBuilder dynamicUpdate;
 
-  private final ValueCollector values = new ValueCollector();
+  private final ValueCollector values;
 
   private int startOffset;
 
   private DocumentParser(
       Mapping mapping, JsonParser parser, boolean isLenient, @Nullable InferenceContext inference) {
     this.dynamicUpdate = new DynamicUpdateBuilder(mapping, inference);
+    this.values = new ValueCollector(/* omitsExcessValues= */ isLenient);
     this.isLenient = isLenient;
     this.mapping = mapping;
     this.parser = parser;
@@ -64,7 +65,8 @@ public final class DocumentParser {
 
   /**
    * Parses a document that was valid under an earlier mapping. A value that is unmapped, or does
-   * not fit a field that was added since, stays in the source only.
+   * not fit a field that was added since, stays in the source only. So do values past the limit on
+   * their number, and the result names their fields.
    */
   public static ParsedDocument parseStored(Mapping mapping, byte[] json) {
     return readJson(

@@ -27,7 +27,7 @@ final class FlatDocumentScanner {
 
   private final Mapping mapping;
   private final byte[] json;
-  private final ValueCollector values = new ValueCollector();
+  private final ValueCollector values = new ValueCollector(/* omitsExcessValues= */ false);
 
   /** A bit for the ordinal modulo 64 of each field so far, which reveals a repeated key. */
   private long seenFields;

@@ -2,6 +2,7 @@ package com.kavra.search.model.document;
 
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,12 @@ import org.jspecify.annotations.Nullable;
  *     an object of at least one such member
  * @param dynamicUpdate the fields and objects that must be added to the mapping, with {@link
  *     Mapping#mergeDynamic}, before the document is parsed again and written; or null
+ * @param omittedFieldOrdinals the fields of a stored document that have more values than {@code
+ *     values} holds
  */
 public record ParsedDocument(
     byte[] source,
     List<FieldValue> values,
     boolean hasOnlyMappedScalars,
-    @Nullable Mapping dynamicUpdate) {}
+    @Nullable Mapping dynamicUpdate,
+    Set<Integer> omittedFieldOrdinals) {}

@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -11,6 +14,7 @@ import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and encodes the values of one document's mapped fields. Not thread-safe. */
@@ -24,10 +28,24 @@ final class ValueCollector {
   /** Sub-fields and {@code copy_to} multiply a document's scalars, and each value is an object. */
   private static final int MAX_VALUE_COUNT = 1_000_000;
 
+  /**
+   * Past the limit, a field keeps enough values to show whether it has none, one or several. The
+   * outcome of a later update depends on that, and must equal that on a replica with all values.
+   */
+  private static final int MAX_EXCESS_VALUES_PER_FIELD = 2;
+
   private static final int MAX_PREVIEW_CHARS = 100;
 
   private final List<FieldValue> values = new ArrayList<>();
+  private final boolean omitsExcessValues;
   private boolean hasOnlyMappedScalars = true;
+
+  /** The number of values of each field after {@link #MAX_VALUE_COUNT} was reached. */
+  private @Nullable Multiset<Integer> excessFieldOrdinals;
+
+  ValueCollector(boolean omitsExcessValues) {
+    this.omitsExcessValues = omitsExcessValues;
+  }
 
   /** Records a member that is not a scalar with exactly the values of its fields. */
   void recordOtherMember() {
@@ -52,11 +70,19 @@ final class ValueCollector {
   }
 
   ParsedDocument createDocument(byte[] source, @Nullable Mapping dynamicUpdate) {
-    return new ParsedDocument(source, values, hasOnlyMappedScalars, dynamicUpdate);
+    Multiset<Integer> excess = excessFieldOrdinals;
+    Set<Integer> omittedOrdinals =
+        excess == null
+            ? Set.of()
+            : Set.copyOf(
+                Sets.filter(
+                    excess.elementSet(),
+                    ordinal -> excess.count(ordinal) > MAX_EXCESS_VALUES_PER_FIELD));
+    return new ParsedDocument(source, values, hasOnlyMappedScalars, dynamicUpdate, omittedOrdinals);
   }
 
   private void addValue(FieldMapping field, Literal literal, boolean hasPlainPath) {
-    if (values.size() == MAX_VALUE_COUNT) {
+    if (values.size() == MAX_VALUE_COUNT && !omitsExcessValues) {
       throw ErrorType.TOO_LARGE.createException(
           "a document may have at most %d values, counting each sub-field and copy",
           MAX_VALUE_COUNT);
@@ -77,13 +103,23 @@ final class ValueCollector {
           field.options().coerces() || !literal.isQuoted,
           "expected a number without quotes, since [coerce] is false");
       long number = field.type().isNumeric() ? field.encodeValue(text) : 0;
-      values.add(new FieldValue(field, text, number, literal.offset, literal.length, hasPlainPath));
+      if (values.size() < MAX_VALUE_COUNT || tryAdmitExcessValue(field)) {
+        values.add(
+            new FieldValue(field, text, number, literal.offset, literal.length, hasPlainPath));
+      }
     } catch (IllegalArgumentException e) {
       if (!field.options().ignoresMalformed()) {
         throw createValueError(field, text, String.valueOf(e.getMessage()));
       }
       hasOnlyMappedScalars = false;
     }
+  }
+
+  private boolean tryAdmitExcessValue(FieldMapping field) {
+    if (excessFieldOrdinals == null) {
+      excessFieldOrdinals = HashMultiset.create();
+    }
+    return excessFieldOrdinals.add(field.ordinal(), 1) < MAX_EXCESS_VALUES_PER_FIELD;
   }
 
   private static boolean isIgnored(FieldMapping field, String text) {

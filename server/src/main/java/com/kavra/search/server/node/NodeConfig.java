@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.kavra.search.cluster.controller.ControllerSettings;
 import com.kavra.search.cluster.membership.NodeDescription;
 import com.kavra.search.cluster.node.NodeSettings;
+import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.engine.storage.state.EngineSettings;
@@ -87,7 +88,8 @@ public record NodeConfig(
             ShardSettings.DEFAULT.withTombstoneRetention(
                 reader.getDuration(
                     "shard.tombstone_retention", ShardSettings.DEFAULT.tombstoneRetention())),
-            WriteSettings.createForHeap(Runtime.getRuntime().maxMemory()));
+            WriteSettings.createForHeap(Runtime.getRuntime().maxMemory()),
+            reader.getBoolean("search.force_waves") ? WaveSettings.ALWAYS : WaveSettings.DEFAULT);
     LogLibrary logLibrary = reader.getEnum("replication.log", LogLibrary.DEFAULT);
     reader.rejectUnreadKeys();
     return new NodeConfig(
@@ -151,7 +153,11 @@ public record NodeConfig(
         "indexing.buffer_limit_mb must be at most two thirds of the heap of %s MB, got %s",
         heapMebibytes,
         limitMebibytes);
-    return defaults.withBufferLimitBytes(limitMebibytes * MEBIBYTE);
+    return defaults
+        .withBufferLimitBytes(limitMebibytes * MEBIBYTE)
+        .withMinClusteredDocumentCount(
+            reader.getPositiveInt(
+                "indexing.min_clustered_documents", defaults.minClusteredDocumentCount()));
   }
 
   private static InetAddress resolveHost(String key, String host) {

@@ -1,7 +1,4 @@
 package com.kavra.search.simulation.check;
-import com.kavra.search.replication.CorruptCheckpointException;
-import static com.google.common.base.Preconditions.checkState;
-import java.time.Duration;
 
 import static java.util.Comparator.comparingLong;
 
@@ -11,12 +8,14 @@ import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.simulation.cluster.DiskLoss;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +26,9 @@ import java.util.function.Predicate;
 
 /**
  * I11: a node with an emptied, rolled-back or damaged disk opens no affected log under its old id,
- * and founds no cluster. Once the faults have ended, no node runs under the id of a rolled-back disk, unless the cluster had removed that id. A replica stops only with an I/O error on a disk that has been full, or because its own checkpoint is damaged.
+ * and founds no cluster. Once the faults have ended, no node runs under the id of a rolled-back
+ * disk, unless the cluster had removed that id. A replica stops only with an I/O error on a disk
+ * that has been full, or because its own checkpoint is damaged.
  *
  * <p>After damage, a group is exempt once its log has committed voters without the node, which then
  * joins as a new member of that group.
@@ -63,11 +64,12 @@ final class I11DiskIdentity extends Checker {
   public void onConfigurationCommitted(GroupId group, LogEntry.Configuration configuration) {
     configurations.merge(
         group, configuration, BinaryOperator.maxBy(comparingLong(LogEntry::index)));
-    unchangedGroupsByNode.forEach((node, groups) -> {
-      if (!configurations.get(group).voters().contains(node)) {
-        groups.remove(group);
-      }
-    });
+    unchangedGroupsByNode.forEach(
+        (node, groups) -> {
+          if (!configurations.get(group).voters().contains(node)) {
+            groups.remove(group);
+          }
+        });
   }
 
   @Override

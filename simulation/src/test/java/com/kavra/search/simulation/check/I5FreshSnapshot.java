@@ -26,6 +26,8 @@ final class I5FreshSnapshot extends Checker {
       check(
           seen == null
               ? history.mayBeAbsent(id, read.startNanos())
+                  || readableChanges.stream()
+                      .anyMatch(change -> change.getValue() > read.maxValue())
               : readableChanges.stream().anyMatch(change -> isSeenAs(change, seen)),
           "a read that began at %d ns found %s for %s, expected one of %s",
           read.startNanos(),
@@ -36,7 +38,7 @@ final class I5FreshSnapshot extends Checker {
   }
 
   @Override
-  public void onSearch(SearchResponse response) {
+  public void onSearch(int pageSize, SearchResponse response) {
     for (SearchResponse.Hit hit : response.hits()) {
       long value = Listing.readValue(hit.document().source());
       check(

@@ -15,11 +15,11 @@ final class I6ExactCover extends Checker {
   }
 
   @Override
-  public void onSearch(SearchResponse response) {
+  public void onSearch(int pageSize, SearchResponse response) {
     List<String> ids = response.hits().stream().map(hit -> hit.document().id()).toList();
     check(Set.copyOf(ids).size() == ids.size(), "a search returned an id twice: %s", ids);
     check(
-        response.totalHits().value() == ids.size(),
+        Math.min(pageSize, response.totalHits().value()) == ids.size(),
         "a search counted %s and returned %d hits",
         response.totalHits(),
         ids.size());

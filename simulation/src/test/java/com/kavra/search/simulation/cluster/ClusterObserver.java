@@ -1,6 +1,6 @@
 package com.kavra.search.simulation.cluster;
-import com.kavra.search.cluster.shard.ShardReplica;
 
+import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;

@@ -155,7 +155,8 @@ public final class SimulatedNode {
                 settings.controller(),
                 settings.replication(),
                 settings.shard(),
-                settings.write()),
+                settings.write(),
+                settings.waves()),
             directory);
     clusterNode.getIdentityLoss().whenComplete((_, _) -> restartAfterIdentityLoss(boot.process()));
   }

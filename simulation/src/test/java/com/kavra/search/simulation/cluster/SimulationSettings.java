@@ -1,6 +1,7 @@
 package com.kavra.search.simulation.cluster;
 
 import com.kavra.search.cluster.controller.ControllerSettings;
+import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.replication.ReplicationSettings;
@@ -11,7 +12,8 @@ public record SimulationSettings(
     ControllerSettings controller,
     ReplicationSettings replication,
     ShardSettings shard,
-    WriteSettings write) {
+    WriteSettings write,
+    WaveSettings waves) {
 
   /** Checkpoints come every few dozen writes, so that restarts and installs use them. */
   public static final SimulationSettings DEFAULT =
@@ -25,17 +27,26 @@ public record SimulationSettings(
               ReplicationSettings.DEFAULT.readBarrierInterval(),
               1 << 20),
           ShardSettings.DEFAULT,
-          WriteSettings.DEFAULT);
+          WriteSettings.DEFAULT,
+          WaveSettings.DEFAULT);
 
   public SimulationSettings withController(ControllerSettings newController) {
-    return new SimulationSettings(newController, replication, shard, write);
+    return new SimulationSettings(newController, replication, shard, write, waves);
   }
 
   public SimulationSettings withReplication(ReplicationSettings newReplication) {
-    return new SimulationSettings(controller, newReplication, shard, write);
+    return new SimulationSettings(controller, newReplication, shard, write, waves);
   }
 
   public SimulationSettings withShard(ShardSettings newShard) {
-    return new SimulationSettings(controller, replication, newShard, write);
+    return new SimulationSettings(controller, replication, newShard, write, waves);
+  }
+
+  public SimulationSettings withWrite(WriteSettings newWrite) {
+    return new SimulationSettings(controller, replication, shard, newWrite, waves);
+  }
+
+  public SimulationSettings withWaves(WaveSettings newWaves) {
+    return new SimulationSettings(controller, replication, shard, write, newWaves);
   }
 }

@@ -1,5 +1,8 @@
 package com.kavra.search.simulation.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
@@ -34,7 +37,7 @@ import java.util.function.Predicate;
  * A {@link ShardEngine} for a few dozen {@link Listing}s, with the real engine's versions, sequence
  * numbers and tombstones. A patch replaces the whole document.
  */
-final class MemoryEngine implements ShardEngine {
+public final class MemoryEngine implements ShardEngine {
   private record MemoryImport(List<MemoryPartition> partitions) implements PreparedImport {
     @Override
     public void discard() {}
@@ -44,6 +47,7 @@ final class MemoryEngine implements ShardEngine {
   private final Executor fileExecutor;
   private final EngineObserver observer;
   private final Map<PartitionId, MemoryPartition> partitions = new TreeMap<>();
+  private byte[] sourcePadding = {};
 
   MemoryEngine(
       ShardId shard,
@@ -88,7 +92,7 @@ final class MemoryEngine implements ShardEngine {
 
   private OperationOutcome applyWrite(
       PartitionId partition, WriteOperation operation, long timestampMillis) {
-    DocumentState previous = getDocumentState(partition, operation.id());
+    DocumentState previous = getPartition(partition).states().get(operation.id());
     boolean isLive = previous != null && !previous.isTombstone();
     boolean isConditionMet =
         !(operation.condition() instanceof WriteCondition.IfSeqNo condition)
@@ -206,7 +210,21 @@ final class MemoryEngine implements ShardEngine {
 
   @Override
   public DocumentState getDocumentState(PartitionId partition, String id) {
-    return getPartition(partition).states().get(id);
+    DocumentState state = getPartition(partition).states().get(id);
+    if (sourcePadding.length == 0 || state == null || state.isTombstone()) {
+      return state;
+    }
+    return new DocumentState(
+        id,
+        state.version(),
+        state.sequenceNumber(),
+        Bytes.concat(sourcePadding, state.source()),
+        0);
+  }
+
+  /** Makes the sources that a move reads longer, beyond what a simulated disk could store. */
+  public void setSourcePadding(int byteCount) {
+    sourcePadding = " ".repeat(byteCount).getBytes(UTF_8);
   }
 
   @Override

@@ -85,11 +85,15 @@ public final class MemorySearcher implements SnapshotSearcher {
                     isScored ? List.of() : List.of(new SortValue.OfLong(value))));
           }
           hits.sort((left, right) -> ResultMerger.compareHits(request.sort(), left, right));
+          RankedHit threshold = scope.threshold();
           List<RankedHit> topHits =
-              hits.subList(
-                  0,
-                  Math.min(
-                      hits.size(), Math.min(scope.hitLimit(), request.from() + request.size())));
+              hits.stream()
+                  .filter(
+                      hit ->
+                          threshold == null
+                              || ResultMerger.compareHits(request.sort(), hit, threshold) <= 0)
+                  .limit(Math.min(scope.hitLimit(), request.from() + request.size()))
+                  .toList();
           float maxScore = topHits.isEmpty() ? Float.NaN : topHits.getFirst().score();
           return new QueryResult(hits.size(), true, maxScore, topHits, List.of());
         });

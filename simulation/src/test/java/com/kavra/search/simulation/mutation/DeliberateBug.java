@@ -71,6 +71,24 @@ enum DeliberateBug {
           "cluster.search.serving.CoverResolver",
           "state.isSealed() && partition.generation() >= newestGeneration",
           "false")),
+  TRUST_A_TRUNCATED_RESULT(
+      new Edit(
+          "cluster.search.query.PartialResult",
+          "return endsBefore(request, findLastHit(request, merged));",
+          "return false;")),
+  FORGET_THAT_A_THRESHOLD_TRUNCATES(
+      new Edit(
+          "cluster.search.query.PartialResult", ": null, scope.threshold());", ": null, null);"),
+      new Edit(
+          "engine.search.ShardLimits",
+          "THRESHOLD_FAILURE_PROBABILITY = 0.005",
+          "THRESHOLD_FAILURE_PROBABILITY = 0.5")),
+
+  REPLACE_A_DAMAGED_LOG_WITH_AN_EMPTY_ONE(
+      new Edit(
+          "cluster.membership.ReplicaReconciler",
+          "() -> directory.prepareGroupDirectory(groupId, isNew)",
+          "() -> { if (replica.needsReplacement) { directory.deleteGroup(groupId); } directory.prepareGroupDirectory(groupId, true); }")),
   LET_A_ROLLED_BACK_DISK_VOTE(Edit.SKIP_DISK_EPOCH_CHECK),
   LET_AN_EMPTIED_DISK_VOTE(
       Edit.SKIP_DISK_EPOCH_CHECK,

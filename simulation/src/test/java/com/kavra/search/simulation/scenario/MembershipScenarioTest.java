@@ -83,7 +83,12 @@ final class MembershipScenarioTest {
     DiskImage backup = DiskImage.capture(node.getDataDirectory());
     scenario.simulator.runFor(Duration.ofSeconds(3));
     Hold announcements =
-        cluster.getNetwork().holdMessages(message -> message.typeName().equals("membership.announce_epoch") && message.fromHost().equals(node.getName()));
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.typeName().equals("membership.announce_epoch")
+                        && message.fromHost().equals(node.getName()));
     restartWithDisk(node, DiskLoss.ROLLED_BACK, backup);
     scenario.simulator.waitFor(scenario.getAdmin().drainNodes(List.of(node.getName())));
     scenario.simulator.waitUntil(() -> !node.getMap().hostsAnyReplica(oldId));

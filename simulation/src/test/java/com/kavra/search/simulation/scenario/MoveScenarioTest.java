@@ -12,10 +12,12 @@ import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.MemoryEngine;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -127,6 +129,25 @@ final class MoveScenarioTest {
     scenario.waitUntilMovesEnd();
 
     assertThat(getStatistics(target).documentCount()).isEqualTo(documentCount - 1);
+  }
+
+  /** Release 0.1.0 let updates grow a document to any size. */
+  @Test
+  void changeThatExceedsALogEntryAbortsTheMoveAndTheNextMoveExportsIt() {
+    Hold download = scenario.holdMessages("files.read");
+    scenario.startMove(target);
+    scenario.waitUntilHeld(download);
+    scenario.indexDocument(scenario.getFollower(source), scenario.getExistingId());
+    MemoryEngine engine =
+        (MemoryEngine) scenario.getLeader(source).findReplica(source).getStateMachine().getEngine();
+    engine.setSourcePadding(ReplicatedGroup.MAX_COMMAND_BYTES);
+
+    download.release();
+    scenario.waitUntilMovesEnd();
+
+    assertThat(scenario.getMappedOwner()).isEqualTo(source);
+    scenario.movePartition(target);
+    engine.setSourcePadding(0);
   }
 
   @Test

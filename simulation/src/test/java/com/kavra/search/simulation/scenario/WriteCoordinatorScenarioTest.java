@@ -42,13 +42,8 @@ final class WriteCoordinatorScenarioTest {
 
   @BeforeEach
   void startCluster() {
-    SimulationSettings defaults = SimulationSettings.DEFAULT;
-    cluster =
-        SimulatedCluster.start(
-            1,
-            3,
-            new SimulationSettings(
-                defaults.controller(), defaults.replication(), defaults.shard(), SETTINGS));
+
+    cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT.withWrite(SETTINGS));
     cluster.createIndex(2, 1);
     simulator = cluster.getSimulator();
     leader =

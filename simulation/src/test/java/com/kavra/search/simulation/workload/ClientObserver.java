@@ -24,8 +24,10 @@ public interface ClientObserver {
    * @param startNanos the virtual time when it was sent
    * @param ids the ids that it covers
    * @param documents those of them that it found
+   * @param maxValue a document with a higher value is past the end of the page
    */
-  record Read(long startNanos, List<String> ids, Map<String, SeenDocument> documents) {}
+  record Read(
+      long startNanos, List<String> ids, Map<String, SeenDocument> documents, long maxValue) {}
 
   default void onWriteSent(Write write) {}
 
@@ -35,11 +37,11 @@ public interface ClientObserver {
   /** Called after {@link #onWriteAnswered} for each item, with the items in request order. */
   default void onBulkAnswered(List<Write> writes, List<WriteOutcome> outcomes) {}
 
-  /** A GET, or a search for every document. */
+  /** A GET or a search. */
   default void onRead(Read read) {}
 
-  /** A search for every document, sorted by value. */
-  default void onSearch(SearchResponse response) {}
+  /** A search for the {@code pageSize} documents with the lowest values. */
+  default void onSearch(int pageSize, SearchResponse response) {}
 
   /** A count of every document. */
   default void onCount(long startNanos, long count) {}

@@ -45,11 +45,7 @@ public final class Workload {
   private static final int MAX_ID_COUNT = 40;
   private static final List<String> ALL_IDS =
       IntStream.range(0, MAX_ID_COUNT).mapToObj(number -> "id-" + number).toList();
-  private static final ParsedSearch SEARCH =
-      ParsedSearch.parse(
-          """
-          {"size": 100, "sort": ["value"], "version": true, "seq_no_primary_term": true}"""
-              .getBytes(UTF_8));
+
   private static final ParsedSearch COUNT =
       ParsedSearch.parse("{\"size\": 0, \"track_total_hits\": true}".getBytes(UTF_8));
 
@@ -172,16 +168,28 @@ public final class Workload {
                   case GetResult.Missing _ -> Map.<String, SeenDocument>of();
                   case GetResult.Failed failed -> throw failed.error();
                 }),
-        documents -> notifyRead(node, new Read(startNanos, List.of(id), documents)));
+        documents ->
+            notifyRead(node, new Read(startNanos, List.of(id), documents, Long.MAX_VALUE)));
   }
 
   public CompletableFuture<?> searchAll(SimulatedNode node) {
+    return searchPage(node, 100);
+  }
+
+  private CompletableFuture<?> searchPage(SimulatedNode node, int pageSize) {
+    ParsedSearch search =
+        ParsedSearch.parse(
+            """
+      {"size": %d, "sort": ["value"], "version": true, "seq_no_primary_term": true}"""
+                .formatted(pageSize)
+                .getBytes(UTF_8));
     long startNanos = simulator.getNowNanos();
     return observeRead(
         node,
-        node.getClusterNode().getSearchService().search(INDEX_NAME, SEARCH),
+        node.getClusterNode().getSearchService().search(INDEX_NAME, search),
         response -> {
-          observers.forEach(observer -> observer.onSearch(response));
+          observers.forEach(observer -> observer.onSearch(pageSize, response));
+          observers.forEach(observer -> observer.onCount(startNanos, response.totalHits().value()));
           Map<String, SeenDocument> documents = new HashMap<>();
           for (SearchResponse.Hit hit : response.hits()) {
             FetchedDocument it = hit.document();
@@ -190,7 +198,11 @@ public final class Workload {
                 new SeenDocument(
                     it.id(), Listing.readValue(it.source()), it.version(), it.seqNo()));
           }
-          notifyRead(node, new Read(startNanos, ALL_IDS, documents));
+          long maxValue =
+              documents.size() < pageSize
+                  ? Long.MAX_VALUE
+                  : Listing.readValue(response.hits().getLast().document().source());
+          notifyRead(node, new Read(startNanos, ALL_IDS, documents, maxValue));
         });
   }
 
@@ -223,9 +235,13 @@ public final class Workload {
 
   private void sendRandomRequest(SimulatedNode node) {
     switch (random.nextInt(10)) {
-      case 0, 1 -> searchAll(node);
+      case 0, 1 -> {
+        searchAll(node);
+        searchPage(node, random.nextInt(1, 9));
+      }
       case 2 -> countAll(node);
       case 3 -> getDocument(node, ALL_IDS.get(random.nextInt(idCount)));
+
       default -> sendRandomWrites(node);
     }
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
-import com.kavra.search.acceptance.faults.ClusterProbe;
+import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.testing.DiskCommand;
 import java.io.IOException;

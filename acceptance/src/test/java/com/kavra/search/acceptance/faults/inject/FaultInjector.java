@@ -2,7 +2,7 @@ package com.kavra.search.acceptance.faults.inject;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
-import com.kavra.search.acceptance.faults.ClusterProbe;
+import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.acceptance.faults.inject.ProxyNetwork.Link;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.testing.DiskCommand;

@@ -1,6 +1,6 @@
 package com.kavra.search.acceptance.faults.inject;
 
-import com.kavra.search.acceptance.faults.ClusterProbe;
+import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.cli.local.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;

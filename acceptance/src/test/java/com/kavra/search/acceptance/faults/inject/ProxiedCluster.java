@@ -1,11 +1,13 @@
 package com.kavra.search.acceptance.faults.inject;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
+import com.kavra.search.acceptance.ClusterProbe;
+import com.kavra.search.acceptance.PreviousRelease;
 import com.kavra.search.acceptance.TestCluster;
-import com.kavra.search.acceptance.faults.ClusterProbe;
 import com.kavra.search.cli.KavraCommand;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
@@ -32,9 +34,15 @@ import java.util.stream.Stream;
 public final class ProxiedCluster implements AutoCloseable {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 
+  /** With these, every second node treats a small index as it would a large one. */
+  private static final List<String> LARGE_INDEX_PROPERTIES =
+      List.of("search.force_waves=true", "indexing.min_clustered_documents=1000");
+
   private final List<LocalNode> nodes;
   private final int dedicatedNodeCount;
   private final ProxyNetwork network;
+  private final List<String> sharedProperties;
+  private boolean isPreviousRelease;
 
   /** The nodes that should be running. Also read by the shutdown hook. */
   private final Map<LocalNode, Process> processes = new ConcurrentHashMap<>();
@@ -49,15 +57,14 @@ public final class ProxiedCluster implements AutoCloseable {
       Path directory, int nodeCount, int dedicatedNodeCount, List<String> sharedProperties)
       throws IOException {
     this.dedicatedNodeCount = dedicatedNodeCount;
+    this.sharedProperties = sharedProperties;
     int basePort = TestCluster.findBasePort(nodeCount);
     nodes =
         IntStream.range(0, nodeCount)
             .mapToObj(i -> new LocalNode(i, directory.resolve("node-" + i), basePort + i))
             .toList();
     network = new ProxyNetwork(nodes);
-    for (LocalNode node : nodes) {
-      writeConfig(node, sharedProperties);
-    }
+
     Runtime.getRuntime().addShutdownHook(new Thread(() -> kill(nodes)));
   }
 
@@ -66,6 +73,26 @@ public final class ProxiedCluster implements AutoCloseable {
     launch(nodes.getFirst(), List.of("--bootstrap"));
     startStoppedNodes();
     new ClusterProbe(getClients()).waitUntilRecovered();
+  }
+
+  /** Like {@link #start}, with the classes of the {@link PreviousRelease}. */
+  public void startPreviousRelease() throws IOException {
+    isPreviousRelease = true;
+    start();
+  }
+
+  /**
+   * Restarts every node with this build. The nodes stop at different times, and only one writes
+   * checkpoints first, so that the replicas replay different parts of the old log.
+   */
+  public void upgradeNodes(Duration stopInterval) throws IOException {
+    kill(List.of(nodes.getLast()));
+    sleepUninterruptibly(stopInterval);
+    terminate(nodes.getFirst());
+    kill(nodes);
+    isPreviousRelease = false;
+    startStoppedNodes();
+    new ClusterProbe(getClients()).waitUntilAvailable();
   }
 
   public List<RestClient> getClients() {
@@ -148,12 +175,15 @@ public final class ProxiedCluster implements AutoCloseable {
     targetNodes.forEach(processes::remove);
   }
 
-  private void writeConfig(LocalNode node, List<String> sharedProperties) throws IOException {
+  private void writeConfig(LocalNode node) throws IOException {
     String seeds =
         nodes.stream()
             .map(seed -> seed.getName() + ":" + ProxyNetwork.getTransportPort(seed))
             .collect(joining(","));
     List<String> lines = new ArrayList<>(sharedProperties);
+    if (node.index() % 2 == 1 && !isPreviousRelease) {
+      lines.addAll(LARGE_INDEX_PROPERTIES);
+    }
     lines.add("node.name=" + node.getName());
     lines.add("network.advertised_host=" + node.getName());
     lines.add("http.port=" + node.httpPort());
@@ -165,6 +195,7 @@ public final class ProxiedCluster implements AutoCloseable {
   }
 
   private void launch(LocalNode node, List<String> extraArguments) throws IOException {
+    writeConfig(node);
     Path configDirectory = Path.of(System.getProperty("kavra.home"), "config");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -184,16 +215,19 @@ public final class ProxiedCluster implements AutoCloseable {
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()));
-    // The libraries of another build, if any are named, take precedence over this one's classes.
-    builder
-        .environment()
-        .put(
-            "CLASSPATH",
-            Stream.of("faults.node.classpath", "java.class.path")
-                .map(System::getProperty)
-                .filter(Objects::nonNull)
-                .collect(joining(File.pathSeparator)));
+    builder.environment().put("CLASSPATH", getClassPath());
     processes.put(node, builder.start());
+  }
+
+  /** The libraries of another build, if any are named, take precedence over this one's classes. */
+  private String getClassPath() {
+    String otherBuild =
+        isPreviousRelease
+            ? PreviousRelease.getDirectory().resolve("lib/*").toString()
+            : System.getProperty("faults.node.classpath");
+    return Stream.of(otherBuild, System.getProperty("java.class.path"))
+        .filter(Objects::nonNull)
+        .collect(joining(File.pathSeparator));
   }
 
   private static Path getHostsFile(LocalNode node) {

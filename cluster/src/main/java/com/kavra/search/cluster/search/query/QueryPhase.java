@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.query;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.SearchTrace;
+import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
@@ -37,18 +38,11 @@ final class QueryPhase {
   /** One shard in this many is searched first, to find a threshold for the others. */
   private static final int FIRST_WAVE_STRIDE = 8;
 
-  private static final int MIN_SHARD_COUNT_FOR_WAVES = 2 * FIRST_WAVE_STRIDE;
-
-  /** A threshold saves too little on a cheaper search to pay for its round trip. */
-  private static final long MIN_SHARD_COST_FOR_WAVES = 2_000;
-
-  /** A smaller shard costs less than its messages, and its sources are likely to be in memory. */
-  private static final long LARGE_SHARD_DOCUMENT_COUNT = 4_000_000;
-
   /** Fetching this much in vain costs about as much as one more message and its reply. */
   private static final long MAX_WASTED_BYTES_PER_FETCH = 24 << 10;
 
   private final SearchContext context;
+  private final WaveSettings waves;
   private final SearchRequest request;
   private final List<SearchedIndex> indices;
   private final int hitCount;
@@ -60,6 +54,7 @@ final class QueryPhase {
   QueryPhase(SearchContext context, List<SearchedIndex> indices) {
     this.context = context;
     this.indices = indices;
+    waves = context.service().getEnvironment().waves();
     request = context.getRequest();
     hitCount = request.from() + request.size();
     shardCount = SearchedIndex.countShards(indices);
@@ -75,7 +70,7 @@ final class QueryPhase {
     for (SearchedIndex index : indices) {
       documentCount += index.documentCount();
     }
-    boolean areShardsLarge = documentCount >= LARGE_SHARD_DOCUMENT_COUNT * shardCount;
+    boolean areShardsLarge = documentCount >= waves.minShardDocumentCount() * shardCount;
     // Aggregations visit every match, so limits would save nothing and a repeat would cost much.
     // Collapsed groups span shards, so a shard contributes more than its share of them.
     boolean hasLimits = request.aggregations().isEmpty() && request.collapse() == null;
@@ -125,9 +120,9 @@ final class QueryPhase {
   private boolean isThresholdWorthAWave() {
     return hitCount > 0
         && indices.size() == 1
-        && shardCount >= MIN_SHARD_COUNT_FOR_WAVES
+        && shardCount >= waves.minShardCount()
         && context.searchClass() == SearchClass.SIMPLE
-        && indices.getFirst().estimateCost() >= MIN_SHARD_COST_FOR_WAVES * shardCount;
+        && indices.getFirst().estimateCost() >= waves.minShardCost() * shardCount;
   }
 
   private CompletableFuture<List<NodeResult>> searchInTwoWaves(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.query.QueryService;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.engine.search.result.RankedHit;
@@ -52,6 +53,7 @@ class SearchPhasesTest {
               node,
               node,
               searcher,
+              WaveSettings.DEFAULT,
               cluster.simulator.getRandom());
       coordinator =
           new QueryService(

@@ -19,6 +19,8 @@ import java.util.random.RandomGenerator;
  * @param maxDeadShare a segment is rewritten when more of it than this is dead, or when the smaller
  *     segments would be more than this of the merged one
  * @param minClusteredDocumentCount the documents from which a merge orders its segment by topic
+ * @param maxDocumentMemoryBytes the heap that indexing one document may take. Fields that do not
+ *     fit become {@link OmittedFields}.
  */
 public record EngineSettings(
     int chunkDocumentCount,
@@ -28,7 +30,8 @@ public record EngineSettings(
     int maxTailTokenCount,
     int mergeFactor,
     double maxDeadShare,
-    int minClusteredDocumentCount) {
+    int minClusteredDocumentCount,
+    long maxDocumentMemoryBytes) {
   private static final long MEBIBYTE = 1 << 20;
   private static final double MERGE_JITTER = 0.15;
 
@@ -46,7 +49,15 @@ public record EngineSettings(
     long heapBytes = Runtime.getRuntime().maxMemory();
     long chunkBytes = Math.clamp(heapBytes / 24, 2 * MEBIBYTE, 96 * MEBIBYTE);
     return new EngineSettings(
-        32_768, chunkBytes, Duration.ofSeconds(3), heapBytes / 3, 512, 16, 0.3, 50_000);
+        32_768,
+        chunkBytes,
+        Duration.ofSeconds(3),
+        heapBytes / 3,
+        512,
+        16,
+        0.3,
+        50_000,
+        heapBytes / 2);
   }
 
   /**
@@ -63,7 +74,8 @@ public record EngineSettings(
         BufferChunk.UNLIMITED_TAIL,
         mergeFactor,
         maxDeadShare,
-        minClusteredDocumentCount);
+        minClusteredDocumentCount,
+        maxDocumentMemoryBytes);
   }
 
   /** Returns the records from which a merge links a source file, as it does for most flushes. */
@@ -85,7 +97,8 @@ public record EngineSettings(
         maxTailTokenCount,
         mergeFactor,
         maxDeadShare * random.nextDouble(1 - MERGE_JITTER, 1 + MERGE_JITTER),
-        minClusteredDocumentCount);
+        minClusteredDocumentCount,
+        maxDocumentMemoryBytes);
   }
 
   public EngineSettings withMinChunkAge(Duration age) {
@@ -97,7 +110,8 @@ public record EngineSettings(
         maxTailTokenCount,
         mergeFactor,
         maxDeadShare,
-        minClusteredDocumentCount);
+        minClusteredDocumentCount,
+        maxDocumentMemoryBytes);
   }
 
   public EngineSettings withBufferLimitBytes(long limitBytes) {
@@ -109,6 +123,33 @@ public record EngineSettings(
         maxTailTokenCount,
         mergeFactor,
         maxDeadShare,
-        minClusteredDocumentCount);
+        minClusteredDocumentCount,
+        maxDocumentMemoryBytes);
+  }
+
+  public EngineSettings withMinClusteredDocumentCount(int documentCount) {
+    return new EngineSettings(
+        chunkDocumentCount,
+        chunkBytes,
+        minChunkAge,
+        bufferLimitBytes,
+        maxTailTokenCount,
+        mergeFactor,
+        maxDeadShare,
+        documentCount,
+        maxDocumentMemoryBytes);
+  }
+
+  public EngineSettings withMaxDocumentMemoryBytes(long limitBytes) {
+    return new EngineSettings(
+        chunkDocumentCount,
+        chunkBytes,
+        minChunkAge,
+        bufferLimitBytes,
+        maxTailTokenCount,
+        mergeFactor,
+        maxDeadShare,
+        minClusteredDocumentCount,
+        limitBytes);
   }
 }

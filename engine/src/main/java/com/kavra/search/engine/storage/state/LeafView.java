@@ -31,17 +31,24 @@ public final class LeafView implements Leaf {
   private final LeafContent content;
   private final LeafColumns columns;
   private final Mapping mapping;
+  private final OmittedFields omittedFields;
   private final long version;
   private final boolean isGrowing;
   private final int documentCount;
   private final int liveCount;
   private final Set<PartitionId> partitions;
 
-  public LeafView(OpenLeaf leaf, Mapping mapping, long version, boolean isGrowing) {
+  public LeafView(
+      OpenLeaf leaf,
+      Mapping mapping,
+      OmittedFields omittedFields,
+      long version,
+      boolean isGrowing) {
     this.leaf = leaf;
     this.content = leaf.getContent();
     this.columns = leaf.getColumns();
     this.mapping = mapping;
+    this.omittedFields = omittedFields;
     this.version = version;
     this.isGrowing = isGrowing;
     this.documentCount = content.getDocumentCount();
@@ -70,6 +77,12 @@ public final class LeafView implements Leaf {
 
   @Override
   public @Nullable FieldTerms getTerms(String fieldName) {
+    FieldMapping field = findCompleteField(fieldName);
+    return field == null ? null : content.getTerms(field.ordinal(), documentCount);
+  }
+
+  @Override
+  public @Nullable FieldTerms getIndexedTerms(String fieldName) {
     FieldMapping field = mapping.findField(fieldName);
     return field == null ? null : content.getTerms(field.ordinal(), documentCount);
   }
@@ -82,7 +95,10 @@ public final class LeafView implements Leaf {
 
   @Override
   public @Nullable TermIds findTermIds(String fieldName) {
-    return getFieldLengths(fieldName) instanceof BufferField field ? field.findTermIds() : null;
+    FieldMapping field = findCompleteField(fieldName);
+    return field != null && content.getFieldLengths(field.ordinal()) instanceof BufferField buffered
+        ? buffered.findTermIds()
+        : null;
   }
 
   @Override
@@ -112,7 +128,7 @@ public final class LeafView implements Leaf {
 
   @Override
   public @Nullable NumericColumn getColumn(String fieldName) {
-    FieldMapping field = mapping.findField(fieldName);
+    FieldMapping field = findCompleteField(fieldName);
     MutableColumn column = field == null ? null : columns.getColumn(field.ordinal());
     return column == null
         ? null
@@ -163,5 +179,13 @@ public final class LeafView implements Leaf {
   public byte[] getSource(int document) {
     return SourceRecords.decode(
         content.readSourceRecord(document), mapping, columns, document, version);
+  }
+
+  private @Nullable FieldMapping findCompleteField(String fieldName) {
+    FieldMapping field = mapping.findField(fieldName);
+    if (field != null) {
+      omittedFields.checkComplete(field);
+    }
+    return field;
   }
 }

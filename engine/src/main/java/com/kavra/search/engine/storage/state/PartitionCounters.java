@@ -16,6 +16,7 @@ public final class PartitionCounters {
   private long tombstoneCount;
   private long sourceBytes;
   private LateFields lateFields = LateFields.NONE;
+  private OmittedFields omittedFields = OmittedFields.NONE;
 
   PartitionCounters(int partitionOrdinal, FieldTotals fieldTotals) {
     this.partitionOrdinal = partitionOrdinal;
@@ -32,6 +33,14 @@ public final class PartitionCounters {
 
   public LateFields getLateFields() {
     return lateFields;
+  }
+
+  OmittedFields getOmittedFields() {
+    return omittedFields;
+  }
+
+  void setOmittedFields(OmittedFields newOmittedFields) {
+    omittedFields = newOmittedFields;
   }
 
   void setMapping(Mapping mapping) {
@@ -80,6 +89,7 @@ public final class PartitionCounters {
     copy.tombstoneCount = tombstoneCount;
     copy.sourceBytes = sourceBytes;
     copy.lateFields = lateFields;
+    copy.omittedFields = omittedFields;
     return copy;
   }
 
@@ -91,6 +101,7 @@ public final class PartitionCounters {
     output.writeVLong(tombstoneCount);
     output.writeVLong(sourceBytes);
     lateFields.writeTo(output);
+    omittedFields.writeTo(output);
   }
 
   public static PartitionCounters readFrom(DataInput input, int manifestVersion)
@@ -102,6 +113,8 @@ public final class PartitionCounters {
     counters.tombstoneCount = input.readVLong();
     counters.sourceBytes = input.readVLong();
     counters.lateFields = manifestVersion == 1 ? LateFields.UNKNOWN : LateFields.readFrom(input);
+    counters.omittedFields =
+        manifestVersion < 3 ? OmittedFields.NONE : OmittedFields.readFrom(input);
     return counters;
   }
 }

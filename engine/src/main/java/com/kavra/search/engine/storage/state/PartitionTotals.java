@@ -1,22 +1,31 @@
 package com.kavra.search.engine.storage.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.model.mapping.Mapping;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The counters of every partition, and their field totals over the whole shard. Confined to the
  * writer thread, except that field totals are changed by tasks of the {@link TokenPipeline}.
  */
 public final class PartitionTotals {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionTotals.class);
+
   private final Int2ObjectMap<PartitionCounters> countersByOrdinal = new Int2ObjectOpenHashMap<>();
   private final FieldTotals shardTotals = new FieldTotals();
   private final TokenPipeline tokenPipeline;
   private @Nullable FieldTotals publishedTotals;
+  private OmittedFields omittedFields = OmittedFields.NONE;
   private Mapping mapping = Mapping.EMPTY;
 
   public PartitionTotals(TokenPipeline tokenPipeline) {
@@ -53,6 +62,7 @@ public final class PartitionTotals {
     counters.setMapping(mapping);
     countersByOrdinal.put(counters.getPartitionOrdinal(), counters);
     shardTotals.addAll(counters.getFieldTotals(), 1);
+    collectOmittedFields();
     publishedTotals = null;
   }
 
@@ -61,6 +71,7 @@ public final class PartitionTotals {
     PartitionCounters counters = countersByOrdinal.remove(partitionOrdinal);
     if (counters != null) {
       shardTotals.addAll(counters.getFieldTotals(), -1);
+      collectOmittedFields();
       publishedTotals = null;
     }
   }
@@ -83,6 +94,49 @@ public final class PartitionTotals {
         shardTotals.addDocument(fieldOrdinal, tokenCount, sign);
       }
     }
+  }
+
+  /** Returns the omitted fields of all partitions. */
+  public OmittedFields getOmittedFields() {
+    return omittedFields;
+  }
+
+  /** Records the fields that a new document lacks values of. */
+  public void addOmittedFields(LeafContent content, int document, Set<Integer> fieldOrdinals) {
+    String id = new String(content.getId(document), UTF_8);
+    LOGGER.error(
+        "Document [{}] is stored, but {} of its fields are too large to index. This replica answers no search of those fields until the document is deleted or replaced",
+        id,
+        fieldOrdinals.size());
+    updateOmittedFields(
+        content.getPartitionOrdinal(document),
+        fields -> fields.withAll(OmittedFields.createForDocument(id, fieldOrdinals)));
+  }
+
+  /** Forgets the omitted fields, if any, of a document that is no longer live. */
+  public void removeOmittedFields(LeafContent content, int document) {
+    if (omittedFields.isEmpty()) {
+      return;
+    }
+    String id = new String(content.getId(document), UTF_8);
+    if (omittedFields.idsByFieldOrdinal().containsValue(id)) {
+      updateOmittedFields(
+          content.getPartitionOrdinal(document), fields -> fields.withoutDocument(id));
+    }
+  }
+
+  private void updateOmittedFields(int partitionOrdinal, UnaryOperator<OmittedFields> update) {
+    PartitionCounters counters = getOrCreate(partitionOrdinal);
+    counters.setOmittedFields(update.apply(counters.getOmittedFields()));
+    collectOmittedFields();
+  }
+
+  private void collectOmittedFields() {
+    omittedFields =
+        getAll().stream()
+            .map(PartitionCounters::getOmittedFields)
+            .filter(fields -> !fields.isEmpty())
+            .reduce(OmittedFields.NONE, OmittedFields::withAll);
   }
 
   /** Returns a copy of the shard's totals that is never modified. No task may be pending. */

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.write;
 
+import com.google.common.collect.Sets;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.buffer.DocumentTokens;
@@ -7,6 +8,7 @@ import com.kavra.search.engine.buffer.FieldTokenSink;
 import com.kavra.search.engine.buffer.TokenLimitException;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.engine.storage.write.PreparedDocument.OverflowField;
+import com.kavra.search.engine.storage.write.TokenCounter.FieldCount;
 import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -18,6 +20,8 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +64,12 @@ public final class DocumentPreparer {
     DocumentTokens tokens =
         new DocumentTokens(expectedTokenCount, MAX_ORDINARY_TOKEN_COUNT, MAX_ORDINARY_TEXT_BYTES);
     return tryAnalyzeFields(fields, tokens)
-        ? createDocument(parsed.source(), fields, tokens, tokens.getIndexingBytes())
+        ? createDocument(
+            parsed.source(),
+            fields,
+            tokens,
+            tokens.getIndexingBytes(),
+            parsed.omittedFieldOrdinals())
         : null;
   }
 
@@ -71,15 +80,39 @@ public final class DocumentPreparer {
     return !counter.isOverLimit() && tryAnalyzeFields(groupByField(parsed), counter);
   }
 
-  /** Prepares a document of any size, with its first {@code tokenCount} tokens. */
-  PreparedDocument prepareCounted(ParsedDocument parsed, int tokenCount, long tokenBudgetBytes) {
-    List<List<FieldValue>> fields = groupByField(parsed);
+  /**
+   * Prepares a document of any size whose tokens {@code counter} has seen, without the fields that
+   * exceed {@code maxMemoryBytes}. It counts against the budget in full, or replicas with different
+   * heaps would defer different writes.
+   */
+  PreparedDocument prepareCounted(
+      ParsedDocument parsed, TokenCounter counter, long maxMemoryBytes) {
+    Map<Integer, FieldCount> excessFields = counter.selectExcessFields(maxMemoryBytes);
+    int tokenCount =
+        Math.toIntExact(
+            counter.getTokenCount()
+                - excessFields.values().stream().mapToLong(FieldCount::tokenCount).sum());
     DocumentTokens tokens = new DocumentTokens(tokenCount, tokenCount, Long.MAX_VALUE);
-    var _ = tryAnalyzeFields(fields, tokens);
-    return createDocument(parsed.source(), fields, tokens, tokenBudgetBytes);
+    List<List<FieldValue>> fields = groupByField(parsed);
+    for (List<FieldValue> values : fields) {
+      FieldMapping field = values.getFirst().field();
+      FieldCount excess = excessFields.get(field.ordinal());
+      if (excess == null) {
+        analyzeField(values, tokens);
+      } else {
+        tokens.addOmittedField(
+            field.ordinal(), /* hasPositions= */ field.type() == FieldType.TEXT, excess.length());
+      }
+    }
+    return createDocument(
+        parsed.source(),
+        fields,
+        tokens,
+        counter.getIndexingBytes(),
+        Sets.union(parsed.omittedFieldOrdinals(), excessFields.keySet()));
   }
 
-  private static List<List<FieldValue>> groupByField(ParsedDocument parsed) {
+  static List<List<FieldValue>> groupByField(ParsedDocument parsed) {
     List<FieldValue> values = new ArrayList<>(parsed.values());
     values.sort(BY_FIELD);
     List<List<FieldValue>> fields = new ArrayList<>();
@@ -95,7 +128,11 @@ public final class DocumentPreparer {
   }
 
   private static PreparedDocument createDocument(
-      byte[] json, List<List<FieldValue>> fields, DocumentTokens tokens, long tokenBudgetBytes) {
+      byte[] json,
+      List<List<FieldValue>> fields,
+      DocumentTokens tokens,
+      long tokenBudgetBytes,
+      Set<Integer> omittedFieldOrdinals) {
     LongList flatValues = new LongArrayList();
     List<OverflowField> overflowFields = new ArrayList<>();
     List<FieldValue> splicedValues = new ArrayList<>();
@@ -124,27 +161,27 @@ public final class DocumentPreparer {
         flatValues.toLongArray(),
         List.copyOf(overflowFields),
         tokens,
-        tokenBudgetBytes);
+        tokenBudgetBytes,
+        omittedFieldOrdinals);
   }
 
   /** Returns false if {@code tokens} reached its limit. */
   private boolean tryAnalyzeFields(List<List<FieldValue>> fields, FieldTokenSink tokens) {
-    for (List<FieldValue> values : fields) {
-      FieldMapping field = values.getFirst().field();
-      if (!field.type().isNumeric()) {
-        try {
-          addTokens(field, values, tokens);
-        } catch (TokenLimitException _) {
-          return false;
-        } finally {
-          tokens.finishField(field.ordinal(), /* hasPositions= */ field.type() == FieldType.TEXT);
-        }
+    try {
+      for (List<FieldValue> values : fields) {
+        analyzeField(values, tokens);
       }
+      return true;
+    } catch (TokenLimitException _) {
+      return false;
     }
-    return true;
   }
 
-  private void addTokens(FieldMapping field, List<FieldValue> values, FieldTokenSink tokens) {
+  private void analyzeField(List<FieldValue> values, FieldTokenSink tokens) {
+    FieldMapping field = values.getFirst().field();
+    if (field.type().isNumeric()) {
+      return;
+    }
     boolean isText = field.type() == FieldType.TEXT;
     for (FieldValue value : values) {
       if (isText || field.options().getNormalizer() != null) {
@@ -156,6 +193,7 @@ public final class DocumentPreparer {
         tokens.addToken(keyword.bytes, keyword.offset, keyword.length, 1);
       }
     }
+    tokens.finishField(field.ordinal(), /* hasPositions= */ isText);
   }
 
   private static long estimateTokenCount(List<FieldValue> values) {

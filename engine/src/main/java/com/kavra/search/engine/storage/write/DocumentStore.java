@@ -16,12 +16,14 @@ import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.source.SourceDifference;
 import com.kavra.search.engine.storage.state.CurrentDocument;
+import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.engine.storage.state.PartitionTotals;
 import com.kavra.search.engine.storage.state.TokenPipeline;
 import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
@@ -44,6 +46,7 @@ public final class DocumentStore {
     EQUAL_LITERALS
   }
 
+  private final EngineContext context;
   private final TokenPipeline tokenPipeline;
   private final LeafSet leaves;
   private final PartitionTotals totals;
@@ -53,13 +56,14 @@ public final class DocumentStore {
   private long textChangeCount;
 
   public DocumentStore(
-      TokenPipeline tokenPipeline,
+      EngineContext context,
       LeafSet leaves,
       PartitionTotals totals,
       IndexSchema schema,
       long textChangeCount,
       Runnable freezeListener) {
-    this.tokenPipeline = tokenPipeline;
+    this.context = context;
+    this.tokenPipeline = context.tokenPipeline();
     this.leaves = leaves;
     this.totals = totals;
     this.freezeListener = freezeListener;
@@ -69,7 +73,7 @@ public final class DocumentStore {
 
   public void setSchema(IndexSchema schema) {
     preparer = new DocumentPreparer(schema);
-    indexer = new DocumentIndexer(tokenPipeline, preparer);
+    indexer = new DocumentIndexer(context, preparer);
     totals.setMapping(schema.mapping());
   }
 
@@ -116,6 +120,9 @@ public final class DocumentStore {
     chunk.addDocument(key, partitionOrdinal, prepared.sourceRecord());
     tokenPipeline.addTokens(chunk, document, prepared.tokens());
     totals.addDocument(chunk, document, 1);
+    if (!prepared.omittedFieldOrdinals().isEmpty()) {
+      totals.addOmittedFields(chunk, document, prepared.omittedFieldOrdinals());
+    }
     activate(leaf, document, DocumentStatus.LIVE, version, seqNo);
     recordAddedDocument(prepared.getIndexingBytes());
   }
@@ -140,6 +147,7 @@ public final class DocumentStore {
     }
     if (current.isLive()) {
       totals.addDocument(current.leaf().getContent(), current.document(), -1);
+      totals.removeOmittedFields(current.leaf().getContent(), current.document());
     } else {
       totals.getOrCreate(current.getPartitionOrdinal()).addTombstone(-1);
     }
@@ -177,10 +185,10 @@ public final class DocumentStore {
     if (leaves.isGrowing(current.leaf())) {
       tokenPipeline.finishTasks();
     }
-    return !DocumentParser.parseStored(getMapping(), current.readSource(getMapping()))
-        .values()
-        .stream()
-        .allMatch(value -> current.hasField(value.field()));
+    ParsedDocument parsed =
+        DocumentParser.parseStored(getMapping(), current.readSource(getMapping()));
+    return !DocumentPreparer.groupByField(parsed).stream()
+        .allMatch(values -> current.hasField(values.getFirst().field()));
   }
 
   boolean mayHaveUnindexedField(CurrentDocument current) {

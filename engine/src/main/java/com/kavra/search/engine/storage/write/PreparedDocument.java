@@ -3,6 +3,7 @@ package com.kavra.search.engine.storage.write;
 import com.kavra.search.engine.buffer.DocumentTokens;
 import com.kavra.search.engine.column.LeafColumns;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A valid document in the form that a buffer chunk stores. Adding it cannot fail, so a document is
@@ -12,13 +13,15 @@ import java.util.List;
  *     place
  * @param tokenBudgetBytes what all the tokens count against the budget, also if {@code tokens} has
  *     only some
+ * @param omittedFieldOrdinals the fields that lack tokens or values
  */
 record PreparedDocument(
     byte[] sourceRecord,
     long[] flatValues,
     List<OverflowField> overflowFields,
     DocumentTokens tokens,
-    long tokenBudgetBytes) {
+    long tokenBudgetBytes,
+    Set<Integer> omittedFieldOrdinals) {
 
   /** The values of a numeric, date or boolean field that cannot be updated in place. */
   record OverflowField(int ordinal, long[] values) {}

@@ -1,10 +1,16 @@
 package com.kavra.search.engine.storage.write;
 
+import com.google.common.primitives.Ints;
 import com.kavra.search.engine.buffer.DocumentTokens;
 import com.kavra.search.engine.buffer.FieldTokenSink;
 import com.kavra.search.engine.buffer.TokenLimitException;
 import com.kavra.search.model.document.ParsedDocument;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.lucene.util.StringHelper;
 
 /**
@@ -24,46 +30,70 @@ final class TokenCounter implements FieldTokenSink {
   private static final int BYTES_PER_VALUE = 96;
   private static final int HASH_COUNT = 1 << 25;
 
+  /** What the tokens of one field need. {@code length} leaves synonyms out. */
+  record FieldCount(int ordinal, long memoryBytes, long tokenCount, int length) {}
+
   private final BitSet termHashes = new BitSet(HASH_COUNT);
+  private final List<FieldCount> fields = new ArrayList<>();
+  private final long sourceMemoryBytes;
+
+  /** What the finished fields leave of the limit. */
   private long remainingBytes;
+
   private long indexingBytes;
-  private int tokenCount;
-  private int fieldCount;
+  private long fieldMemoryBytes;
+  private long fieldTokenCount;
+  private long fieldLength;
 
   /** Creates a counter that throws {@link TokenLimitException} past {@code maxBytes}. */
   TokenCounter(ParsedDocument parsed, long maxBytes) {
-    remainingBytes =
-        maxBytes
-            - (long) JSON_COPY_COUNT * parsed.source().length
-            - (long) BYTES_PER_VALUE * parsed.values().size();
+    sourceMemoryBytes =
+        (long) JSON_COPY_COUNT * parsed.source().length
+            + (long) BYTES_PER_VALUE * parsed.values().size();
+    remainingBytes = maxBytes - sourceMemoryBytes;
   }
 
   boolean isOverLimit() {
-    return remainingBytes < 0;
+    return fieldMemoryBytes > remainingBytes;
   }
 
-  /** Returns the number of tokens that fit the limit. */
-  int getTokenCount() {
-    return tokenCount;
+  long getTokenCount() {
+    return fields.stream().mapToLong(FieldCount::tokenCount).sum();
   }
 
-  /** Returns what those tokens count against {@code WriteBudget.indexingBytes}. */
+  /** Returns what the tokens count against {@code WriteBudget.indexingBytes}. */
   long getIndexingBytes() {
     return indexingBytes;
   }
 
+  /** Returns the largest fields, by ordinal, without which the document fits {@code maxBytes}. */
+  Map<Integer, FieldCount> selectExcessFields(long maxBytes) {
+    Map<Integer, FieldCount> excessFields = new HashMap<>();
+    long memoryBytes = sourceMemoryBytes;
+    for (FieldCount field :
+        fields.stream().sorted(Comparator.comparingLong(FieldCount::memoryBytes)).toList()) {
+      memoryBytes += field.memoryBytes;
+      if (memoryBytes > maxBytes) {
+        excessFields.put(field.ordinal, field);
+      }
+    }
+    return excessFields;
+  }
+
   @Override
   public void addToken(byte[] utf8, int offset, int length, int positionIncrement) {
-    int hash = StringHelper.murmurhash3_x86_32(utf8, offset, length, fieldCount) & (HASH_COUNT - 1);
-    remainingBytes -= BYTES_PER_TOKEN + DocumentTokens.estimateTextBytes(length);
+    int hash =
+        StringHelper.murmurhash3_x86_32(utf8, offset, length, fields.size()) & (HASH_COUNT - 1);
+    fieldMemoryBytes += BYTES_PER_TOKEN + DocumentTokens.estimateTextBytes(length);
     if (!termHashes.get(hash)) {
       termHashes.set(hash);
-      remainingBytes -= BYTES_PER_TERM + 3L * length;
+      fieldMemoryBytes += BYTES_PER_TERM + 3L * length;
     }
     if (isOverLimit()) {
       throw new TokenLimitException();
     }
-    tokenCount++;
+    fieldTokenCount++;
+    fieldLength += positionIncrement > 0 ? 1 : 0;
     indexingBytes += Long.BYTES + DocumentTokens.estimateTextBytes(length);
   }
 
@@ -72,6 +102,12 @@ final class TokenCounter implements FieldTokenSink {
 
   @Override
   public void finishField(int fieldOrdinal, boolean hasPositions) {
-    fieldCount++;
+    fields.add(
+        new FieldCount(
+            fieldOrdinal, fieldMemoryBytes, fieldTokenCount, Ints.saturatedCast(fieldLength)));
+    remainingBytes -= fieldMemoryBytes;
+    fieldMemoryBytes = 0;
+    fieldTokenCount = 0;
+    fieldLength = 0;
   }
 }

@@ -16,7 +16,7 @@ final class MergePolicyTest {
 
   private final MergePolicy policy =
       new MergePolicy(
-          new EngineSettings(100, 1 << 24, Duration.ZERO, 1 << 28, 16, 10, 0.3, 50_000));
+          new EngineSettings(100, 1 << 24, Duration.ZERO, 1 << 28, 16, 10, 0.3, 50_000, 1 << 30));
 
   @Test
   void servingKeepsFewSegmentsAndLoadingWaitsForAFullTier() {

@@ -1,4 +1,4 @@
-package com.kavra.search.acceptance.faults;
+package com.kavra.search.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;

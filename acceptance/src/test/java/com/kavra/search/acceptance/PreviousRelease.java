@@ -1,0 +1,37 @@
+package com.kavra.search.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The earlier release that is unpacked in the directory named by {@code -Dprevious.release}. */
+public final class PreviousRelease {
+  public static final String PROPERTY = "previous.release";
+
+  private PreviousRelease() {}
+
+  public static Path getDirectory() {
+    return Path.of(System.getProperty(PROPERTY));
+  }
+
+  /** Runs that release's {@code kavra cluster}, which must succeed. */
+  public static void runClusterCommand(String subcommand, Path clusterDirectory, String... options)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                getDirectory().resolve("bin/kavra").toString(),
+                "cluster",
+                subcommand,
+                "--dir",
+                clusterDirectory.toString()));
+    command.addAll(List.of(options));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+}

@@ -1,0 +1,178 @@
+package com.kavra.search.engine.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteBudget;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.engine.search.LeafSearcher;
+import com.kavra.search.engine.search.SearchScope;
+import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.search.SearchRequestParser;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica that cannot index a committed document has its peers' outcomes and no wrong answer. */
+final class OmittedFieldsTest {
+  private static final String LARGE_SOURCE =
+      "{\"title\":\"%s last\",\"brand\":\"a\",\"stock\":1}".formatted("w ".repeat(100_000));
+  private static final String TITLE_SEARCH = "{\"query\":{\"match\":{\"title\":\"last\"}}}";
+
+  private EngineHarness largeHeap;
+  private EngineHarness smallHeap;
+
+  @BeforeEach
+  void openEngines(@TempDir Path directory) throws IOException {
+    EngineSettings settings = EngineHarness.createSettings(4);
+    largeHeap = new EngineHarness(directory.resolve("large"), settings);
+    smallHeap =
+        new EngineHarness(directory.resolve("small"), settings.withMaxDocumentMemoryBytes(1 << 20));
+  }
+
+  @AfterEach
+  void closeEngines() {
+    largeHeap.close();
+    smallHeap.close();
+  }
+
+  @Test
+  void replicasWithDifferentHeapsDeferTheSameWrites() {
+    // The sources alone would fit an eighth of this budget; with their tokens, only the first does.
+    WriteBudget budget = new WriteBudget(7 << 20, 1 << 26);
+    List<WriteOperation> operations =
+        List.of(
+            EngineHarness.createIndex("a", LARGE_SOURCE),
+            EngineHarness.createIndex("b", LARGE_SOURCE));
+
+    assertThat(largeHeap.applyEntry(operations, budget)).containsExactly(true, false);
+    assertThat(smallHeap.applyEntry(operations, budget)).containsExactly(true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TITLE_SEARCH,
+        "{\"query\":{\"match_phrase\":{\"title\":\"w last\"}}}",
+        "{\"query\":{\"prefix\":{\"title\":\"la\"}}}",
+        "{\"query\":{\"fuzzy\":{\"title\":\"lost\"}}}",
+        "{\"query\":{\"bool\":{\"must_not\":{\"term\":{\"title\":\"other\"}}}}}"
+      })
+  void searchOfAnOmittedFieldFailsAndNamesTheDocument(String search) {
+    largeHeap.index("large", LARGE_SOURCE);
+    smallHeap.index("large", LARGE_SOURCE);
+
+    assertThat(countHits(largeHeap, search)).isEqualTo(1);
+    assertUnavailable(smallHeap, search, "title");
+  }
+
+  @Test
+  void sourceAndOtherFieldsAreServed() {
+    smallHeap.index("large", LARGE_SOURCE);
+
+    assertThat(smallHeap.getSource("large")).isEqualTo(LARGE_SOURCE);
+    assertThat(
+            countHits(smallHeap, "{\"query\":{\"term\":{\"brand\":\"a\"}},\"sort\":[\"stock\"]}"))
+        .isEqualTo(1);
+    assertThat(countHits(smallHeap, "{\"query\":{\"exists\":{\"field\":\"title\"}}}")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"sort\":[\"brand\"]}",
+        "{\"aggs\":{\"a\":{\"terms\":{\"field\":\"brand\"}}}}",
+        "{\"aggs\":{\"a\":{\"cardinality\":{\"field\":\"brand\"}}}}"
+      })
+  void sortOrAggregationOfAnOmittedKeywordFails(String search) {
+    smallHeap.index("large", "{\"brand\":[%s\"b\"]}".formatted("\"a\",".repeat(70_000)));
+
+    assertUnavailable(smallHeap, search, "brand");
+  }
+
+  @Test
+  void omissionFollowsTheDocumentUntilItIsReplacedOrDeleted() throws IOException {
+    smallHeap.index("large", LARGE_SOURCE);
+    for (int i = 0; i < 20; i++) {
+      smallHeap.index("small-" + i, "{\"title\":\"last\"}");
+    }
+    smallHeap.runAllTasks();
+    smallHeap.update("large", "{\"stock\":2}");
+    smallHeap.reopen(smallHeap.writeCheckpoint());
+    largeHeap.attach(smallHeap.export(EngineHarness.PARTITION));
+    assertUnavailable(smallHeap, TITLE_SEARCH, "title");
+    assertUnavailable(largeHeap, TITLE_SEARCH, "title");
+
+    smallHeap.apply(EngineHarness.createDelete("large"));
+    largeHeap.index("large", LARGE_SOURCE);
+
+    assertThat(countHits(smallHeap, TITLE_SEARCH)).isEqualTo(20);
+    assertThat(countHits(largeHeap, TITLE_SEARCH)).isEqualTo(21);
+  }
+
+  /** A replica whose checkpoint of release 0.1.0 holds this document updates it in place too. */
+  @Test
+  void fieldAfterTheLimitOnValuesIsIndexedAndUpdatedInPlace() {
+    String subFields =
+        IntStream.range(0, 4)
+            .mapToObj("\"f%d\":{\"type\":\"long\"}"::formatted)
+            .collect(Collectors.joining(","));
+    largeHeap.extendMapping(
+        "{\"properties\":{\"sizes\":{\"type\":\"integer\",\"fields\":{" + subFields + "}}}}");
+    String source = "{\"sizes\":[%s2],\"stock\":1}".formatted("1,".repeat(200_010));
+    largeHeap.applyEntry(
+        List.of(EngineHarness.createIndex("large", source)), WriteBudget.UNLIMITED);
+
+    assertThat(largeHeap.update("large", "{\"stock\":2}"))
+        .isEqualTo(new OperationOutcome.Success(WriteResult.UPDATED, 2, 1));
+    assertThat(countHits(largeHeap, "{\"query\":{\"term\":{\"stock\":2}}}")).isEqualTo(1);
+    assertUnavailable(largeHeap, "{\"query\":{\"term\":{\"sizes\":2}}}", "sizes");
+  }
+
+  private static void assertUnavailable(EngineHarness harness, String search, String fieldName) {
+    assertThatThrownBy(() -> countHits(harness, search))
+        .hasMessageContainingAll("field [" + fieldName + "]", "document [large]")
+        .isInstanceOfSatisfying(
+            KavraException.class,
+            error -> assertThat(error.getType()).isEqualTo(ErrorType.UNAVAILABLE));
+  }
+
+  private static long countHits(EngineHarness harness, String json) {
+    CompiledSearch search =
+        CompiledSearch.compile(
+            SearchRequestParser.parse(json.getBytes(UTF_8)),
+            new IndexId(1),
+            EngineHarness.SCHEMA,
+            0);
+    long[] statistics = new long[search.getStatisticsKeys().size()];
+    Arrays.fill(statistics, 1);
+    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    try {
+      return new LeafSearcher(new SearchCache(1 << 24))
+          .startSearch(
+              search, statistics, snapshot, new SearchScope(SearchScope.ALL_PARTITIONS, 100, true))
+          .runToCompletion()
+          .hitCount();
+    } finally {
+      snapshot.release();
+    }
+  }
+}
