@@ -5,6 +5,8 @@ import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.NestedLevels;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Leaf {
   /**
+   * Returns the levels of the mapping. A field name resolves only if it is in this leaf's level.
+   */
+  NestedLevels getLevels();
+
+  /**
    * Returns the inverted index of a field, or null if no document of this leaf has it. Postings
    * include documents that are not live.
    */
@@ -24,6 +31,15 @@ public interface Leaf {
 
   /** Like {@link #getTerms}, but also for a field that lacks values. Only for estimates. */
   @Nullable FieldTerms getIndexedTerms(String fieldName);
+
+  /**
+   * Throws if this replica could not index every value of {@code field}. The getters by name do
+   * this.
+   */
+  void checkComplete(FieldMapping field);
+
+  /** Returns the inverted index of a field of any level, as its documents store it. */
+  @Nullable FieldTerms getStoredTerms(FieldMapping field);
 
   /** Returns the token counts of a text or keyword field, or null if no document has the field. */
   @Nullable FieldLengths getFieldLengths(String fieldName);
@@ -50,6 +66,9 @@ public interface Leaf {
 
   /** Returns a new reader of a column, or null if no document of this leaf has the field. */
   @Nullable NumericColumn getColumn(String fieldName);
+
+  /** Returns a new reader of a column of any level, as its documents store it. */
+  @Nullable NumericColumn getStoredColumn(FieldMapping field);
 
   /** Returns {@code DocumentIds.computeHash} of the document's id. */
   long getTieKey(int document);

@@ -7,6 +7,15 @@ public interface TimeSlice {
   TimeSlice UNLIMITED = () -> false;
 
   /**
+   * Never expires, but lets the scheduler pause or end the task, for work that cannot return to it.
+   */
+  TimeSlice PREEMPTIBLE =
+      () -> {
+        CurrentTask.pollPreemption();
+        return false;
+      };
+
+  /**
    * Returns whether the task must save its position and return. A call reads the clock, so poll
    * every 50 to 100 microseconds of work, not for every document.
    */

@@ -18,9 +18,15 @@ final class ResponseComparator {
 
   /** What differs at a JSON pointer. */
   record Difference(String pointer, String description) {
-    /** Returns whether {@code other} is at the same pointer, apart from array indexes and ids. */
+    /**
+     * Returns whether {@code other} is at the same pointer, apart from array indexes and ids.
+     * Errors must also start alike.
+     */
     boolean isLike(Difference other) {
-      return pointer.replaceAll("\\d+", "").equals(other.pointer.replaceAll("\\d+", ""));
+      return pointer.replaceAll("\\d+", "").equals(other.pointer.replaceAll("\\d+", ""))
+          && (!pointer.equals("/error")
+              || description.regionMatches(
+                  0, other.description, 0, Math.min(20, description.length())));
     }
   }
 

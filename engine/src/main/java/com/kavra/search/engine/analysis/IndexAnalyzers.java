@@ -77,7 +77,7 @@ public final class IndexAnalyzers {
   public static void validate(Mapping mapping, AnalysisSettings settings) {
     IndexAnalyzers analyzers = forSettings(settings);
     for (FieldMapping field :
-        Iterables.concat(mapping.getFields(), mapping.getOptions().listSampleFields())) {
+        Iterables.concat(mapping.getVisibleFields(), mapping.getOptions().listSampleFields())) {
       try {
         analyzers.getIndexAnalyzer(field);
         analyzers.getSearchAnalyzer(field);
@@ -92,7 +92,7 @@ public final class IndexAnalyzers {
   /** Like {@link #validate}, and throws a 400 if a field's values would be indexed differently. */
   public static void validateChange(
       Mapping mapping, AnalysisSettings current, AnalysisSettings changed) {
-    for (FieldMapping field : mapping.getFields()) {
+    for (FieldMapping field : mapping.getVisibleFields()) {
       if (!describeIndexing(field, current).equals(describeIndexing(field, changed))) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "index.analysis can change only what is used for searching, but this changes how field [%s] is indexed;"

@@ -1,7 +1,9 @@
 package com.kavra.search.engine.analysis;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.mapping.FieldOptions;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.scheduler.CurrentTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -79,6 +81,20 @@ public final class TextAnalyzer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Passes the tokens of a text or keyword value to {@code sink}, and returns the positions to skip
+   * after them.
+   */
+  public int analyzeValue(FieldValue value, TokenSink sink) {
+    FieldOptions options = value.field().options();
+    if (value.field().type() == FieldType.TEXT || options.getNormalizer() != null) {
+      return analyze(value.text(), sink) + options.getPositionGap();
+    }
+    BytesRef keyword = new BytesRef(value.text());
+    sink.addToken(keyword.bytes, keyword.offset, keyword.length, 1);
+    return 0;
   }
 
   /** Returns the tokens of the values of one field, with the offsets of values joined by a char. */

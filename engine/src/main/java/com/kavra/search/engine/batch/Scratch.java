@@ -31,6 +31,11 @@ public final class Scratch {
     return scratch;
   }
 
+  /** Returns the current thread's instance, for code below a caller that has acquired it. */
+  public static Scratch getForThread() {
+    return INSTANCES.get();
+  }
+
   /** Returns an array with arbitrary content. */
   public int[] borrowInts() {
     if (borrowedIntCount == intArrays.length) {

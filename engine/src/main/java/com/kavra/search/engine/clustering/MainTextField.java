@@ -31,6 +31,8 @@ final class MainTextField {
         leaves.stream()
             .flatMapToInt(leaf -> Arrays.stream(leaf.getInvertedFields()))
             .distinct()
+            .filter(
+                ordinal -> !mapping.getLevels().isInNestedLevel(mapping.getFields().get(ordinal)))
             .sorted()
             .toArray();
     int bestOrdinal = NONE;

@@ -65,7 +65,7 @@ public final class MutableColumn {
   }
 
   /** Returns an empty column with room for {@code capacity} documents, which grows for more. */
-  static MutableColumn createDense(UndoLog undoLog, int capacity) {
+  public static MutableColumn createDense(UndoLog undoLog, int capacity) {
     return new MutableColumn(undoLog, null, capacity);
   }
 

@@ -113,7 +113,10 @@ public final class NumericColumn {
     return overflowEnd - overflowStart;
   }
 
-  /** Returns a value of {@code document}. Values ascend with {@code valueIndex}. */
+  /**
+   * Returns a value of {@code document}. Values ascend with {@code valueIndex}, unless they are
+   * {@link ElementValues}.
+   */
   public long getValue(int document, int valueIndex) {
     long value = get(document);
     if (value != ABSENT) {

@@ -6,7 +6,8 @@ import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 
 /**
- * The values of a column that are not in its flat array, sorted by document and then by value.
+ * The values of a column that are not in its flat array, sorted by document. Those of one document
+ * keep the order in which they were added.
  *
  * <p>An instance is an immutable view. {@link #append} extends the arrays that it shares with
  * earlier views, so it may be called only on the newest one.
@@ -23,7 +24,7 @@ record OverflowValues(int[] documents, long[] values, int count) {
     long[] newValues = fits ? values : Arrays.copyOf(values, capacity);
     Arrays.fill(newDocuments, count, newCount, document);
     System.arraycopy(added, 0, newValues, count, addedCount);
-    Arrays.sort(newValues, count, newCount);
+
     return new OverflowValues(newDocuments, newValues, newCount);
   }
 

@@ -97,6 +97,19 @@ public final class PostingsBuffer {
         bm25 -> buildTiers(document -> Bm25.encodeLength(lengths.get(document)), bm25));
   }
 
+  void visitOccurrences(TermPostings.OccurrenceVisitor visitor) {
+    for (int rank = 0, repeatRank = 0; rank < size; rank++) {
+      CurrentTask.pollPreemption();
+      int document = documents[rank];
+      visitor.visitOccurrence(document, firstPositions[rank]);
+      if (repeatRank < repeatingCount && repeatingDocuments[repeatRank] == document) {
+        for (int i = laterStarts[repeatRank++]; i < laterStarts[repeatRank]; i++) {
+          visitor.visitOccurrence(document, laterPositions[i]);
+        }
+      }
+    }
+  }
+
   void clear() {
     size = 0;
     repeatingCount = 0;

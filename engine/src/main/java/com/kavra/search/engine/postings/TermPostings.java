@@ -19,4 +19,22 @@ public interface TermPostings extends TermFrequencies {
 
   /** Returns all but the first position of each repeating document. */
   IntSequence getLaterPositions();
+
+  /** Receives one occurrence of a term. */
+  interface OccurrenceVisitor {
+    void visitOccurrence(int document, int position);
+  }
+
+  /** Returns the number of positions in all documents. */
+  default int countOccurrences() {
+    return getDocumentCount()
+        + (getRepeatingCount() == 0 ? 0 : getLaterStarts().get(getRepeatingCount()));
+  }
+
+  /** Passes every position to {@code visitor}, in order. It may be preempted. */
+  default void visitOccurrences(OccurrenceVisitor visitor) {
+    PostingsBuffer buffer = new PostingsBuffer(/* hasPositions= */ true);
+    buffer.appendPostings(this);
+    buffer.visitOccurrences(visitor);
+  }
 }

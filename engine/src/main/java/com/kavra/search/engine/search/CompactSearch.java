@@ -84,7 +84,8 @@ public final class CompactSearch {
         reader.readNullable(input -> Duration.ofSeconds(input.readLong(), input.readVarInt())),
         /* collapse= */ null,
         /* rescore= */ null,
-        /* explain= */ false);
+        /* explain= */ false,
+        /* innerHits= */ List.of());
   }
 
   private static void writeSortKey(BinaryWriter writer, SortKey key) {

@@ -30,6 +30,7 @@ public final class CompiledSearch {
   private final List<AggregationPlan> aggregations;
   private final WeightTable weights;
   private final List<HitContent> contents;
+  private final List<InnerHitsPlan> innerHits;
   private final @Nullable FieldMapping collapseField;
   private final List<QueryPlan> rescoreQueries;
 
@@ -46,7 +47,7 @@ public final class CompiledSearch {
     this.indexId = indexId;
     this.weights = weights;
     QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis);
-    sort = SortPlan.compile(request, schema.mapping());
+    sort = SortPlan.compile(request, compiler);
     query =
         compiledQuery != null
             ? compiledQuery
@@ -63,6 +64,7 @@ public final class CompiledSearch {
             : null;
     aggregations = AggregationPlan.compileAll(request, indexId, schema.mapping(), compiler);
     contents = HitContent.compileAll(request, schema, query);
+    innerHits = InnerHitsPlan.compileAll(request, schema, compiler);
     collapseField =
         request.collapse() == null
             ? null
@@ -122,6 +124,15 @@ public final class CompiledSearch {
 
   public IndexId getIndexId() {
     return indexId;
+  }
+
+  /** Returns whether {@link SnapshotSearcher#startHitDetails} must follow a fetch. */
+  public boolean hasHitDetails() {
+    return request.explain() || !innerHits.isEmpty();
+  }
+
+  List<InnerHitsPlan> getInnerHits() {
+    return innerHits;
   }
 
   SortPlan getSort() {

@@ -3,14 +3,17 @@ package com.kavra.search.engine.search;
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
-import com.kavra.search.engine.search.highlight.Highlighter;
+import com.kavra.search.engine.search.cache.CacheSession;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.sort.TopHits;
-import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -19,12 +22,18 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   private static final int PREFETCH_COUNT = 32;
 
   private final CompiledSearch search;
+  private final SearchCache cache;
   private final EngineSnapshot snapshot;
   private final List<Leaf> leaves;
   private final List<RankedHit> hits;
   private final List<FetchedDocument> documents;
 
-  FetchTask(CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits) {
+  /** By leaf index, the contexts in which hits that are nested elements were read. */
+  private final Map<Integer, LeafContext> contexts = new HashMap<>();
+
+  FetchTask(
+      CompiledSearch search, SearchCache cache, EngineSnapshot snapshot, List<RankedHit> hits) {
+    this.cache = cache;
     this.search = search;
     this.snapshot = snapshot;
     this.leaves = snapshot.getLeaves();
@@ -59,28 +68,26 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
     List<DocumentAddress> addresses = new ArrayList<>(PREFETCH_COUNT);
     for (int i = firstIndex; i < Math.min(hits.size(), firstIndex + PREFETCH_COUNT); i++) {
       long address = hits.get(i).address();
-      addresses.add(
-          new DocumentAddress(TopHits.getLeafIndex(address), TopHits.getDocument(address)));
+      if (search.getContent(address).level().isEmpty()) {
+        addresses.add(
+            new DocumentAddress(TopHits.getLeafIndex(address), TopHits.getDocument(address)));
+      }
     }
     snapshot.prefetchSources(addresses);
   }
 
   private FetchedDocument fetchDocument(long address) {
     HitContent content = search.getContent(address);
-    SearchRequest request = content.options();
-    Highlighter highlighter = content.highlighter();
-    Leaf leaf = leaves.get(TopHits.getLeafIndex(address));
-    int document = TopHits.getDocument(address);
-    byte[] source =
-        request.source().fetch() || highlighter != null ? leaf.getSource(document) : null;
+    int leafIndex = TopHits.getLeafIndex(address);
+    Leaf leaf =
+        content.level().isEmpty() ? leaves.get(leafIndex) : openLevel(leafIndex, content.level());
+    return content.fetchDocument(leaf, TopHits.getDocument(address));
+  }
 
-    return new FetchedDocument(
-        leaf.getId(document),
-        request.version() ? leaf.getVersion(document) : 0,
-        request.seqNoPrimaryTerm() ? leaf.getSequenceNumber(document) : 0,
-        source != null && request.source().fetch()
-            ? request.source().apply(source, CurrentTask::pollPreemption)
-            : null,
-        source != null && highlighter != null ? highlighter.highlight(source) : Map.of());
+  private Leaf openLevel(int leafIndex, String level) {
+    LeafContext context =
+        contexts.computeIfAbsent(
+            leafIndex, _ -> new CacheSession(cache, snapshot).openLeaf(leafIndex));
+    return ElementLeaf.openLevel(context, level).getLeaf();
   }
 }

@@ -1,40 +1,81 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.highlight.Highlighter;
+import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.NestedContent;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the response shows of each hit of the page, or of one {@code top_hits} aggregation. */
-record HitContent(SearchRequest options, @Nullable Highlighter highlighter) {
+/**
+ * What the response shows of each hit of the page, of one {@code top_hits} aggregation, or of one
+ * {@code inner_hits}.
+ *
+ * @param level the nested level of the hits
+ */
+record HitContent(SearchRequest options, String level, @Nullable Highlighter highlighter) {
+  static HitContent compile(
+      SearchRequest options, String level, IndexSchema schema, QueryPlan query) {
+    return new HitContent(
+        options,
+        level,
+        options.highlight() == null
+            ? null
+            : new Highlighter(options.highlight(), schema, query, level));
+  }
+
   /** Returns the content of the page, followed by that of each aggregation by its number. */
   static List<HitContent> compileAll(SearchRequest request, IndexSchema schema, QueryPlan query) {
     List<HitContent> contents = new ArrayList<>(1);
-    Consumer<SearchRequest> compiler =
-        options ->
-            contents.add(
-                new HitContent(
-                    options,
-                    options.highlight() == null
-                        ? null
-                        : new Highlighter(options.highlight(), schema, query)));
-    compiler.accept(request);
-    visitTopHits(request.aggregations(), compiler);
+    BiConsumer<SearchRequest, String> compiler =
+        (options, level) -> contents.add(compile(options, level, schema, query));
+    compiler.accept(request, NestedLevels.ROOT);
+    visitTopHits(request.aggregations(), NestedLevels.ROOT, compiler);
     return contents;
   }
 
+  /** Reads a hit from {@code leaf}, which is of this content's level. */
+  FetchedDocument fetchDocument(Leaf leaf, int document) {
+    byte[] source =
+        options.source().fetch() || highlighter != null ? leaf.getSource(document) : null;
+    FetchedDocument fetched =
+        new FetchedDocument(
+            leaf.getId(document),
+            options.version() ? leaf.getVersion(document) : 0,
+            options.seqNoPrimaryTerm() ? leaf.getSequenceNumber(document) : 0,
+            source != null && options.source().fetch()
+                ? options.source().applyAtPath(level, source, CurrentTask::pollPreemption)
+                : null,
+            source != null && highlighter != null ? highlighter.highlight(source) : Map.of());
+    return leaf instanceof ElementLeaf elements
+        ? fetched.withNestedContent(
+            new NestedContent(elements.identifyElement(document), List.of()))
+        : fetched;
+  }
+
   private static void visitTopHits(
-      List<Aggregation> aggregations, Consumer<SearchRequest> visitor) {
+      List<Aggregation> aggregations, String level, BiConsumer<SearchRequest, String> visitor) {
     for (Aggregation aggregation : aggregations) {
       if (aggregation instanceof Aggregation.TopHits topHits) {
-        visitor.accept(topHits.options());
+        visitor.accept(topHits.options(), level);
       }
-      visitTopHits(aggregation.subAggregations(), visitor);
+      String childLevel =
+          switch (aggregation) {
+            case Aggregation.Nested nested -> nested.path();
+            case Aggregation.ReverseNested reverse -> reverse.path();
+            default -> level;
+          };
+      visitTopHits(aggregation.subAggregations(), childLevel, visitor);
     }
   }
 }

@@ -1,7 +1,10 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FeatureStatistics;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
@@ -14,6 +17,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -39,8 +43,9 @@ public final class LeafSearcher implements SnapshotSearcher {
       EngineSnapshot snapshot,
       Predicate<PartitionId> partitions,
       ObjLongConsumer<StatisticsKey> visitor) {
-    StatisticsScan scan = new StatisticsScan(snapshot, partitions);
-    for (FieldMapping field : schema.mapping().getFields()) {
+    StatisticsScan scan =
+        new StatisticsScan(listTextLeaves(schema.mapping(), snapshot), partitions);
+    for (FieldMapping field : schema.mapping().getVisibleFields()) {
       if (field.type() == FieldType.TEXT || field.options().isRankFeature()) {
         String name = FeatureStatistics.getFieldName(field);
         List<StatisticsKey> keys =
@@ -73,20 +78,45 @@ public final class LeafSearcher implements SnapshotSearcher {
   @Override
   public ResumableTask<List<FetchedDocument>> startFetch(
       CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits) {
-    return new FetchTask(search, snapshot, hits);
+    return new FetchTask(search, cache, snapshot, hits);
   }
 
   @Override
-  public ResumableTask<List<FetchedDocument>> startExplanation(
+  public ResumableTask<List<FetchedDocument>> startHitDetails(
       CompiledSearch search,
       long[] statistics,
       EngineSnapshot snapshot,
       List<RankedHit> hits,
       List<FetchedDocument> documents) {
     TermWeight[] weights = search.getWeights().computeWeights(statistics);
+    InnerHitsTask innerHits =
+        new InnerHitsTask(search, weights, new CacheSession(cache, snapshot), hits, documents);
+    if (!search.getRequest().explain()) {
+      return innerHits;
+    }
     ScoreExplainer explainer = new ScoreExplainer(search, statistics, weights);
-    return new HitScoringTask(explainer.getPlans(), hits, weights, cache, snapshot)
-        .mapResult(scores -> explainer.explainHits(snapshot.getLeaves(), hits, documents, scores));
+    return innerHits.thenRun(
+        expanded ->
+            new HitScoringTask(explainer.getPlans(), hits, weights, cache, snapshot)
+                .mapResult(
+                    scores -> explainer.explainHits(snapshot.getLeaves(), hits, expanded, scores)));
+  }
+
+  /** Returns the leaves of the documents, and those of each nested level that has a text field. */
+  private List<Leaf> listTextLeaves(Mapping mapping, EngineSnapshot snapshot) {
+    List<Leaf> leaves = new ArrayList<>(snapshot.getLeaves());
+    CacheSession session = new CacheSession(cache, snapshot);
+    mapping.getVisibleFields().stream()
+        .filter(field -> field.type() == FieldType.TEXT)
+        .flatMap(field -> mapping.getLevels().listNestedLevels(field.name()).stream())
+        .distinct()
+        .forEach(
+            level -> {
+              for (int i = 0; i < snapshot.getLeaves().size(); i++) {
+                leaves.add(ElementLeaf.openLevel(session.openLeaf(i), level).getLeaf());
+              }
+            });
+    return leaves;
   }
 
   private static QueryResult appendScores(QueryResult result, float[][] scoresByQuery) {

@@ -12,6 +12,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.model.query.NestedScoreMode;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.query.ValueFunction;
@@ -93,6 +94,12 @@ final class ScoreExplainer {
       case QueryPlan.Rescored rescored -> addFunctions(rescored);
       case QueryPlan.Constant(QueryPlan.InPostings(PostingsKey key), _) ->
           addNode(plan, "ConstantScore(" + describePostings(key) + ")", List.of());
+      case QueryPlan.Nested(String path, _, NestedScoreMode mode) ->
+          addNode(
+              plan,
+              "%s of the matching elements of [%s]"
+                  .formatted(mode.name().toLowerCase(Locale.ROOT), path),
+              List.of());
       default -> addNode(plan, "ConstantScore", List.of());
     };
   }

@@ -4,6 +4,8 @@ import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.LiveMatcher;
 import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.ParentMatcher;
+import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.PartitionId;
@@ -50,6 +52,10 @@ public record SearchScope(
 
   /** Returns the live documents of {@code partitions} in {@code leaf}. */
   static Matcher matchVisibleDocuments(Leaf leaf, Predicate<PartitionId> partitions) {
+    if (leaf instanceof ElementLeaf elements) {
+      return ParentMatcher.matchInLevel(
+          matchVisibleDocuments(elements.getRoot(), partitions), leaf);
+    }
     Matcher live = LiveMatcher.matchLive(leaf);
     return partitions == ALL_PARTITIONS
         ? live

@@ -44,8 +44,11 @@ public interface SnapshotSearcher {
   ResumableTask<List<FetchedDocument>> startFetch(
       CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits);
 
-  /** Starts adding the explanations of the scores of {@code hits} to their {@code documents}. */
-  ResumableTask<List<FetchedDocument>> startExplanation(
+  /**
+   * Starts adding what needs scores to the {@code documents} of {@code hits}: explanations and
+   * inner hits.
+   */
+  ResumableTask<List<FetchedDocument>> startHitDetails(
       CompiledSearch search,
       long[] statistics,
       EngineSnapshot snapshot,

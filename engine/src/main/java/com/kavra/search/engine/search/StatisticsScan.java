@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search;
 
-import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.FieldTerms;
@@ -28,8 +27,8 @@ final class StatisticsScan {
 
   private record VisibleLeaf(Leaf leaf, Matcher documents) {}
 
-  StatisticsScan(EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
-    for (Leaf leaf : snapshot.getLeaves()) {
+  StatisticsScan(List<Leaf> allLeaves, Predicate<PartitionId> partitions) {
+    for (Leaf leaf : allLeaves) {
       Matcher visible = SearchScope.matchVisibleDocuments(leaf, partitions);
       if (visible != Matcher.NONE) {
         leaves.add(

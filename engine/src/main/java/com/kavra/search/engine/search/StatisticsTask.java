@@ -16,6 +16,7 @@ import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.match.StepCursor;
+import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FeatureStatistics;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.postings.Postings;
@@ -25,6 +26,7 @@ import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.postings.TermResolver;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.HashMap;
@@ -35,6 +37,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +61,11 @@ final class StatisticsTask implements ResumableTask<CountTable> {
   /** Several keys can name one term, which is counted once in each leaf. */
   private final Set<Term> termsOfLeaf = new HashSet<>();
 
+  /** The levels to read in each leaf: the documents, and those that have a field of a key. */
+  private final List<String> levels;
+
   private int leafIndex;
+  private int levelIndex;
   private int keyIndex;
   private @Nullable StepCursor lengthSteps;
   private @Nullable Matcher visibleDocuments;
@@ -82,6 +89,12 @@ final class StatisticsTask implements ResumableTask<CountTable> {
     this.snapshot = snapshot;
     this.partitions = partitions;
     this.values = new long[keys.size()];
+    this.levels =
+        Stream.concat(
+                Stream.of(NestedLevels.ROOT),
+                keys.stream().flatMap(key -> listNestedLevels(key).stream()))
+            .distinct()
+            .toList();
     for (int i = 0; i < values.length; i++) {
       if (isKnownToSnapshot(keys.get(i))) {
         FieldStatistics statistics = snapshot.getFieldStatistics(keys.get(i).field());
@@ -97,7 +110,12 @@ final class StatisticsTask implements ResumableTask<CountTable> {
   public boolean run(TimeSlice slice) {
     Scratch scratch = Scratch.acquireForThread();
     while (!isFinished()) {
-      Leaf leaf = snapshot.getLeaves().get(leafIndex);
+      context = context != null ? context : session.openLeaf(leafIndex);
+      if (!context.resumeLoading(slice, scratch)) {
+        break;
+      }
+      LeafContext levelContext = ElementLeaf.openLevel(context, levels.get(levelIndex));
+      Leaf leaf = levelContext.getLeaf();
       if (visibleDocuments == null) {
         visibleDocuments = SearchScope.matchVisibleDocuments(leaf, partitions);
       }
@@ -110,7 +128,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
       } else if (pattern != null) {
         startNextExpansion(key.field(), pattern, leaf);
       } else if (key.kind() == StatisticsKey.Kind.DOCUMENT_FREQUENCY) {
-        startSingleTerm(key, leaf, slice, scratch);
+        startSingleTerm(key, levelContext);
       } else if (sumLengths(key, leaf, visibleDocuments, scratch)) {
         moveToNextKey();
       }
@@ -142,35 +160,46 @@ final class StatisticsTask implements ResumableTask<CountTable> {
   private boolean isKnownToSnapshot(StatisticsKey key) {
     return partitions == SearchScope.ALL_PARTITIONS
         && !FeatureStatistics.isFeature(key.field())
+        && listNestedLevels(key).isEmpty()
         && (key.kind() == StatisticsKey.Kind.DOCUMENT_COUNT
             || key.kind() == StatisticsKey.Kind.TOKEN_COUNT);
   }
 
+  private List<String> listNestedLevels(StatisticsKey key) {
+    return snapshot.getLeaves().isEmpty()
+        ? List.of()
+        : snapshot
+            .getLeaves()
+            .getFirst()
+            .getLevels()
+            .listNestedLevels(FeatureStatistics.getMappedName(key.field()));
+  }
+
   private void moveToNextKey() {
-    context = null;
     cursor = null;
     lengthSteps = null;
     if (++keyIndex == keys.size()) {
       keyIndex = 0;
       visibleDocuments = null;
       termsOfLeaf.clear();
-      leafIndex++;
+      if (++levelIndex == levels.size()) {
+        levelIndex = 0;
+        context = null;
+        leafIndex++;
+      }
     }
   }
 
-  private void startSingleTerm(StatisticsKey key, Leaf leaf, TimeSlice slice, Scratch scratch) {
+  private void startSingleTerm(StatisticsKey key, LeafContext levelContext) {
+    Leaf leaf = levelContext.getLeaf();
     Term term = new Term(key.field(), new BytesRef(key.term()));
     if (termsOfLeaf.contains(term)) {
       moveToNextKey();
       return;
     }
-    context = context != null ? context : session.openLeaf(leafIndex);
-    if (!context.resumeLoading(slice, scratch)) {
-      return;
-    }
     Postings postings =
-        terms.getPostings(new PostingsKey.SingleTerm(key.field(), key.term()), context);
-    if (!context.isSuspended()) {
+        terms.getPostings(new PostingsKey.SingleTerm(key.field(), key.term()), levelContext);
+    if (!levelContext.isSuspended()) {
       startTerm(term, postings.matchDocuments(leaf.getMaxDocument()), leaf);
     }
   }

@@ -7,6 +7,7 @@ import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
+import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.engine.storage.EngineHarness;
@@ -38,6 +39,7 @@ final class SearchFixture implements AutoCloseable {
 
   /** The response to a search, and the number of time slices that it took. */
   record Response(
+      List<RankedHit> hits,
       List<FetchedDocument> documents,
       List<AggregationResult> aggregations,
       TotalHits totalHits,
@@ -124,8 +126,12 @@ final class SearchFixture implements AutoCloseable {
       }
       QueryResult result = task.getResult();
       ResultMerger merger = new ResultMerger(request);
+      List<RankedHit> page = merger.getPage(result);
+      List<FetchedDocument> documents =
+          searcher.startFetch(search, snapshot, page).runToCompletion();
       return new Response(
-          searcher.startFetch(search, snapshot, merger.getPage(result)).runToCompletion(),
+          page,
+          searcher.startHitDetails(search, statistics, snapshot, page, documents).runToCompletion(),
           merger.reduceAggregations(result),
           merger.getTotalHits(result),
           sliceCount);

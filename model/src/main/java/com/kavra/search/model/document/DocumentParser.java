@@ -18,6 +18,8 @@ import tools.jackson.core.ObjectReadContext;
 
 /** Validates a JSON document against a mapping, and extracts the values of its mapped fields. */
 public final class DocumentParser {
+  /** The most nested elements in one document, over all levels. */
+  public static final int MAX_ELEMENT_COUNT = 100_000;
 
   private final Mapping mapping;
   private final JsonParser parser;
@@ -32,7 +34,7 @@ public final class DocumentParser {
   private DocumentParser(
       Mapping mapping, JsonParser parser, boolean isLenient, @Nullable InferenceContext inference) {
     this.dynamicUpdate = new DynamicUpdateBuilder(mapping, inference);
-    this.values = new ValueCollector(/* omitsExcessValues= */ isLenient);
+    this.values = new ValueCollector(mapping, /* omitsExcessValues= */ isLenient);
     this.isLenient = isLenient;
     this.mapping = mapping;
     this.parser = parser;
@@ -73,7 +75,7 @@ public final class DocumentParser {
         json, parser -> new DocumentParser(mapping, parser, true, null).parseRoot(json));
   }
 
-  private static <T> T readJson(byte[] json, Function<JsonParser, T> reader) {
+  static <T> T readJson(byte[] json, Function<JsonParser, T> reader) {
     try (JsonParser parser = Json.REQUEST_FACTORY.createParser(ObjectReadContext.empty(), json)) {
       return reader.apply(parser);
     } catch (JacksonException e) {
@@ -138,7 +140,12 @@ public final class DocumentParser {
         throw ValueCollector.createValueError(
             fields.getFirst(), "{...}", "expected a value, got an object");
       }
-      if (dynamicUpdate.enterObject(path)) {
+      if (mapping.getLevels().isNested(path)) {
+        values.recordOtherMember();
+        values.getElements().enterElement(path);
+        parseMembers(path, /* hasPlainPath= */ false);
+        values.getElements().leaveElement();
+      } else if (dynamicUpdate.enterObject(path)) {
         parseMembers(path, hasPlainPath);
       } else {
         values.recordOtherMember();

@@ -11,6 +11,14 @@ import com.kavra.search.model.mapping.FieldMapping;
  * @param length the token's length in bytes
  * @param hasPlainPath whether neither the value nor an object that holds it is an array element or
  *     has a key with a dot, so that a patch with the same keys replaces exactly this value
+ * @param element for a field of a nested level, the index of its element among those of that level
+ *     in the document; otherwise 0
  */
 public record FieldValue(
-    FieldMapping field, String text, long number, int offset, int length, boolean hasPlainPath) {}
+    FieldMapping field,
+    String text,
+    long number,
+    int offset,
+    int length,
+    boolean hasPlainPath,
+    int element) {}

@@ -27,7 +27,7 @@ final class FlatDocumentScanner {
 
   private final Mapping mapping;
   private final byte[] json;
-  private final ValueCollector values = new ValueCollector(/* omitsExcessValues= */ false);
+  private final ValueCollector values;
 
   /** A bit for the ordinal modulo 64 of each field so far, which reveals a repeated key. */
   private long seenFields;
@@ -37,6 +37,7 @@ final class FlatDocumentScanner {
   private FlatDocumentScanner(Mapping mapping, byte[] json) {
     this.mapping = mapping;
     this.json = json;
+    this.values = new ValueCollector(mapping, /* omitsExcessValues= */ false);
   }
 
   /** Returns null, or has the outcome of {@link DocumentParser#parse}. */

@@ -12,6 +12,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.NestedLevels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -37,14 +38,25 @@ final class ValueCollector {
   private static final int MAX_PREVIEW_CHARS = 100;
 
   private final List<FieldValue> values = new ArrayList<>();
+  private final NestedLevels levels;
   private final boolean omitsExcessValues;
+  private @Nullable ElementTracker elements;
   private boolean hasOnlyMappedScalars = true;
 
   /** The number of values of each field after {@link #MAX_VALUE_COUNT} was reached. */
   private @Nullable Multiset<Integer> excessFieldOrdinals;
 
-  ValueCollector(boolean omitsExcessValues) {
+  ValueCollector(Mapping mapping, boolean omitsExcessValues) {
+    this.levels = mapping.getLevels();
     this.omitsExcessValues = omitsExcessValues;
+  }
+
+  /** Returns the tracker, which only a document with nested fields creates. */
+  ElementTracker getElements() {
+    if (elements == null) {
+      elements = new ElementTracker(levels);
+    }
+    return elements;
   }
 
   /** Records a member that is not a scalar with exactly the values of its fields. */
@@ -70,6 +82,9 @@ final class ValueCollector {
   }
 
   ParsedDocument createDocument(byte[] source, @Nullable Mapping dynamicUpdate) {
+    if (elements != null) {
+      elements.addCountValues(values);
+    }
     Multiset<Integer> excess = excessFieldOrdinals;
     Set<Integer> omittedOrdinals =
         excess == null
@@ -98,6 +113,7 @@ final class ValueCollector {
     if (field.type() == FieldType.KEYWORD) {
       checkKeywordLength(field, text);
     }
+    int element = levels.isInNestedLevel(field) ? getElements().getElementIndex(field) : 0;
     try {
       checkArgument(
           field.options().coerces() || !literal.isQuoted,
@@ -105,7 +121,8 @@ final class ValueCollector {
       long number = field.type().isNumeric() ? field.encodeValue(text) : 0;
       if (values.size() < MAX_VALUE_COUNT || tryAdmitExcessValue(field)) {
         values.add(
-            new FieldValue(field, text, number, literal.offset, literal.length, hasPlainPath));
+            new FieldValue(
+                field, text, number, literal.offset, literal.length, hasPlainPath, element));
       }
     } catch (IllegalArgumentException e) {
       if (!field.options().ignoresMalformed()) {

@@ -30,6 +30,11 @@ public record FieldMapping(
     return requireNonNullElse(options.getSearchAnalyzer(), getAnalyzerName());
   }
 
+  /** Returns whether {@link NestedLevels} derived the field, which no request can name. */
+  public boolean isHidden() {
+    return name.startsWith(".");
+  }
+
   public boolean isIndexed() {
     return options.getBoolean("index", true);
   }

@@ -1,6 +1,7 @@
 package com.kavra.search.model.mapping;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +16,9 @@ public final class Mapping {
       new Mapping(List.of(), List.of(ObjectMapping.create("")), null);
 
   private final List<FieldMapping> fields;
+  private final List<FieldMapping> visibleFields;
   private final List<ObjectMapping> objects;
+  private final NestedLevels levels;
   private final MappingOptions options;
   private final Map<String, FieldMapping> fieldsByName = new HashMap<>();
   private final Map<String, List<FieldMapping>> fieldsBySourcePath = new HashMap<>();
@@ -29,16 +32,33 @@ public final class Mapping {
     this.options = Objects.requireNonNullElse(options, MappingOptions.DEFAULTS);
     this.fields = List.copyOf(fields);
     this.objects = List.copyOf(objects);
+    visibleFields = fields.stream().filter(field -> !field.isHidden()).toList();
+    visibleFields.forEach(field -> fieldsByName.put(field.name(), field));
     for (FieldMapping field : fields) {
-      fieldsByName.put(field.name(), field);
-      fieldsBySourcePath.computeIfAbsent(field.getSourcePath(), _ -> new ArrayList<>()).add(field);
+      if (!field.isHidden() || field.parentName() != null) {
+        fieldsBySourcePath
+            .computeIfAbsent(field.getSourcePath(), _ -> new ArrayList<>())
+            .add(field);
+      }
     }
     objects.forEach(object -> objectsByPath.put(object.path(), object));
+    levels = new NestedLevels(fields, objectsByPath);
   }
 
-  /** Returns every field, multi-fields included, in ordinal order. */
+  /** Returns every field, multi-fields and hidden ones included, in ordinal order. */
   public List<FieldMapping> getFields() {
     return fields;
+  }
+
+  /** Returns the fields that requests can name, in ordinal order. */
+  @JsonIgnore
+  public List<FieldMapping> getVisibleFields() {
+    return visibleFields;
+  }
+
+  @JsonIgnore
+  public NestedLevels getLevels() {
+    return levels;
   }
 
   /** Returns every object, parents first. The first is the document itself. */
@@ -100,7 +120,9 @@ public final class Mapping {
   public Mapping mergeDynamic(Mapping update, int fieldLimit) {
     MappingBuilder builder = new MappingBuilder(this);
     update.objects.stream().filter(o -> isUnmapped(o.path())).forEach(builder::addObject);
-    update.fields.stream().filter(f -> isUnmapped(f.getSourcePath())).forEach(builder::addField);
+    update.visibleFields.stream()
+        .filter(f -> isUnmapped(f.getSourcePath()))
+        .forEach(builder::addField);
     return builder.checkFieldLimit(fieldLimit).build();
   }
 

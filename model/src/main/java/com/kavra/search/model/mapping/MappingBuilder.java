@@ -19,9 +19,11 @@ public final class MappingBuilder {
   private final Map<String, ObjectMapping> objects = new LinkedHashMap<>();
 
   private MappingOptions options;
+  private int hiddenFieldCount;
 
   public MappingBuilder(Mapping base) {
     options = base.getOptions();
+    hiddenFieldCount = base.getFields().size() - base.getVisibleFields().size();
     base.getFields().forEach(field -> fields.put(field.name(), field));
     base.getObjects().forEach(object -> objects.put(object.path(), object));
   }
@@ -60,10 +62,21 @@ public final class MappingBuilder {
       }
       addParentOf(path);
       objects.put(path, object);
+      if (object.nesting() != null) {
+        appendField(NestedLevels.createCountField(path));
+      }
+    } else if (existing.nesting() == null && object.nesting() != null) {
+      throw createConflict(path, "object", "nested");
+    } else if (object.nesting() != null
+        && existing.nesting() != null
+        && !existing.nesting().includesAllOf(object.nesting())) {
+      throw createConflict(
+          path, MappingRenderer.renderObject(existing), MappingRenderer.renderObject(object));
     } else if (existing.enabled() && !object.enabled()) {
       throw createConflict(path, "enabled: true", "enabled: false");
     } else if (object.dynamic() != null) {
-      objects.put(path, new ObjectMapping(path, object.dynamic(), existing.enabled()));
+      objects.put(
+          path, new ObjectMapping(path, object.dynamic(), existing.enabled(), existing.nesting()));
     }
   }
 
@@ -77,9 +90,8 @@ public final class MappingBuilder {
         throw createConflict(name, "object", field.type());
       }
       addParentOf(field.getSourcePath());
-      fields.put(
-          name,
-          new FieldMapping(fields.size(), name, field.type(), field.options(), field.parentName()));
+      appendField(field);
+      NestedLevels.createCopies(field, objects).forEach(this::appendField);
     } else if (existing.type() != field.type()) {
       throw createConflict(name, existing.type(), field.type());
     } else {
@@ -97,7 +109,7 @@ public final class MappingBuilder {
   /** Adds the objects, fields and options of {@code mapping}. */
   public void addAll(Mapping mapping) {
     mapping.getObjects().forEach(this::addObject);
-    mapping.getFields().forEach(this::addField);
+    mapping.getVisibleFields().forEach(this::addField);
     addOptions(mapping.getOptions());
   }
 
@@ -107,7 +119,7 @@ public final class MappingBuilder {
 
   /** Throws a 400 if there are more than {@code fieldLimit} fields and objects. */
   public MappingBuilder checkFieldLimit(int fieldLimit) {
-    if (fields.size() + objects.size() - 1 > fieldLimit) {
+    if (fields.size() - hiddenFieldCount + objects.size() - 1 > fieldLimit) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "Limit of total fields [%d] has been exceeded; raise index.mapping.total_fields.limit,"
               + " or set \"dynamic\": false to keep unmapped fields in _source only",
@@ -118,6 +130,14 @@ public final class MappingBuilder {
 
   public Mapping build() {
     return new Mapping(List.copyOf(fields.values()), List.copyOf(objects.values()), options);
+  }
+
+  private void appendField(FieldMapping field) {
+    hiddenFieldCount += field.isHidden() ? 1 : 0;
+    fields.put(
+        field.name(),
+        new FieldMapping(
+            fields.size(), field.name(), field.type(), field.options(), field.parentName()));
   }
 
   private void addParentOf(String path) {

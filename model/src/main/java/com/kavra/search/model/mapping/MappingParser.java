@@ -1,5 +1,7 @@
 package com.kavra.search.model.mapping;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
@@ -16,6 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class MappingParser {
   private static final Set<String> OBJECT_PARAMETERS =
       Set.of("type", "properties", "dynamic", "enabled");
+  private static final Set<String> NESTED_PARAMETERS =
+      Set.of("include_in_parent", "include_in_root");
 
   private final MappingBuilder builder = new MappingBuilder(Mapping.EMPTY);
 
@@ -41,18 +45,21 @@ public final class MappingParser {
   }
 
   private void parseObject(String path, JsonNode definition) {
+    boolean isNested = !path.isEmpty() && definition.path("type").asString("").equals("nested");
     checkParameters(
         path,
         definition,
         key ->
             OBJECT_PARAMETERS.contains(key)
+                || (isNested && NESTED_PARAMETERS.contains(key))
                 || (path.isEmpty() && MappingOptions.KEYS.contains(key)));
     Boolean enabled = parseParameter(path, definition, "enabled", JsonNode::asBoolean);
     builder.addObject(
         new ObjectMapping(
             path,
             parseParameter(path, definition, "dynamic", MappingParser::parseDynamicMode),
-            enabled == null || enabled));
+            enabled == null || enabled,
+            isNested ? parseNesting(path, definition) : null));
     for (Map.Entry<String, JsonNode> member : getMembers(path, definition, "properties")) {
       addMember(
           ObjectMapping.joinPath(path, ObjectMapping.trimName(member.getKey())), member.getValue());
@@ -61,7 +68,8 @@ public final class MappingParser {
 
   private void addMember(String path, JsonNode definition) {
     MappingBuilder.validatePath(path);
-    if (definition.path("type").asString("object").equals("object") || !definition.has("type")) {
+    if (definition.path("type").asString("object").matches("object|nested")
+        || !definition.has("type")) {
       parseObject(path, definition);
     } else {
       parseField(path, definition, null);
@@ -119,6 +127,14 @@ public final class MappingParser {
     for (Map.Entry<String, JsonNode> multiField : getMembers(name, definition, "fields")) {
       parseField(name + "." + multiField.getKey(), multiField.getValue(), name);
     }
+  }
+
+  private static ObjectMapping.Nesting parseNesting(String path, JsonNode definition) {
+    Predicate<String> isSet =
+        key ->
+            requireNonNullElse(parseParameter(path, definition, key, JsonNode::asBoolean), false);
+    return new ObjectMapping.Nesting(
+        isSet.test("include_in_parent"), isSet.test("include_in_root"));
   }
 
   private static FieldType parseType(String name, String typeName) {

@@ -16,7 +16,7 @@ public final class MappingRenderer {
     Map<String, ObjectNode> definitions = new TreeMap<>();
     Map<String, String> multiFieldParents = new HashMap<>();
     mapping.getObjects().forEach(object -> definitions.put(object.path(), renderObject(object)));
-    for (FieldMapping field : mapping.getFields()) {
+    for (FieldMapping field : mapping.getVisibleFields()) {
       definitions.put(field.name(), renderField(field));
       if (field.parentName() != null) {
         multiFieldParents.put(field.name(), field.parentName());
@@ -31,7 +31,7 @@ public final class MappingRenderer {
               multiFieldParents.getOrDefault(path, ObjectMapping.getParentPath(path));
           ObjectNode parent = definitions.getOrDefault(parentPath, root);
           boolean isMultiField = multiFieldParents.containsKey(path);
-          if (!isMultiField) {
+          if (parent.path("type").asString("").equals("object")) {
             parent.remove("type");
           }
           parent
@@ -48,10 +48,17 @@ public final class MappingRenderer {
         .setAll(field.options().toJson());
   }
 
-  private static ObjectNode renderObject(ObjectMapping object) {
+  static ObjectNode renderObject(ObjectMapping object) {
     ObjectNode definition = Json.MAPPER.createObjectNode();
+    ObjectMapping.Nesting nesting = object.nesting();
     if (!object.path().isEmpty()) {
-      definition.put("type", "object");
+      definition.put("type", nesting == null ? "object" : "nested");
+    }
+    if (nesting != null && nesting.includeInParent()) {
+      definition.put("include_in_parent", true);
+    }
+    if (nesting != null && nesting.includeInRoot()) {
+      definition.put("include_in_root", true);
     }
     if (object.dynamic() != null) {
       definition.put("dynamic", object.dynamic().name().toLowerCase(Locale.ROOT));

@@ -9,11 +9,20 @@ import org.jspecify.annotations.Nullable;
  * @param path the full dotted name, which is empty for the document itself
  * @param dynamic the object's own mode, or null to inherit its parent's
  * @param enabled whether the content is parsed at all
+ * @param nesting null unless the type is {@code nested}
  */
-public record ObjectMapping(String path, @Nullable DynamicMode dynamic, boolean enabled) {
+public record ObjectMapping(
+    String path, @Nullable DynamicMode dynamic, boolean enabled, @Nullable Nesting nesting) {
+  /** The parameters of a nested object: the enclosing levels that also index its fields. */
+  public record Nesting(boolean includeInParent, boolean includeInRoot) {
+    boolean includesAllOf(Nesting other) {
+      return (includeInParent || !other.includeInParent) && (includeInRoot || !other.includeInRoot);
+    }
+  }
+
   /** Returns an object with default parameters. */
   public static ObjectMapping create(String path) {
-    return new ObjectMapping(path, null, true);
+    return new ObjectMapping(path, null, true, null);
   }
 
   /** Returns the full name of the member {@code name} of the object at {@code parentPath}. */

@@ -3,9 +3,11 @@ package com.kavra.search.model.query;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -22,6 +24,9 @@ public final class QueryParser {
   private final JsonCursor cursor;
   private int clauseCount;
   private int depth;
+
+  /** Those of the queries that were read, and that no enclosing {@code nested} query has taken. */
+  private List<InnerHitsClause> innerHits = List.of();
 
   public QueryParser(JsonCursor cursor) {
     this.cursor = cursor;
@@ -50,6 +55,13 @@ public final class QueryParser {
     return query;
   }
 
+  /** Returns the {@code inner_hits} of the queries that were read since the last call. */
+  public List<InnerHitsClause> takeInnerHits() {
+    List<InnerHitsClause> clauses = innerHits;
+    innerHits = List.of();
+    return clauses;
+  }
+
   private SearchQuery readBody(String type) {
     return switch (type) {
       case "match", "match_phrase", "match_phrase_prefix", "match_bool_prefix", "fuzzy" ->
@@ -64,6 +76,7 @@ public final class QueryParser {
       case "match_all" -> new SearchQuery.MatchAll(readOnlyBoost(type));
       case "match_none" -> new SearchQuery.MatchNone(readOnlyBoost(type));
       case "bool" -> readBool();
+      case "nested" -> readNested();
       case "constant_score" -> readConstantScore();
       case "dis_max" -> readDisMax();
       case "rank_feature" -> new FunctionScoreParser(cursor, this).readRankFeature();
@@ -93,7 +106,12 @@ public final class QueryParser {
         case "must" -> must = readClauses();
         case "filter" -> filter = readClauses();
         case "should" -> should = readClauses();
-        case "must_not" -> mustNot = readClauses();
+        case "must_not" -> {
+          // An excluded clause has no matches to show.
+          List<InnerHitsClause> others = takeInnerHits();
+          mustNot = readClauses();
+          innerHits = others;
+        }
         case "minimum_should_match" ->
             minimumShouldMatch =
                 cursor.isNull() ? null : MinimumShouldMatch.parse(cursor.readString());
@@ -106,6 +124,38 @@ public final class QueryParser {
 
   private List<SearchQuery> readClauses() {
     return cursor.isNull() ? List.of() : cursor.readList(this::readQuery);
+  }
+
+  private SearchQuery readNested() {
+    List<InnerHitsClause> siblings = new ArrayList<>(takeInnerHits());
+    String path = null;
+    SearchQuery query = null;
+    NestedScoreMode scoreMode = NestedScoreMode.AVG;
+    boolean ignoresUnmapped = false;
+    String innerHitsJson = null;
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "path" -> path = cursor.readString();
+        case "query" -> query = readQuery();
+        case "score_mode" -> scoreMode = cursor.readEnum(NestedScoreMode.values());
+        case "ignore_unmapped" -> ignoresUnmapped = cursor.readBoolean();
+        case "inner_hits" -> innerHitsJson = new String(cursor.readRawObject(), UTF_8);
+        default -> boost = readBoost(cursor, "nested", key);
+      }
+    }
+    SearchQuery.Nested nested =
+        new SearchQuery.Nested(
+            require(path, "nested", "path"),
+            require(query, "nested", "query"),
+            scoreMode,
+            ignoresUnmapped,
+            boost);
+    if (innerHitsJson != null) {
+      siblings.add(new InnerHitsClause(nested, innerHitsJson, innerHits));
+    }
+    innerHits = siblings;
+    return nested;
   }
 
   private SearchQuery readConstantScore() {

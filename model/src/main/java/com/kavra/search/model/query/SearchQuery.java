@@ -140,6 +140,19 @@ public sealed interface SearchQuery {
       float boost)
       implements SearchQuery {}
 
+  /**
+   * Matches the documents that have an element at {@code path} that matches {@code query}.
+   *
+   * @param ignoresUnmapped whether an unmapped path matches nothing instead of failing the search
+   */
+  record Nested(
+      String path,
+      SearchQuery query,
+      NestedScoreMode scoreMode,
+      boolean ignoresUnmapped,
+      float boost)
+      implements SearchQuery {}
+
   /** Gives every match of {@code filter} the score {@code boost}. */
   record ConstantScore(SearchQuery filter, float boost) implements SearchQuery {}
 

@@ -96,9 +96,33 @@ public sealed interface Aggregation {
       List<Aggregation> subAggregations)
       implements Aggregation {}
 
+  /** An aggregation that has exactly one bucket. */
+  sealed interface SingleBucket extends Aggregation {
+    /** Returns the type as a request names it. */
+    default String getTypeName() {
+      return switch (this) {
+        case Filter _ -> "filter";
+        case Global _ -> "global";
+        case Nested _ -> "nested";
+        case ReverseNested _ -> "reverse_nested";
+      };
+    }
+  }
+
   /** One bucket with the documents that match {@code filter}. */
   record Filter(String name, SearchQuery filter, List<Aggregation> subAggregations)
-      implements Aggregation {}
+      implements SingleBucket {}
+
+  /** One bucket with the elements at {@code path} of the parent bucket's documents. */
+  record Nested(String name, String path, List<Aggregation> subAggregations)
+      implements SingleBucket {}
+
+  /**
+   * One bucket with the distinct documents, or elements at {@code path}, that hold the parent
+   * bucket's elements.
+   */
+  record ReverseNested(String name, String path, List<Aggregation> subAggregations)
+      implements SingleBucket {}
 
   /**
    * One bucket for each calendar unit or fixed duration.
@@ -144,7 +168,7 @@ public sealed interface Aggregation {
   }
 
   /** One bucket with every document, whatever the query. It has no parent. */
-  record Global(String name, List<Aggregation> subAggregations) implements Aggregation {}
+  record Global(String name, List<Aggregation> subAggregations) implements SingleBucket {}
 
   /**
    * The first hits of the parent bucket.

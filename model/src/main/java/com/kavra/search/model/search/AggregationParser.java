@@ -5,6 +5,7 @@ import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
 
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
@@ -108,6 +109,7 @@ final class AggregationParser {
       }
       case "filters" -> readFilters(name);
       case "global" -> readGlobal(name);
+      case "nested", "reverse_nested" -> readNested(name, type);
       case "date_histogram" -> {
         DateHistogramParser parser = new DateHistogramParser(cursor);
         yield children -> parser.buildAggregation(name, children);
@@ -115,7 +117,9 @@ final class AggregationParser {
       case "top_hits" -> {
         Aggregation topHits =
             new Aggregation.TopHits(
-                name, SearchRequestParser.readHitOptions(cursor, type), ++topHitsCount);
+                name,
+                SearchRequestParser.readHitOptions(cursor, queryParser, type, List.of()),
+                ++topHitsCount);
         yield _ -> topHits;
       }
       case "cardinality" -> readCardinality(name);
@@ -184,6 +188,22 @@ final class AggregationParser {
           "[global] aggregation [%s] must be at the top level and has no options", name);
     }
     return children -> new Aggregation.Global(name, children);
+  }
+
+  private Builder readNested(String name, String type) {
+    boolean isReverse = !type.equals("nested");
+    String path = isReverse ? NestedLevels.ROOT : null;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      if (!key.equals("path")) {
+        throw rejectField(type, key);
+      }
+      path = cursor.readString();
+    }
+    String level = require(path, type, "path");
+    return children ->
+        isReverse
+            ? new Aggregation.ReverseNested(name, level, children)
+            : new Aggregation.Nested(name, level, children);
   }
 
   private Builder readFilters(String name) {

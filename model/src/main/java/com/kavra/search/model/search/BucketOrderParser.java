@@ -64,7 +64,7 @@ final class BucketOrderParser {
     }
     for (int index = 0; index < children.size(); index++) {
       Aggregation child = children.get(index);
-      if ((child instanceof Aggregation.Cardinality || child instanceof Aggregation.Filter)
+      if ((child instanceof Aggregation.Cardinality || child instanceof Aggregation.SingleBucket)
           && path.replaceFirst("(\\.value|\\.doc_count|>_count)$", "").equals(child.name())) {
         return new BucketOrder.Metric(index, MetricType.VALUE_COUNT, criterion.descending());
       }

@@ -1,6 +1,5 @@
 package com.kavra.search.model.search;
 
-import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
 
@@ -18,7 +17,6 @@ import tools.jackson.databind.node.ObjectNode;
  * @param innerHits by name, the options of a {@code top_hits} aggregation over each group
  */
 public record Collapse(String field, Map<String, ObjectNode> innerHits) {
-  private static final int MAX_INNER_HITS_COUNT = 16;
 
   static Collapse read(JsonCursor cursor) {
     String field = null;
@@ -35,15 +33,9 @@ public record Collapse(String field, Map<String, ObjectNode> innerHits) {
     Map<String, ObjectNode> innerHits = new LinkedHashMap<>();
     for (byte[] definition : definitions) {
       ObjectNode options = (ObjectNode) Json.MAPPER.readTree(definition);
-      String name = options.has("name") ? options.remove("name").asString("") : field;
-      JsonCursor.parse(
-          Json.MAPPER.writeValueAsBytes(options),
-          inner -> SearchRequestParser.readHitOptions(inner, "inner_hits"));
-      if (innerHits.put(name, options) != null || innerHits.size() > MAX_INNER_HITS_COUNT) {
-        throw createError(
-            "[inner_hits] may have at most %d entries, with distinct names, got [%s]",
-            MAX_INNER_HITS_COUNT, name);
-      }
+      String name = InnerHitsRequest.removeName(options, field, innerHits.keySet());
+      InnerHitsRequest.parseOptions(options, List.of());
+      innerHits.put(name, options);
     }
     return new Collapse(field, innerHits);
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param seqNoPrimaryTerm whether hits carry {@code _seq_no} and {@code _primary_term}
  * @param explain whether hits carry {@code _explanation}
  * @param timeout replaces the default deadline; the search fails when it passes
+ * @param innerHits those of the nested queries in {@code query} and {@code postFilter}
  */
 public record SearchRequest(
     SearchQuery query,
@@ -41,7 +42,8 @@ public record SearchRequest(
     @Nullable Duration timeout,
     @Nullable Collapse collapse,
     @Nullable Rescore rescore,
-    boolean explain) {
+    boolean explain,
+    List<InnerHitsRequest> innerHits) {
   /** The largest {@code from + size}, whatever {@code index.max_result_window} is. */
   public static final int MAX_RESULT_WINDOW = 250_000;
 
@@ -84,6 +86,7 @@ public record SearchRequest(
         null,
         null,
         null,
-        false);
+        false,
+        List.of());
   }
 }

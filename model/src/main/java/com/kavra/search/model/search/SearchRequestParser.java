@@ -6,10 +6,12 @@ import static com.kavra.search.model.codec.JsonCursor.rejectField;
 
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.TimeValues;
+import com.kavra.search.model.query.InnerHitsClause;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,10 +59,11 @@ public final class SearchRequestParser {
   private @Nullable Collapse collapse;
   private List<Rescore.Stage> rescoreStages = List.of();
   private boolean explain;
+  private final List<InnerHitsClause> innerHits = new ArrayList<>();
 
-  private SearchRequestParser(JsonCursor cursor) {
+  private SearchRequestParser(JsonCursor cursor, QueryParser queryParser) {
     this.cursor = cursor;
-    this.queryParser = new QueryParser(cursor);
+    this.queryParser = queryParser;
   }
 
   /** Parses a JSON object, and throws a 4xx {@code KavraException} if it is not a valid search. */
@@ -73,7 +76,7 @@ public final class SearchRequestParser {
     return JsonCursor.parse(
         json,
         cursor -> {
-          SearchRequestParser parser = new SearchRequestParser(cursor);
+          SearchRequestParser parser = new SearchRequestParser(cursor, new QueryParser(cursor));
           SearchRequest request = parser.readRequest();
           request.checkWindow(SearchRequest.MAX_RESULT_WINDOW);
           return new ParsedSearch(request, json, parser.aggregationMetadata, parser.isProfiled);
@@ -81,8 +84,10 @@ public final class SearchRequestParser {
   }
 
   /** Reads the options of {@code top_hits} or {@code inner_hits}, as a search without a query. */
-  static SearchRequest readHitOptions(JsonCursor cursor, String context) {
-    SearchRequestParser parser = new SearchRequestParser(cursor);
+  static SearchRequest readHitOptions(
+      JsonCursor cursor, QueryParser queryParser, String context, List<InnerHitsClause> innerHits) {
+    SearchRequestParser parser = new SearchRequestParser(cursor, queryParser);
+    parser.innerHits.addAll(innerHits);
     parser.size = DEFAULT_INNER_SIZE;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       if (!HIT_OPTIONS.contains(key)) {
@@ -139,16 +144,17 @@ public final class SearchRequestParser {
         timeout,
         collapse,
         rescore,
-        explain);
+        explain,
+        InnerHitsRequest.parseAll(innerHits));
   }
 
   private void readField(String key) {
     switch (key) {
-      case "query" -> query = queryParser.readQuery();
-      case "post_filter" -> postFilter = queryParser.readQuery();
+      case "query" -> query = readQueryOfHits();
+      case "post_filter" -> postFilter = readQueryOfHits();
       case "from" -> from = readNonNegativeInt(key);
       case "size" -> size = readNonNegativeInt(key);
-      case "sort" -> sort = SortParser.readSort(cursor);
+      case "sort" -> sort = new SortParser(cursor, queryParser).readSort();
       case "search_after" -> searchAfter = cursor.<@Nullable Scalar>readArray(this::readSortValue);
       case "track_total_hits" -> trackTotalHitsUpTo = readTrackTotalHits();
       case "track_scores" -> trackScores = cursor.readBoolean();
@@ -169,6 +175,14 @@ public final class SearchRequestParser {
       case "profile" -> isProfiled = cursor.readBoolean();
       default -> throw rejectField("search", key);
     }
+  }
+
+  private SearchQuery readQueryOfHits() {
+    // Those in an aggregation or a sort select nothing.
+    var _ = queryParser.takeInnerHits();
+    SearchQuery result = queryParser.readQuery();
+    innerHits.addAll(queryParser.takeInnerHits());
+    return result;
   }
 
   private @Nullable Scalar readSortValue() {

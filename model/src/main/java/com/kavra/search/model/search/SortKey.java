@@ -1,6 +1,7 @@
 package com.kavra.search.model.search;
 
 import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.query.SearchQuery;
 import org.jspecify.annotations.Nullable;
 
 /** One key of a request's {@code sort}. */
@@ -22,6 +23,7 @@ public sealed interface SortKey {
    * @param missingFirst whether documents without a value come first, in either direction
    * @param missingValue if not null, documents without a value sort as if they had this one
    * @param unmappedType the type to assume if the field is not mapped; if null, that is an error
+   * @param nested if not null, the values are those of the document's elements
    */
   record Field(
       String field,
@@ -29,17 +31,36 @@ public sealed interface SortKey {
       Mode mode,
       boolean missingFirst,
       @Nullable Scalar missingValue,
-      @Nullable String unmappedType)
+      @Nullable String unmappedType,
+      @Nullable NestedSort nested)
       implements SortKey {
     /** Returns a key on {@code field} with the default options. */
     public static Field of(String field, boolean descending) {
-      return new Field(field, descending, descending ? Mode.MAX : Mode.MIN, false, null, null);
+      return new Field(
+          field, descending, descending ? Mode.MAX : Mode.MIN, false, null, null, null);
     }
   }
 
-  /** Which value of a multi-valued field is compared. */
+  /**
+   * Selects the elements whose values a sort key reads.
+   *
+   * @param maxElementCount only the first elements that have a value count; used at the innermost
+   *     path
+   * @param inner selects elements of these elements
+   */
+  record NestedSort(
+      String path, SearchQuery filter, int maxElementCount, @Nullable NestedSort inner) {}
+
+  /** What is compared of a multi-valued field. All but the first two need a numeric field. */
   enum Mode {
     MIN,
-    MAX
+    MAX,
+    SUM,
+    AVG,
+    MEDIAN;
+
+    public boolean isExtreme() {
+      return this == MIN || this == MAX;
+    }
   }
 }

@@ -2,23 +2,24 @@ package com.kavra.search.model.search;
 
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
+import static com.kavra.search.model.codec.JsonCursor.require;
 
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.query.SearchQuery;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Parses the {@code sort} of a search. */
-final class SortParser {
+record SortParser(JsonCursor cursor, QueryParser queryParser) {
   private static final int MAX_KEY_COUNT = 16;
   private static final Scalar MISSING_FIRST = new Scalar.Text("_first");
   private static final Scalar MISSING_LAST = new Scalar.Text("_last");
 
-  private SortParser() {}
-
-  static List<SortKey> readSort(JsonCursor cursor) {
+  List<SortKey> readSort() {
     List<SortKey> keys = new ArrayList<>();
-    cursor.readList(() -> readEntry(cursor)).forEach(keys::addAll);
+    cursor.readList(this::readEntry).forEach(keys::addAll);
     if (keys.size() > MAX_KEY_COUNT) {
       throw createError("[sort] may have at most %d keys, got %d", MAX_KEY_COUNT, keys.size());
     }
@@ -26,7 +27,7 @@ final class SortParser {
   }
 
   /** Reads a field name, or an object with one key for each of its fields. */
-  private static List<SortKey> readEntry(JsonCursor cursor) {
+  private List<SortKey> readEntry() {
     if (!cursor.isObject()) {
       String field = cursor.readString();
       return List.of(createKey(field, field.equals("_score")));
@@ -35,25 +36,37 @@ final class SortParser {
     for (String field = cursor.firstField(); field != null; field = cursor.nextField()) {
       keys.add(
           cursor.isObject()
-              ? readOptions(cursor, field)
+              ? readOptions(field)
               : createKey(field, cursor.readChoice("asc", "desc")));
     }
     return keys;
   }
 
-  private static SortKey readOptions(JsonCursor cursor, String field) {
+  private SortKey readOptions(String field) {
     boolean descending = field.equals("_score");
     SortKey.Mode mode = null;
     Scalar missing = MISSING_LAST;
     String unmappedType = null;
+    SortKey.NestedSort nested = null;
+    String nestedPath = null;
+    SearchQuery nestedFilter = SearchQuery.MATCH_ALL;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
         case "order" -> descending = cursor.readChoice("asc", "desc");
         case "mode" -> mode = cursor.readEnum(SortKey.Mode.values());
         case "missing" -> missing = Scalar.read(cursor);
         case "unmapped_type" -> unmappedType = cursor.readString();
+        case "nested" -> nested = readNested();
+        case "nested_path" -> nestedPath = cursor.readString();
+        case "nested_filter" -> nestedFilter = queryParser.readQuery();
         default -> throw rejectField("sort", key);
       }
+    }
+    if (nestedPath != null) {
+      if (nested != null) {
+        throw createError("[sort] on [%s] may have only one of [nested] and [nested_path]", field);
+      }
+      nested = new SortKey.NestedSort(nestedPath, nestedFilter, Integer.MAX_VALUE, null);
     }
     SortKey key = createKey(field, descending);
     if (!(key instanceof SortKey.Field defaults)) {
@@ -66,7 +79,28 @@ final class SortParser {
         mode == null ? defaults.mode() : mode,
         missingFirst,
         missingFirst || missing.equals(MISSING_LAST) ? null : missing,
-        unmappedType);
+        unmappedType,
+        nested);
+  }
+
+  private SortKey.NestedSort readNested() {
+    String path = null;
+    SearchQuery filter = SearchQuery.MATCH_ALL;
+    int maxElementCount = Integer.MAX_VALUE;
+    SortKey.NestedSort inner = null;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "path" -> path = cursor.readString();
+        case "filter" -> filter = queryParser.readQuery();
+        case "max_children" -> maxElementCount = cursor.readInt(0, Integer.MAX_VALUE);
+        case "nested" -> inner = readNested();
+        default -> throw rejectField("nested", key);
+      }
+    }
+    if (inner != null && maxElementCount != Integer.MAX_VALUE) {
+      throw createError("[max_children] is supported only on the innermost level of a nested sort");
+    }
+    return new SortKey.NestedSort(require(path, "nested", "path"), filter, maxElementCount, inner);
   }
 
   private static SortKey createKey(String field, boolean descending) {

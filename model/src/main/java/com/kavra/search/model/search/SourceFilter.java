@@ -55,6 +55,11 @@ public record SourceFilter(boolean fetch, List<String> includes, List<String> ex
    * @param preemptionPoll runs before each pattern is matched, and may throw
    */
   public byte[] apply(byte[] source, Runnable preemptionPoll) {
-    return isIdentity() ? source : new SourceProjection(this, source, preemptionPoll).project();
+    return applyAtPath("", source, preemptionPoll);
+  }
+
+  /** Like {@link #apply}, for the object at {@code path} of a document. */
+  public byte[] applyAtPath(String path, byte[] object, Runnable preemptionPoll) {
+    return isIdentity() ? object : new SourceProjection(this, object, preemptionPoll).project(path);
   }
 }

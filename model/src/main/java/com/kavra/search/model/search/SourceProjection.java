@@ -42,10 +42,10 @@ final class SourceProjection {
     this.output = new byte[source.length];
   }
 
-  byte[] project() {
+  byte[] project(String path) {
     try (parser) {
       parser.nextToken();
-      copyObject("", filter.includes().isEmpty());
+      copyObject(path.isEmpty() ? "" : path + ".", filter.includes().isEmpty());
     }
     return Arrays.copyOf(output, length);
   }

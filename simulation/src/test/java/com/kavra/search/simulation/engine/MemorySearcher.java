@@ -160,7 +160,7 @@ public final class MemorySearcher implements SnapshotSearcher {
   }
 
   @Override
-  public ResumableTask<List<FetchedDocument>> startExplanation(
+  public ResumableTask<List<FetchedDocument>> startHitDetails(
       CompiledSearch search,
       long[] statistics,
       EngineSnapshot snapshot,

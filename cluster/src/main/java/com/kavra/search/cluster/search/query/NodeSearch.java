@@ -180,10 +180,10 @@ final class NodeSearch {
     CompiledSearch search = getCompiledSearch();
     ResumableTask<List<FetchedDocument>> fetch =
         searcher.startFetch(search, view.snapshot().engine(), hits);
-    return search.getRequest().explain()
+    return search.hasHitDetails()
         ? fetch.thenRun(
             documents ->
-                searcher.startExplanation(
+                searcher.startHitDetails(
                     search, request.statistics(), view.snapshot().engine(), hits, documents))
         : fetch;
   }

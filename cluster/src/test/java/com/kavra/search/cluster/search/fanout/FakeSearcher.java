@@ -122,7 +122,7 @@ final class FakeSearcher implements SnapshotSearcher {
   }
 
   @Override
-  public ResumableTask<List<FetchedDocument>> startExplanation(
+  public ResumableTask<List<FetchedDocument>> startHitDetails(
       CompiledSearch search,
       long[] statistics,
       EngineSnapshot snapshot,

@@ -6,6 +6,7 @@ import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.search.Aggregation;
 import java.util.ArrayList;
@@ -37,11 +38,7 @@ record AggregationCompiler(
               || aggregation instanceof Aggregation.Histogram
               || aggregation instanceof Aggregation.DateHistogram;
       FieldValues values = resolveValues(aggregation);
-      AggregationCompiler childCompiler =
-          aggregation instanceof Aggregation.Global
-              ? new AggregationCompiler(
-                  indexId, mapping, queries, () -> queries.compileScoring(SearchQuery.MATCH_ALL))
-              : this;
+      AggregationCompiler childCompiler = createChildCompiler(aggregation);
       plans.add(
           new AggregationPlan(
               aggregation,
@@ -51,6 +48,40 @@ record AggregationCompiler(
                   aggregation.subAggregations(), hasFixedParents && !hasDerivedBuckets)));
     }
     return plans;
+  }
+
+  private AggregationCompiler createChildCompiler(Aggregation parent) {
+    return switch (parent) {
+      case Aggregation.Global _ ->
+          new AggregationCompiler(
+              indexId, mapping, queries, () -> queries.compileScoring(SearchQuery.MATCH_ALL));
+      case Aggregation.Nested(_, String path, _) -> {
+        // An unmapped path has no elements.
+        boolean isUnmapped =
+            mapping.findObject(path) == null && NestedLevels.isBelow(path, queries.getLevel());
+        yield new AggregationCompiler(
+            indexId,
+            mapping,
+            isUnmapped ? queries.withLevel(path) : queries.enterLevel(path),
+            scoredQuery);
+      }
+      case Aggregation.ReverseNested(String name, String path, _) -> {
+        String level = queries.getLevel();
+        if (level.equals(NestedLevels.ROOT)) {
+          throw ErrorType.ILLEGAL_ARGUMENT.createException(
+              "Reverse nested aggregation [%s] can only be used inside a [nested] aggregation",
+              name);
+        }
+        boolean isLevel = path.equals(NestedLevels.ROOT) || mapping.getLevels().isNested(path);
+        if (!path.equals(level) && !(isLevel && NestedLevels.isBelow(level, path))) {
+          throw ErrorType.ILLEGAL_ARGUMENT.createException(
+              "[path] of aggregation [%s] must be a nested object that encloses [%s], got [%s]",
+              name, level, path);
+        }
+        yield new AggregationCompiler(indexId, mapping, queries.withLevel(path), scoredQuery);
+      }
+      default -> this;
+    };
   }
 
   private AggregationPlan.Factory compileFactory(Aggregation aggregation, FieldValues values) {
@@ -64,11 +95,19 @@ record AggregationCompiler(
       case Aggregation.Range range -> (plan, budget, _) -> new RangeAggregator(plan, range, budget);
       case Aggregation.DateHistogram histogram ->
           DateHistogramAggregator.compileFactory(histogram, values, queries.getNowMillis());
-      case Aggregation.Filter filter -> compileFilters(List.of(filter.filter()), 1);
-      case Aggregation.Filters filters ->
-          compileFilters(filters.filters(), filters.getBucketCount());
+      case Aggregation.Nested _ -> NestedAggregator::new;
+      case Aggregation.ReverseNested _ -> ReverseNestedAggregator::new;
+      case Aggregation.Filter filter -> {
+        QueryPlan compiled = queries.compileFilter(filter.filter());
+        yield (plan, budget, selection) -> new FilterAggregator(plan, compiled, budget, selection);
+      }
+      case Aggregation.Filters filters -> {
+        List<QueryPlan> compiled = filters.filters().stream().map(queries::compileFilter).toList();
+        yield (plan, budget, _) ->
+            new FiltersAggregator(plan, compiled, filters.getBucketCount(), budget);
+      }
       case Aggregation.TopHits topHits -> {
-        SortPlan sort = SortPlan.compile(topHits.options(), mapping);
+        SortPlan sort = SortPlan.compile(topHits.options(), queries);
         QueryPlan query = sort.needsScores() ? scoredQuery.get() : new QueryPlan.All();
         yield (plan, budget, _) -> new TopHitsAggregator(plan, sort, query, indexId, budget);
       }
@@ -81,19 +120,6 @@ record AggregationCompiler(
                   selection == null ? budget : new BucketBudget(/* throwsPastLimit= */ false),
                   selection);
     };
-  }
-
-  private AggregationPlan.Factory compileFilters(List<SearchQuery> filters, int bucketCount) {
-    List<QueryPlan> compiled = filters.stream().map(queries::compileFilter).toList();
-    return (plan, budget, selection) ->
-        new FilterAggregator(
-            plan,
-            compiled,
-            bucketCount,
-            budget,
-            selection != null && plan.definition() instanceof Aggregation.Filter
-                ? selection.selectChildren()
-                : null);
   }
 
   private FieldValues resolveValues(Aggregation aggregation) {
@@ -111,10 +137,7 @@ record AggregationCompiler(
               FieldValues.resolve(mapping, cardinality.field(), cardinality.missing());
           case Aggregation.DateHistogram histogram ->
               DateHistogramAggregator.resolveValues(histogram, mapping, queries.getNowMillis());
-          case Aggregation.Filter _,
-              Aggregation.Filters _,
-              Aggregation.Global _,
-              Aggregation.TopHits _ ->
+          case Aggregation.SingleBucket _, Aggregation.Filters _, Aggregation.TopHits _ ->
               FieldValues.resolve(mapping, "", null);
         };
     boolean acceptsKeywords =

@@ -25,7 +25,7 @@ public final class AggregationSet {
     this(plans, new BucketBudget(/* throwsPastLimit= */ true), selection);
   }
 
-  /** {@code selection} is null below any aggregation other than a filter. */
+  /** {@code selection} is null below any aggregation with several buckets. */
   AggregationSet(
       List<AggregationPlan> allPlans, BucketBudget budget, @Nullable TermsSelection selection) {
     List<AggregationPlan> plans =
@@ -92,9 +92,7 @@ public final class AggregationSet {
         Stream.of(aggregators)
             .map(
                 aggregator ->
-                    aggregator instanceof FilterAggregator filter && !readsLiveDocuments
-                        ? filter.matchAnyBucket()
-                        : Matcher.ALL)
+                    readsLiveDocuments ? Matcher.ALL : aggregator.matchRelevantDocuments())
             .toArray(Matcher[]::new));
   }
 

@@ -31,9 +31,15 @@ abstract class Aggregator {
   }
 
   /**
-   * Adds live documents, whether or not they match the query. They include all that it selected.
+   * Adds live documents, whether or not they match the query. They include all that it selected,
+   * and are never nested elements.
    */
   void collectLiveDocuments(int[] documents, int count, Scratch scratch) {}
+
+  /** Returns the documents of the current leaf that can change the result. */
+  Matcher matchRelevantDocuments() {
+    return Matcher.ALL;
+  }
 
   /** Does one step of completing the current leaf, and returns whether it is complete. */
   boolean finishLeaf() {

@@ -1,74 +1,47 @@
 package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.search.match.Complement;
-import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
-import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.TermsSelection;
-import com.kavra.search.scheduler.CurrentTask;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Has, for each parent bucket, one bucket for each filter and perhaps one for the other documents.
- */
-final class FilterAggregator extends BucketAggregator {
-  private final List<QueryPlan> filters;
-  private final int bucketsPerParent;
-  private final Matcher[] matchers;
+/** Has one bucket with the documents that match a filter. */
+final class FilterAggregator extends SingleBucketAggregator {
+  private final QueryPlan filter;
+  private Matcher matcher = Matcher.NONE;
 
   FilterAggregator(
       AggregationPlan plan,
-      List<QueryPlan> filters,
-      int bucketsPerParent,
+      QueryPlan filter,
       BucketBudget budget,
-      @Nullable TermsSelection childSelection) {
-    super(plan, budget, childSelection);
-    this.filters = filters;
-    this.bucketsPerParent = bucketsPerParent;
-    this.matchers = new Matcher[bucketsPerParent];
+      @Nullable TermsSelection selection) {
+    super(plan, budget, selection);
+    this.filter = filter;
   }
 
   @Override
   void startLeaf(LeafBinder binder) {
-    for (int i = 0; i < matchers.length; i++) {
-      matchers[i] =
-          i < filters.size()
-              ? binder.bindMatcher(filters.get(i))
-              : Complement.negate(Disjunction.unite(Arrays.copyOf(matchers, i)));
-    }
+    matcher = binder.bindMatcher(filter);
     children.startLeaf(binder);
   }
 
-  Matcher matchAnyBucket() {
-    return Disjunction.unite(matchers.clone());
+  @Override
+  Matcher matchRelevantDocuments() {
+    return matcher;
   }
 
   @Override
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
-    int[] marks = scratch.borrowInts();
-    RowBatch rows = openBucketRows(scratch);
-    for (int index = 0; index < matchers.length; index++) {
-      CurrentTask.pollPreemption();
-      Arrays.fill(marks, 0, count, 0);
-      matchers[index].mark(documents, count, marks, scratch);
-      for (int i = 0; i < count; i++) {
-        if (marks[i] != 0) {
-          ensureBucketCount((parents[i] + 1L) * bucketsPerParent);
-          rows.addRow(documents[i], parents[i] * bucketsPerParent + index, 0);
-        }
-      }
+    int[] batchIndexes = scratch.borrowInts();
+    int[] matches = scratch.borrowInts();
+    int matchCount = matcher.findMatches(documents, count, batchIndexes, scratch);
+    for (int i = 0; i < matchCount; i++) {
+      matches[i] = documents[batchIndexes[i]];
     }
-    rows.finish();
-    scratch.release(marks);
-  }
-
-  @Override
-  PartialAggregation build(int parent, boolean isOnlyResult) {
-    return buildIndexedBuckets(parent, bucketsPerParent, isOnlyResult);
+    addDocuments(matches, selectParents(parents, batchIndexes, matchCount), matchCount, scratch);
+    scratch.release(matches);
+    scratch.release(batchIndexes);
   }
 }

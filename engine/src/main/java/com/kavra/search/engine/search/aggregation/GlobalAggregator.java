@@ -4,16 +4,15 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.plan.LeafBinder;
-import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.TermsSelection;
 import org.jspecify.annotations.Nullable;
 
 /** Has one bucket, which takes the live documents in place of the matching ones. */
-final class GlobalAggregator extends BucketAggregator {
+final class GlobalAggregator extends SingleBucketAggregator {
   private boolean isLeafCounted;
 
   GlobalAggregator(AggregationPlan plan, BucketBudget budget, @Nullable TermsSelection selection) {
-    super(plan, budget, selection == null ? null : selection.selectChildren());
+    super(plan, budget, selection);
   }
 
   @Override
@@ -41,15 +40,5 @@ final class GlobalAggregator extends BucketAggregator {
     addDocCount(0, isLeafCounted ? 0 : count);
     children.collect(documents, count, scratch);
     super.collectLiveDocuments(documents, count, scratch);
-  }
-
-  @Override
-  boolean finishLeaf() {
-    return children.finishLeaf();
-  }
-
-  @Override
-  PartialAggregation build(int parent, boolean isOnlyResult) {
-    return buildIndexedBuckets(parent, 1, isOnlyResult);
   }
 }

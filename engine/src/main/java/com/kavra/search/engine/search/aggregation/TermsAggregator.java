@@ -1,12 +1,15 @@
 package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.search.nested.ElementJoin;
+import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.BucketLimits;
 import com.kavra.search.engine.search.result.MissingBuckets;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TermsSelection;
+import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.BucketOrder;
 import com.kavra.search.scheduler.CurrentTask;
@@ -39,6 +42,9 @@ final class TermsAggregator extends KeyedAggregator {
 
   private int keyedIdCount;
 
+  /** From the documents of the current leaf to this aggregation's level. */
+  private ElementJoin documentJoin = ElementJoin.createEmpty();
+
   /** The key ids of the terms of all live documents, if empty buckets are shown. */
   private final BitSet liveKeyIds = new BitSet(0);
 
@@ -61,6 +67,7 @@ final class TermsAggregator extends KeyedAggregator {
   void startLeaf(LeafBinder binder) {
     super.startLeaf(binder);
     keys.startLeaf(reader);
+    documentJoin = ElementLeaf.joinFrom(NestedLevels.ROOT, binder.getContext().getLeaf());
   }
 
   /** A plain facet is counted by the leaf's term ids, and keyed once for each term that occurs. */
@@ -123,7 +130,14 @@ final class TermsAggregator extends KeyedAggregator {
 
   @Override
   void collectLiveDocuments(int[] documents, int count, Scratch scratch) {
-    if (definition.minDocCount() > 0 || hasOverflowed()) {
+    if (definition.minDocCount() == 0) {
+      documentJoin.visitElements(
+          documents, count, scratch, (elements, _, size) -> addLiveKeys(elements, size, scratch));
+    }
+  }
+
+  private void addLiveKeys(int[] documents, int count, Scratch scratch) {
+    if (hasOverflowed()) {
       return;
     }
     reader.readValues(

@@ -22,7 +22,7 @@ public final class CacheSession {
 
   /** Returns a new context of the leaf with {@code leafIndex}. */
   public LeafContext openLeaf(int leafIndex) {
-    return new LeafContext(this, snapshot, leafIndex);
+    return new LeafContext(this, snapshot, leafIndex, snapshot.getLeaves().get(leafIndex));
   }
 
   SearchCache getCache() {

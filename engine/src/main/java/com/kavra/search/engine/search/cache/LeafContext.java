@@ -6,9 +6,11 @@ import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +37,16 @@ public final class LeafContext {
   private boolean hasLoaded;
   private boolean isSuspended;
 
+  /** By nested level, the contexts of one leaf, which share the map. Null until one is opened. */
+  private @Nullable Map<String, LeafContext> contextsByLevel;
+
   private record Load<V extends LeafValue>(LeafKey<V> key, LeafKey.Loader<V> loader) {}
 
-  LeafContext(CacheSession session, EngineSnapshot snapshot, int leafIndex) {
+  LeafContext(CacheSession session, EngineSnapshot snapshot, int leafIndex, Leaf leaf) {
     this.session = session;
     this.snapshot = snapshot;
     this.leafIndex = leafIndex;
-    this.leaf = snapshot.getLeaves().get(leafIndex);
+    this.leaf = leaf;
     this.scope = leaf.getCacheScope();
   }
 
@@ -65,6 +70,28 @@ public final class LeafContext {
   /** Caches a value that searches can do without. */
   public <V extends LeafValue> void putOptionalValue(CacheKey<V> key, V value) {
     session.putValue(scope, key, value);
+  }
+
+  /**
+   * Returns the context of a nested level of the same leaf, or that of its documents. The former is
+   * never suspended: a long load there is preempted. It is valid until the time slice ends.
+   *
+   * @param leafFactory creates the level's leaf, given the context of the documents
+   */
+  public LeafContext openLevel(String level, Function<LeafContext, Leaf> leafFactory) {
+    if (contextsByLevel == null) {
+      contextsByLevel = new HashMap<>(Map.of(NestedLevels.ROOT, this));
+    }
+    LeafContext root = requireNonNull(contextsByLevel.get(NestedLevels.ROOT));
+    LeafContext context = contextsByLevel.get(level);
+    if (context == null) {
+      context = new LeafContext(session, snapshot, leafIndex, leafFactory.apply(root));
+      context.contextsByLevel = contextsByLevel;
+      context.slice = TimeSlice.PREEMPTIBLE;
+      contextsByLevel.put(level, context);
+    }
+    context.scratch = root.scratch;
+    return context;
   }
 
   public EngineSnapshot getSnapshot() {

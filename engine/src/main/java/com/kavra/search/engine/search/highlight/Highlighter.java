@@ -12,6 +12,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.mapping.ObjectMapping;
 import com.kavra.search.model.search.Highlight;
 import com.kavra.search.scheduler.CurrentTask;
@@ -38,12 +39,15 @@ public final class Highlighter {
   private static final long TOKEN_BYTES_PER_CHAR = 40;
 
   private final List<Target> targets = new ArrayList<>();
+  private final int pathPrefixLength;
 
   /** A field to highlight, with the terms and phrases to mark in it. */
   private record Target(
       FieldMapping field, Highlight.Field options, TextAnalyzer analyzer, List<PostingsKey> keys) {}
 
-  public Highlighter(Highlight highlight, IndexSchema schema, QueryPlan query) {
+  /** Creates a highlighter of the documents, or of the elements of a nested {@code level}. */
+  public Highlighter(Highlight highlight, IndexSchema schema, QueryPlan query, String level) {
+    pathPrefixLength = level.isEmpty() ? 0 : level.length() + 1;
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
     List<PostingsKey> keys = new ArrayList<>();
     collectKeys(query, keys);
@@ -53,7 +57,9 @@ public final class Highlighter {
             keys.stream()
                 .filter(key -> !options.requireFieldMatch() || key.field().equals(field.name()))
                 .toList();
-        if (!field.type().isNumeric() && (!fieldKeys.isEmpty() || options.noMatchSize() > 0)) {
+        if (!field.type().isNumeric()
+            && NestedLevels.isBelow(field.name(), level)
+            && (!fieldKeys.isEmpty() || options.noMatchSize() > 0)) {
           targets.add(new Target(field, options, analyzers.getIndexAnalyzer(field), fieldKeys));
         }
       }
@@ -77,7 +83,7 @@ public final class Highlighter {
     for (Target target : targets) {
       CurrentTask.pollPreemption();
       List<String> values = new ArrayList<>();
-      collectValues(document, target.field().getSourcePath(), values);
+      collectValues(document, target.field().getSourcePath().substring(pathPrefixLength), values);
       Fragmenter fragmenter = findFragments(target, values);
       List<String> fragments = fragmenter.selectFragments();
       reservedBytes += fragmenter.getReservedBytes();

@@ -41,6 +41,7 @@ public final class CostEstimator {
           (double) weights.getLowestFrequency(weighted.weightIndex(), statistics);
       case QueryPlan.Constant constant -> estimateMatchCount(constant.filter());
       case QueryPlan.Rescored rescored -> estimateMatchCount(rescored.query());
+      case QueryPlan.Nested nested -> estimateMatchCount(nested.query());
       case QueryPlan.Max max -> estimateUnion(max.clauses());
       case QueryPlan.Sum sum ->
           estimateIntersection(

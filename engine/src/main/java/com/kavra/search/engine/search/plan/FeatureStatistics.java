@@ -25,6 +25,11 @@ public final class FeatureStatistics {
     return (field.options().hasNegativeImpact() ? INVERSE_PREFIX : PREFIX) + field.name();
   }
 
+  /** Inverts {@link #getFieldName}. */
+  public static String getMappedName(String fieldName) {
+    return isFeature(fieldName) ? fieldName.substring(PREFIX.length()) : fieldName;
+  }
+
   public static boolean isFeature(String fieldName) {
     return fieldName.startsWith(".");
   }
@@ -36,7 +41,7 @@ public final class FeatureStatistics {
     if (!isFeature(fieldName)) {
       return leaf.getFieldLengths(fieldName);
     }
-    NumericColumn column = leaf.getColumn(fieldName.substring(PREFIX.length()));
+    NumericColumn column = leaf.getColumn(getMappedName(fieldName));
     boolean isInverse = fieldName.startsWith(INVERSE_PREFIX);
     // A positive float is encoded as its bits.
     return column == null

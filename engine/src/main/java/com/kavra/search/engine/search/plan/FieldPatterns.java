@@ -17,7 +17,7 @@ public final class FieldPatterns {
       return field == null ? List.of() : List.of(field);
     }
     Glob glob = Glob.parse(pattern.replace("\\", "\\\\").replace("?", "\\?"), false);
-    return mapping.getFields().stream()
+    return mapping.getVisibleFields().stream()
         .filter(field -> glob.matches(new BytesRef(field.name())))
         .toList();
   }

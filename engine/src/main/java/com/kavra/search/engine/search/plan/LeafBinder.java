@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.plan;
 
+import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
@@ -11,8 +12,11 @@ import com.kavra.search.engine.search.match.Complement;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.ParentMatcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
 import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.engine.search.nested.ElementJoin;
+import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermResolver;
@@ -22,12 +26,14 @@ import com.kavra.search.engine.search.score.FunctionScorer;
 import com.kavra.search.engine.search.score.FunctionSet;
 import com.kavra.search.engine.search.score.LeafFunction;
 import com.kavra.search.engine.search.score.MaxScorer;
+import com.kavra.search.engine.search.score.ParentScorer;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.score.SumScorer;
 import com.kavra.search.engine.search.score.TermScorer;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.NestedLevels;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -62,6 +68,29 @@ public final class LeafBinder {
 
   public LeafContext getContext() {
     return context;
+  }
+
+  /** Returns a binder for a caller that evaluates only documents that it knows to be visible. */
+  public static LeafBinder createForHits(LeafContext context, TermWeight[] weights) {
+    EngineSnapshot snapshot = context.getSnapshot();
+    return new LeafBinder(
+        context,
+        weights,
+        new TermResolver(snapshot, /* defersPhrases= */ true),
+        new IdResolver(snapshot, _ -> true),
+        Matcher.ALL);
+  }
+
+  /** Returns the binder of another nested level of the same leaf, or of its documents. */
+  public LeafBinder openLevel(String level) {
+    return new LeafBinder(
+        ElementLeaf.openLevel(context, level), weights, terms, ids, visibleDocuments);
+  }
+
+  /** Returns the join to this binder's level from that of {@code ancestor}. */
+  public ElementJoin joinFrom(LeafBinder ancestor) {
+    return ElementLeaf.joinFrom(
+        ElementLeaf.getLevel(ancestor.context.getLeaf()), context.getLeaf());
   }
 
   /** Returns the matches of {@code plan}, live or not. */
@@ -102,7 +131,16 @@ public final class LeafBinder {
         FieldLengths lengths = context.getLeaf().getFieldLengths(field);
         yield lengths == null ? Matcher.NONE : matchPresent(lengths);
       }
-      case QueryPlan.InIds inIds -> ids.matchIds(inIds, context);
+      case QueryPlan.InIds inIds ->
+          ParentMatcher.matchInLevel(
+              ids.matchIds(inIds, openLevel(NestedLevels.ROOT).context), context.getLeaf());
+      case QueryPlan.Nested nested -> {
+        LeafBinder inner = openLevel(nested.path());
+        ElementJoin join = inner.joinFrom(this);
+        yield join.getElementCount() == 0
+            ? Matcher.NONE
+            : ParentMatcher.matchParents(inner.bindMatcher(nested.query()), join);
+      }
       case QueryPlan.Rescored _ -> bindScorer(plan, Matcher.ALL).getMatcher();
     };
   }
@@ -144,6 +182,7 @@ public final class LeafBinder {
                 bindScorer(filtered.query(), Conjunction.intersect(outerFilter, filter)), filter);
       }
       case QueryPlan.Rescored rescored -> bindFunctions(rescored, outerFilter);
+      case QueryPlan.Nested nested -> bindNested(nested, outerFilter);
       default -> new ConstantScorer(bindMatcher(plan), 0);
     };
   }
@@ -184,6 +223,17 @@ public final class LeafBinder {
         required, bindScorers(sum.optional(), outerFilter), sum.minimumOptionalCount());
   }
 
+  private Scorer bindNested(QueryPlan.Nested plan, Matcher outerFilter) {
+    LeafBinder inner = openLevel(plan.path());
+    ElementJoin join = inner.joinFrom(this);
+    return join.getElementCount() == 0
+        ? ConstantScorer.EMPTY
+        : ParentScorer.create(
+            inner.bindScorer(plan.query(), ParentMatcher.matchElements(outerFilter, join)),
+            join,
+            plan.scoreMode());
+  }
+
   private Scorer bindFunctions(QueryPlan.Rescored plan, Matcher outerFilter) {
     List<LeafFunction> functions = new ArrayList<>();
     for (QueryPlan.FunctionPlan function : plan.functions()) {
@@ -198,7 +248,8 @@ public final class LeafBinder {
     return FunctionScorer.create(
         bindScorer(plan.query(), outerFilter),
         new FunctionSet(functions, plan.definition()),
-        Conjunction.intersect(visibleDocuments, outerFilter),
+        Conjunction.intersect(
+            ParentMatcher.matchInLevel(visibleDocuments, context.getLeaf()), outerFilter),
         context.getLeaf());
   }
 

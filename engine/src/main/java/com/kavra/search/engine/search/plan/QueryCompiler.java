@@ -5,8 +5,10 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.DecayFunction;
 import com.kavra.search.model.query.FeatureFunction;
+import com.kavra.search.model.query.NestedScoreMode;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.query.ValueFunction;
@@ -21,6 +23,9 @@ public final class QueryCompiler {
   private final ValueQueryCompiler values;
   private final TextQueryCompiler texts;
 
+  /** The nested level of the documents that the compiled queries match. */
+  private final String level;
+
   public QueryCompiler(IndexSchema schema, WeightTable weights, long nowMillis) {
     ClauseCounter clauses = new ClauseCounter();
     mapping = schema.mapping();
@@ -28,6 +33,56 @@ public final class QueryCompiler {
     this.nowMillis = nowMillis;
     values = new ValueQueryCompiler(schema, weights, clauses, nowMillis);
     texts = new TextQueryCompiler(schema, values, weights, clauses);
+    level = NestedLevels.ROOT;
+  }
+
+  private QueryCompiler(QueryCompiler outer, String level) {
+    mapping = outer.mapping;
+    weights = outer.weights;
+    nowMillis = outer.nowMillis;
+    values = outer.values;
+    texts = outer.texts;
+    this.level = level;
+  }
+
+  public Mapping getMapping() {
+    return mapping;
+  }
+
+  public String getLevel() {
+    return level;
+  }
+
+  /** Returns the compiler of the same request for {@code newLevel}, which the mapping has. */
+  public QueryCompiler withLevel(String newLevel) {
+    return new QueryCompiler(this, newLevel);
+  }
+
+  /**
+   * Like {@link #withLevel}, but throws a 400 unless {@code path} is a nested object below this
+   * level.
+   */
+  public QueryCompiler enterLevel(String path) {
+    if (!mapping.getLevels().isNested(path)) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "[nested] failed to find nested object under path [%s]", path);
+    }
+    if (!NestedLevels.isBelow(path, level)) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "[nested] path [%s] must lie below the enclosing nested path [%s]", path, level);
+    }
+    return withLevel(path);
+  }
+
+  /** Like {@link #compileFilter}, for a plan that is bound without weights. */
+  public QueryPlan compileUnweightedFilter(SearchQuery query) {
+    int weightCount = weights.getSize();
+    QueryPlan plan = compileFilter(query);
+    if (weights.getSize() > weightCount) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "the filter of a sort does not support [min_score] on text or a rank feature");
+    }
+    return plan;
   }
 
   /** Returns the value of {@code now} in date math. */
@@ -75,6 +130,7 @@ public final class QueryCompiler {
           boost.scoreConstantly(
               values.compileGlob(
                   "wildcard", field, pattern, text -> Glob.parse(text, ignoresCase)));
+      case SearchQuery.Nested nested -> compileNested(nested, boost);
       case SearchQuery.Bool bool -> compileBool(bool, boost);
       case SearchQuery.ConstantScore constant ->
           boost.scoreConstantly(compileFilter(constant.filter()));
@@ -115,6 +171,24 @@ public final class QueryCompiler {
     }
     return new QueryPlan.Filtered(
         query, compileAll(bool.filter(), Boost.FILTER), compileAll(bool.mustNot(), Boost.FILTER));
+  }
+
+  private QueryPlan compileNested(SearchQuery.Nested nested, Boost boost) {
+    if (nested.ignoresUnmapped() && mapping.findObject(nested.path()) == null) {
+      return new QueryPlan.None();
+    }
+    NestedScoreMode mode = boost.isScoring() ? nested.scoreMode() : NestedScoreMode.NONE;
+    QueryPlan inner =
+        enterLevel(nested.path())
+            .compile(nested.query(), mode == NestedScoreMode.NONE ? Boost.FILTER : boost);
+    QueryPlan plan = new QueryPlan.Nested(nested.path(), inner, mode);
+    float score =
+        switch (mode) {
+          case NONE -> 0;
+          case SUM -> Float.NaN;
+          case AVG, MAX, MIN -> inner.findConstantScore();
+        };
+    return Float.isNaN(score) ? plan : new QueryPlan.Constant(plan, score);
   }
 
   private QueryPlan compileFunctionScore(SearchQuery.FunctionScore query, Boost boost) {

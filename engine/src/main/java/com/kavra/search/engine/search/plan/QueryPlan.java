@@ -5,6 +5,7 @@ import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.query.FeatureFunction;
+import com.kavra.search.model.query.NestedScoreMode;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
 import java.util.List;
@@ -53,6 +54,9 @@ public sealed interface QueryPlan {
   /** Restricts {@code query} to the documents that match every filter and no exclusion. */
   record Filtered(QueryPlan query, List<QueryPlan> filters, List<QueryPlan> exclusions)
       implements QueryPlan {}
+
+  /** Matches the parents of the elements at {@code path} that match {@code query}. */
+  record Nested(String path, QueryPlan query, NestedScoreMode scoreMode) implements QueryPlan {}
 
   /** Changes the scores of {@code query} as {@code definition} says. */
   record Rescored(
@@ -118,6 +122,18 @@ public sealed interface QueryPlan {
     return null;
   }
 
+  /** Returns the score of every match, or NaN unless it is obviously the same for all. */
+  default float findConstantScore() {
+    return switch (this) {
+      case Constant constant -> constant.score();
+      case Filtered filtered -> filtered.query().findConstantScore();
+      case All _ -> 0;
+      case Sum sum when sum.optional().isEmpty() ->
+          sum.required().stream().map(QueryPlan::findConstantScore).reduce(0f, Float::sum);
+      default -> Float.NaN;
+    };
+  }
+
   /** Returns the clauses that a document may match in order to match this node. */
   default List<QueryPlan> listPositiveClauses() {
     return switch (this) {
@@ -127,6 +143,7 @@ public sealed interface QueryPlan {
       case Filtered filtered ->
           Stream.concat(Stream.of(filtered.query()), filtered.filters().stream()).toList();
       case Rescored rescored -> List.of(rescored.query());
+      case Nested nested -> List.of(nested.query());
       default -> List.of();
     };
   }

@@ -151,12 +151,19 @@ final class ValueQueryCompiler {
     clauses.addClauses(fields.size());
     List<QueryPlan> alternatives = new ArrayList<>();
     for (FieldMapping field : fields) {
-      alternatives.add(
-          field.type().isNumeric()
-              ? matchRange(field, new EncodedRange(Long.MIN_VALUE, Long.MAX_VALUE))
-              : new QueryPlan.HasTerms(field.name()));
+      alternatives.add(matchPresent(field));
     }
     return matchAny(alternatives);
+  }
+
+  private QueryPlan matchPresent(FieldMapping field) {
+    if (field.type().isNumeric()) {
+      return matchRange(field, new EncodedRange(Long.MIN_VALUE, Long.MAX_VALUE));
+    }
+    // Elements have no lengths of keyword fields.
+    return field.type() == FieldType.KEYWORD && mapping.getLevels().isInNestedLevel(field)
+        ? matchPattern(field, new TermPattern.Between(null, true, null, true))
+        : new QueryPlan.HasTerms(field.name());
   }
 
   QueryPlan compileGlob(

@@ -69,6 +69,10 @@ public final class WeightTable {
     }
   }
 
+  int getSize() {
+    return entries.size();
+  }
+
   /** Returns the statistics that the weights need. */
   public List<StatisticsKey> getKeys() {
     return Collections.unmodifiableList(keys);

@@ -8,6 +8,7 @@ import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.postings.TermLookup;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.nested.ElementLeaf;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,9 @@ public final class TermResolver {
 
   /** Returns the postings of {@code key}, or empty ones if {@code context} gets suspended. */
   public Postings getPostings(PostingsKey key, LeafContext context) {
+    if (context.getLeaf() instanceof ElementLeaf) {
+      return context.getValue(key);
+    }
     if (key instanceof PostingsKey.SingleTerm term) {
       TermPostings stored = findLookup(term).getPostings(context.getLeafIndex());
       if (stored != null) {

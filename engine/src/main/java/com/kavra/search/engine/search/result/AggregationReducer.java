@@ -69,7 +69,7 @@ final class AggregationReducer {
       case Aggregation.Cardinality _ ->
           new AggregationResult.CardinalityResult(
               aggregation.name(), ((PartialAggregation.Distinct) partial).counter().getCount());
-      case Aggregation.Filter _, Aggregation.Global _ ->
+      case Aggregation.SingleBucket _ ->
           reduceFilters(aggregation, (Buckets) partial, List.of(aggregation.name())).getFirst();
       case Aggregation.TopHits(String name, SearchRequest options, _) -> {
         BucketHits state = (BucketHits) partial;
@@ -100,7 +100,8 @@ final class AggregationReducer {
 
   private List<FilterResult> reduceFilters(
       Aggregation aggregation, Buckets partial, List<String> names) {
-    String typeName = aggregation instanceof Aggregation.Global ? "global" : "filter";
+    String typeName =
+        aggregation instanceof Aggregation.SingleBucket single ? single.getTypeName() : "filter";
     List<FilterResult> results = new ArrayList<>(names.size());
     for (PartialBucket bucket : listIndexedBuckets(aggregation, partial, names.size())) {
       results.add(

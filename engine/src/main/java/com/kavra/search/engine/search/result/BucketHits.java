@@ -101,6 +101,6 @@ public record BucketHits(
 
   private static SortKey readDirections(BinaryReader reader) {
     return new SortKey.Field(
-        "", reader.readBoolean(), SortKey.Mode.MIN, reader.readBoolean(), null, null);
+        "", reader.readBoolean(), SortKey.Mode.MIN, reader.readBoolean(), null, null, null);
   }
 }

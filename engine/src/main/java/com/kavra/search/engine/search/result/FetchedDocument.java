@@ -22,7 +22,8 @@ public record FetchedDocument(
     long seqNo,
     byte @Nullable [] source,
     Map<String, List<String>> highlights,
-    List<Explanation> explanations) {
+    List<Explanation> explanations,
+    NestedContent nested) {
   private static final long OBJECT_BYTES = 96;
 
   public static final Codec<FetchedDocument> CODEC =
@@ -34,11 +35,15 @@ public record FetchedDocument(
       long seqNo,
       byte @Nullable [] source,
       Map<String, List<String>> highlights) {
-    this(id, version, seqNo, source, highlights, List.of());
+    this(id, version, seqNo, source, highlights, List.of(), NestedContent.NONE);
   }
 
   public FetchedDocument withExplanations(List<Explanation> newExplanations) {
-    return new FetchedDocument(id, version, seqNo, source, highlights, newExplanations);
+    return new FetchedDocument(id, version, seqNo, source, highlights, newExplanations, nested);
+  }
+
+  public FetchedDocument withNestedContent(NestedContent content) {
+    return new FetchedDocument(id, version, seqNo, source, highlights, explanations, content);
   }
 
   /** Returns about how much memory the document holds, and adds to a response. */
@@ -55,7 +60,7 @@ public record FetchedDocument(
     for (int i = 0; i < explanations.size(); i++) {
       byteCount += explanations.get(i).estimateMemoryBytes();
     }
-    return byteCount;
+    return byteCount + nested.estimateMemoryBytes();
   }
 
   private static void write(BinaryWriter writer, FetchedDocument document) {
@@ -69,6 +74,7 @@ public record FetchedDocument(
         (field, fragments) ->
             writer.writeString(field).writeList(fragments, BinaryWriter::writeString));
     writer.writeList(document.explanations, Explanation::write);
+    document.nested.writeTo(writer);
   }
 
   private static FetchedDocument read(BinaryReader reader) {
@@ -82,6 +88,12 @@ public record FetchedDocument(
       highlights.put(reader.readString(), reader.readList(BinaryReader::readString));
     }
     return new FetchedDocument(
-        id, version, seqNo, source, highlights, reader.readList(Explanation::read));
+        id,
+        version,
+        seqNo,
+        source,
+        highlights,
+        reader.readList(Explanation::read),
+        NestedContent.readFrom(reader));
   }
 }

@@ -207,8 +207,7 @@ public final class TermsResolver {
         if (definitions.get(i) instanceof Aggregation.Terms terms
             && buckets.missing().bucketCount() > 0) {
           found = new Incomplete(terms, path, buckets);
-        } else if ((definitions.get(i) instanceof Aggregation.Filter
-                || definitions.get(i) instanceof Aggregation.Global)
+        } else if (definitions.get(i) instanceof Aggregation.SingleBucket
             && !buckets.buckets().isEmpty()) {
           found =
               findIncomplete(

@@ -10,7 +10,8 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * Which buckets of its root terms aggregations one shard computes and returns. A root terms
- * aggregation is at the top level, or below filter aggregations only. See {@link TermsResolver}.
+ * aggregation is at the top level, or below single-bucket aggregations only. See {@link
+ * TermsResolver}.
  *
  * @param bucketLimit a shard may leave out the buckets beyond this many
  * @param path the indexes that lead to the only aggregation to compute; empty to compute all

@@ -6,7 +6,7 @@ import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SortKey;
-import java.io.Reader;
+import it.unimi.dsi.fastutil.longs.LongList;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Sorts by a keyword field. A term's key is 4 times its ordinal plus 3, which leaves three keys
  * between two terms: for the {@code missing} value, and for other strings below and above it.
  */
-record KeywordSortColumn(SortKey.Field key) implements SortColumn {
+record KeywordSortColumn(SortKey.Field key) implements FieldSortColumn {
   @Override
-  public Reader openReader(LeafContext context) {
+  public FieldReader openFieldReader(LeafContext context) {
     return new OrdinalReader(key, context.getValue(new KeywordOrdinals.Key(key.field())));
   }
 
@@ -49,7 +49,7 @@ record KeywordSortColumn(SortKey.Field key) implements SortColumn {
     return value == null ? new SortValue.Missing() : new SortValue.OfString(value.asText());
   }
 
-  private static final class OrdinalReader implements Reader {
+  private static final class OrdinalReader implements FieldReader {
     private final SortKey.Field key;
     private final KeywordOrdinals ordinals;
     private final boolean usesMaximum;
@@ -70,16 +70,37 @@ record KeywordSortColumn(SortKey.Field key) implements SortColumn {
     public void computeKeys(int[] documents, int count, float[] scores, long[] keys) {
       for (int i = 0; i < count; i++) {
         int ordinal = ordinals.getOrdinal(documents[i], usesMaximum);
-        keys[i] = ordinal == KeywordOrdinals.NONE ? missingKey : (4L * ordinal + 3) ^ inversion;
+        keys[i] = ordinal == KeywordOrdinals.NONE ? missingKey : toKey(ordinal);
       }
     }
 
     @Override
     public SortValue getValue(int document, float score) {
       int ordinal = ordinals.getOrdinal(document, usesMaximum);
-      return ordinal == KeywordOrdinals.NONE
+      return decodeKey(ordinal == KeywordOrdinals.NONE ? missingKey : toKey(ordinal));
+    }
+
+    @Override
+    public void addValues(int document, LongList values) {
+      ordinals.visitOrdinals(document, values::add);
+    }
+
+    @Override
+    public long toKey(long ordinal) {
+      return (4 * ordinal + 3) ^ inversion;
+    }
+
+    @Override
+    public long getMissingKey() {
+      return missingKey;
+    }
+
+    @Override
+    public SortValue decodeKey(long sortKey) {
+      return sortKey == missingKey
           ? missingValue
-          : new SortValue.OfString(ordinals.getTerm(ordinal, new BytesRef()).utf8ToString());
+          : new SortValue.OfString(
+              ordinals.getTerm((int) ((sortKey ^ inversion) / 4), new BytesRef()).utf8ToString());
     }
 
     @Override

@@ -8,7 +8,7 @@ import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SortKey;
-import java.io.Reader;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Sorts by a numeric, date or boolean field. As in OpenSearch, a document without a value sorts and
  * is shown as the highest or lowest value of the field's type.
  */
-public final class NumericSortColumn implements SortColumn {
+public final class NumericSortColumn implements FieldSortColumn {
   private final FieldMapping field;
   private final boolean usesMaximum;
   private final long inversion;
@@ -59,7 +59,7 @@ public final class NumericSortColumn implements SortColumn {
   }
 
   @Override
-  public Reader openReader(LeafContext context) {
+  public FieldReader openFieldReader(LeafContext context) {
     return new ColumnReader(context.getLeaf().getColumn(field.name()));
   }
 
@@ -117,7 +117,7 @@ public final class NumericSortColumn implements SortColumn {
     };
   }
 
-  private final class ColumnReader implements Reader {
+  private final class ColumnReader implements FieldReader {
     private final @Nullable NumericColumn column;
 
     ColumnReader(@Nullable NumericColumn column) {
@@ -145,6 +145,28 @@ public final class NumericSortColumn implements SortColumn {
     @Override
     public long encodeValue(SortValue value) {
       return toKey(toEncodedValue(value));
+    }
+
+    @Override
+    public void addValues(int document, LongList values) {
+      for (int i = 0; column != null && i < column.getValueCount(document); i++) {
+        values.add(column.getValue(document, i));
+      }
+    }
+
+    @Override
+    public long toKey(long value) {
+      return NumericSortColumn.this.toKey(value);
+    }
+
+    @Override
+    public long getMissingKey() {
+      return toKey(missingValue);
+    }
+
+    @Override
+    public SortValue decodeKey(long key) {
+      return decodeValue(toKey(key));
     }
 
     private long selectValue(int document) {

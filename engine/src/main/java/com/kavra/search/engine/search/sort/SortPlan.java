@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.sort;
 
+import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
@@ -33,8 +34,8 @@ public record SortPlan(
     boolean tracksScores) {
   private static final SortKey BY_RELEVANCE = new SortKey.Score(/* descending= */ true);
 
-  /** Resolves the order of {@code request}, or throws a 400. */
-  public static SortPlan compile(SearchRequest request, Mapping mapping) {
+  /** Resolves the order of hits in the level of {@code compiler}, or throws a 400. */
+  public static SortPlan compile(SearchRequest request, QueryCompiler compiler) {
     List<SortKey> keys = request.sort().isEmpty() ? List.of(BY_RELEVANCE) : request.sort();
     List<SortColumn> columns = new ArrayList<>(keys.size());
     List<SortValue> searchAfter = new ArrayList<>();
@@ -42,7 +43,7 @@ public record SortPlan(
     for (SortKey key : keys) {
       needsScores |= key instanceof SortKey.Score;
       try {
-        SortColumn column = createColumn(key, mapping);
+        SortColumn column = createColumn(key, compiler);
         if (!request.searchAfter().isEmpty()) {
           searchAfter.add(column.parseValue(request.searchAfter().get(columns.size())));
         }
@@ -79,17 +80,17 @@ public record SortPlan(
     return tracksScores && !isLedByRelevance();
   }
 
-  private static SortColumn createColumn(SortKey key, Mapping mapping) {
+  private static SortColumn createColumn(SortKey key, QueryCompiler compiler) {
     return switch (key) {
       case SortKey.Score score -> new ScoreColumn(score.descending());
       case SortKey.Doc doc -> new TieKeyColumn(doc.descending());
       case SortKey.Field id when id.field().equals("_id") -> new IdColumn(id.descending());
       case SortKey.Field fieldKey -> {
-        FieldMapping field = resolveField(fieldKey, mapping);
+        FieldMapping field = resolveField(fieldKey, compiler.getMapping());
         checkHasDocValues(field);
-        yield field.type().isNumeric()
-            ? new NumericSortColumn(field, fieldKey)
-            : new KeywordSortColumn(fieldKey);
+        yield fieldKey.nested() == null && fieldKey.mode().isExtreme()
+            ? FieldSortColumn.create(field, fieldKey)
+            : CombinedSortColumn.compile(field, fieldKey, compiler);
       }
     };
   }

@@ -34,6 +34,7 @@ public record LateFields(int fieldCount, boolean mayHaveUnmappedValues, long seq
     boolean hasLateField =
         mapping.getFields().stream()
             .skip(fieldCount)
+            .filter(field -> mayHaveUnmappedValues || !field.isHidden())
             .anyMatch(
                 field ->
                     mayHaveUnmappedValues

@@ -21,6 +21,7 @@ import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.NestedLevels;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -78,18 +79,33 @@ public final class LeafView implements Leaf {
   @Override
   public @Nullable FieldTerms getTerms(String fieldName) {
     FieldMapping field = findCompleteField(fieldName);
-    return field == null ? null : content.getTerms(field.ordinal(), documentCount);
+    return field == null ? null : getStoredTerms(field);
+  }
+
+  @Override
+  public @Nullable FieldTerms getStoredTerms(FieldMapping field) {
+    return content.getTerms(field.ordinal(), documentCount);
   }
 
   @Override
   public @Nullable FieldTerms getIndexedTerms(String fieldName) {
-    FieldMapping field = mapping.findField(fieldName);
-    return field == null ? null : content.getTerms(field.ordinal(), documentCount);
+    FieldMapping field = getLevels().findField(NestedLevels.ROOT, fieldName);
+    return field == null ? null : getStoredTerms(field);
+  }
+
+  @Override
+  public void checkComplete(FieldMapping field) {
+    omittedFields.checkComplete(field);
+  }
+
+  @Override
+  public NestedLevels getLevels() {
+    return mapping.getLevels();
   }
 
   @Override
   public @Nullable FieldLengths getFieldLengths(String fieldName) {
-    FieldMapping field = mapping.findField(fieldName);
+    FieldMapping field = getLevels().findField(NestedLevels.ROOT, fieldName);
     return field == null ? null : content.getFieldLengths(field.ordinal());
   }
 
@@ -129,7 +145,12 @@ public final class LeafView implements Leaf {
   @Override
   public @Nullable NumericColumn getColumn(String fieldName) {
     FieldMapping field = findCompleteField(fieldName);
-    MutableColumn column = field == null ? null : columns.getColumn(field.ordinal());
+    return field == null ? null : getStoredColumn(field);
+  }
+
+  @Override
+  public @Nullable NumericColumn getStoredColumn(FieldMapping field) {
+    MutableColumn column = columns.getColumn(field.ordinal());
     return column == null
         ? null
         : column.openReader(version, content.getLiveDocumentLimit(documentCount));
@@ -182,9 +203,9 @@ public final class LeafView implements Leaf {
   }
 
   private @Nullable FieldMapping findCompleteField(String fieldName) {
-    FieldMapping field = mapping.findField(fieldName);
+    FieldMapping field = getLevels().findField(NestedLevels.ROOT, fieldName);
     if (field != null) {
-      omittedFields.checkComplete(field);
+      checkComplete(field);
     }
     return field;
   }

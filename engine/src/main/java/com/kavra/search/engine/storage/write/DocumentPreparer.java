@@ -22,7 +22,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Turns JSON into a {@link PreparedDocument} under one schema. Immutable and thread-safe. */
@@ -63,10 +62,12 @@ public final class DocumentPreparer {
         (int) Math.min(MAX_ORDINARY_TOKEN_COUNT, estimateTokenCount(parsed.values()));
     DocumentTokens tokens =
         new DocumentTokens(expectedTokenCount, MAX_ORDINARY_TOKEN_COUNT, MAX_ORDINARY_TEXT_BYTES);
-    return tryAnalyzeFields(fields, tokens)
+    List<OverflowField> overflowFields = new ArrayList<>();
+    return tryAnalyzeFields(fields, tokens, overflowFields)
         ? createDocument(
             parsed.source(),
             fields,
+            overflowFields,
             tokens,
             tokens.getIndexingBytes(),
             parsed.omittedFieldOrdinals())
@@ -77,7 +78,8 @@ public final class DocumentPreparer {
    * Passes the tokens of {@code parsed} to {@code counter}, and returns whether they fit its limit.
    */
   boolean tryCountTokens(ParsedDocument parsed, TokenCounter counter) {
-    return !counter.isOverLimit() && tryAnalyzeFields(groupByField(parsed), counter);
+    return !counter.isOverLimit()
+        && tryAnalyzeFields(groupByField(parsed), counter, new ArrayList<>());
   }
 
   /**
@@ -94,19 +96,20 @@ public final class DocumentPreparer {
                 - excessFields.values().stream().mapToLong(FieldCount::tokenCount).sum());
     DocumentTokens tokens = new DocumentTokens(tokenCount, tokenCount, Long.MAX_VALUE);
     List<List<FieldValue>> fields = groupByField(parsed);
+    List<OverflowField> overflowFields = new ArrayList<>();
     for (List<FieldValue> values : fields) {
       FieldMapping field = values.getFirst().field();
       FieldCount excess = excessFields.get(field.ordinal());
       if (excess == null) {
-        analyzeField(values, tokens);
+        analyzeField(values, tokens, overflowFields);
       } else {
-        tokens.addOmittedField(
-            field.ordinal(), /* hasPositions= */ field.type() == FieldType.TEXT, excess.length());
+        tokens.addOmittedField(field.ordinal(), hasPositions(field), excess.length());
       }
     }
     return createDocument(
         parsed.source(),
         fields,
+        overflowFields,
         tokens,
         counter.getIndexingBytes(),
         Sets.union(parsed.omittedFieldOrdinals(), excessFields.keySet()));
@@ -127,14 +130,14 @@ public final class DocumentPreparer {
     return fields;
   }
 
-  private static PreparedDocument createDocument(
+  private PreparedDocument createDocument(
       byte[] json,
       List<List<FieldValue>> fields,
+      List<OverflowField> overflowFields,
       DocumentTokens tokens,
       long tokenBudgetBytes,
       Set<Integer> omittedFieldOrdinals) {
     LongList flatValues = new LongArrayList();
-    List<OverflowField> overflowFields = new ArrayList<>();
     List<FieldValue> splicedValues = new ArrayList<>();
     for (List<FieldValue> values : fields) {
       FieldValue first = values.getFirst();
@@ -142,11 +145,14 @@ public final class DocumentPreparer {
       if (!field.type().isNumeric()) {
         continue;
       }
-      if (values.size() > 1 || !first.hasPlainPath()) {
+      if (mapping.getLevels().isInNestedLevel(field)) {
+        overflowFields.add(
+            new OverflowField(field.ordinal(), NestedFieldEncoder.encodeNumbers(values)));
+      } else if (values.size() > 1 || !first.hasPlainPath()) {
         // A patch would not replace exactly one of these values.
         overflowFields.add(
             new OverflowField(
-                field.ordinal(), values.stream().mapToLong(FieldValue::number).toArray()));
+                field.ordinal(), values.stream().mapToLong(FieldValue::number).sorted().toArray()));
       } else {
         flatValues.add(field.ordinal());
         flatValues.add(first.number());
@@ -165,11 +171,14 @@ public final class DocumentPreparer {
         omittedFieldOrdinals);
   }
 
-  /** Returns false if {@code tokens} reached its limit. */
-  private boolean tryAnalyzeFields(List<List<FieldValue>> fields, FieldTokenSink tokens) {
+  /**
+   * Returns false if {@code tokens} reached its limit. Nested text adds to {@code overflowFields}.
+   */
+  private boolean tryAnalyzeFields(
+      List<List<FieldValue>> fields, FieldTokenSink tokens, List<OverflowField> overflowFields) {
     try {
       for (List<FieldValue> values : fields) {
-        analyzeField(values, tokens);
+        analyzeField(values, tokens, overflowFields);
       }
       return true;
     } catch (TokenLimitException _) {
@@ -177,23 +186,25 @@ public final class DocumentPreparer {
     }
   }
 
-  private void analyzeField(List<FieldValue> values, FieldTokenSink tokens) {
+  private void analyzeField(
+      List<FieldValue> values, FieldTokenSink tokens, List<OverflowField> overflowFields) {
     FieldMapping field = values.getFirst().field();
     if (field.type().isNumeric()) {
       return;
     }
-    boolean isText = field.type() == FieldType.TEXT;
-    for (FieldValue value : values) {
-      if (isText || field.options().getNormalizer() != null) {
-        int trailingPositions =
-            analyzersByOrdinal.get(field.ordinal()).analyze(value.text(), tokens);
-        tokens.skipPositions(trailingPositions + field.options().getPositionGap());
-      } else {
-        BytesRef keyword = new BytesRef(value.text());
-        tokens.addToken(keyword.bytes, keyword.offset, keyword.length, 1);
+    TextAnalyzer analyzer = analyzersByOrdinal.get(field.ordinal());
+    if (mapping.getLevels().isInNestedLevel(field)) {
+      new NestedFieldEncoder(analyzer, tokens).addTokens(field, values, overflowFields);
+    } else {
+      for (FieldValue value : values) {
+        tokens.skipPositions(analyzer.analyzeValue(value, tokens));
       }
     }
-    tokens.finishField(field.ordinal(), /* hasPositions= */ isText);
+    tokens.finishField(field.ordinal(), hasPositions(field));
+  }
+
+  private boolean hasPositions(FieldMapping field) {
+    return field.type() == FieldType.TEXT || mapping.getLevels().isInNestedLevel(field);
   }
 
   private static long estimateTokenCount(List<FieldValue> values) {

@@ -11,9 +11,9 @@ import com.kavra.search.engine.search.result.AggregationResult.RangeResult;
 import com.kavra.search.engine.search.result.AggregationResult.TermsResult;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.Aggregation.MetricType;
+import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RawJson;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,7 +28,7 @@ import tools.jackson.core.JsonGenerator;
 record AggregationWriter(
     JsonGenerator json,
     ResponseFormat format,
-    Map<Aggregation, byte[]> metadata,
+    ParsedSearch search,
     SearchResponse response,
     List<Aggregation> requests) {
   /** Returns the buckets at all levels. */
@@ -49,11 +49,11 @@ record AggregationWriter(
       Aggregation request = requests.get(index);
       json.writeObjectPropertyStart(
           format.typedKeys() ? result.getTypeName() + "#" + result.name() : result.name());
-      byte[] meta = metadata.get(request);
+      byte[] meta = search.aggregationMetadata().get(request);
       if (meta != null) {
         RawJson.writeValue(json.writeName("meta"), meta);
       }
-      new AggregationWriter(json, format, metadata, response, request.subAggregations())
+      new AggregationWriter(json, format, search, response, request.subAggregations())
           .writeFields(result);
       json.writeEndObject();
     }
@@ -84,7 +84,8 @@ record AggregationWriter(
       case AggregationResult.CardinalityResult cardinality ->
           json.writeNumberProperty("value", cardinality.value());
       case AggregationResult.TopHitsResult top ->
-          HitsWriter.writeInnerHits(json, format, response.getTopHits(top));
+          HitsWriter.writeBucketHits(
+              json, format, response.getTopHits(top), search.request().innerHits());
       case MetricResult metric -> writeMetric(metric);
     }
   }

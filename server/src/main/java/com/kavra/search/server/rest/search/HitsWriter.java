@@ -1,23 +1,39 @@
 package com.kavra.search.server.rest.search;
 
+import com.google.common.collect.Streams;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.Explanation;
 import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.NestedContent;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.document.NestedElement;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.search.Collapse;
+import com.kavra.search.model.search.InnerHitsRequest;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.server.http.RawJson;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * Writes the {@code hits} of a search, of a {@code top_hits} aggregation or of a collapsed group.
+ * Writes the {@code hits} of a search, of a {@code top_hits} aggregation or of {@code inner_hits}.
+ *
+ * @param innerHits what nested queries ask to show with each hit
  */
-record HitsWriter(JsonGenerator json, ResponseFormat format, SearchRequest request) {
+record HitsWriter(
+    JsonGenerator json,
+    ResponseFormat format,
+    SearchRequest request,
+    List<InnerHitsRequest> innerHits) {
+  HitsWriter(JsonGenerator json, ResponseFormat format, SearchRequest request) {
+    this(json, format, request, request.innerHits());
+  }
+
   /** Writes the field {@code hits} into an open object. */
   void writeHits(@Nullable TotalHits total, float maxScore, List<SearchResponse.Hit> hits) {
     json.writeObjectPropertyStart("hits");
@@ -30,9 +46,15 @@ record HitsWriter(JsonGenerator json, ResponseFormat format, SearchRequest reque
     json.writeEndArray().writeEndObject();
   }
 
-  static void writeInnerHits(
-      JsonGenerator json, ResponseFormat format, SearchResponse.InnerHits inner) {
-    new HitsWriter(json, format, inner.options())
+  /**
+   * Writes the hits of a bucket or a collapsed group, which have the search's {@code innerHits}.
+   */
+  static void writeBucketHits(
+      JsonGenerator json,
+      ResponseFormat format,
+      SearchResponse.InnerHits inner,
+      List<InnerHitsRequest> innerHits) {
+    new HitsWriter(json, format, inner.options(), innerHits)
         .writeHits(new TotalHits(inner.hitCount(), true), inner.maxScore(), inner.hits());
   }
 
@@ -52,6 +74,9 @@ record HitsWriter(JsonGenerator json, ResponseFormat format, SearchRequest reque
     json.writeStartObject()
         .writeStringProperty("_index", hit.index())
         .writeStringProperty("_id", document.id());
+    if (document.nested().element() != null) {
+      writeElement(document.nested().element());
+    }
     if (request.version()) {
       json.writeNumberProperty("_version", document.version());
     }
@@ -76,6 +101,9 @@ record HitsWriter(JsonGenerator json, ResponseFormat format, SearchRequest reque
     }
     if (request.collapse() != null) {
       writeGroup(request.collapse(), hit);
+    }
+    if (!hit.innerHits().isEmpty() || !document.nested().innerHits().isEmpty()) {
+      writeAllInnerHits(hit);
     }
     if (request.explain()) {
       json.writePOJOProperty(
@@ -111,15 +139,48 @@ record HitsWriter(JsonGenerator json, ResponseFormat format, SearchRequest reque
       SearchResponseWriter.writeSortValue(json, key);
       json.writeEndArray().writeEndObject();
     }
-    if (!hit.innerHits().isEmpty()) {
-      json.writeObjectPropertyStart("inner_hits");
-      hit.innerHits()
-          .forEach(
-              (name, inner) -> {
-                writeInnerHits(json.writeObjectPropertyStart(name), format, inner);
-                json.writeEndObject();
-              });
+  }
+
+  private void writeAllInnerHits(SearchResponse.Hit hit) {
+    json.writeObjectPropertyStart("inner_hits");
+    for (NestedContent.InnerHits inner : hit.document().nested().innerHits()) {
+      SearchRequest options =
+          innerHits.stream()
+              .filter(candidate -> candidate.name().equals(inner.name()))
+              .findFirst()
+              .orElseThrow()
+              .options();
+      List<SearchResponse.Hit> elements =
+          Streams.zip(
+                  inner.hits().stream(),
+                  inner.documents().stream(),
+                  (rank, document) -> new SearchResponse.Hit(hit.index(), rank, document))
+              .toList();
+      new HitsWriter(json.writeObjectPropertyStart(inner.name()), format, options)
+          .writeHits(new TotalHits(inner.hitCount(), true), inner.maxScore(), elements);
       json.writeEndObject();
     }
+    hit.innerHits()
+        .forEach(
+            (name, group) -> {
+              writeBucketHits(json.writeObjectPropertyStart(name), format, group, innerHits);
+              json.writeEndObject();
+            });
+    json.writeEndObject();
+  }
+
+  /** Writes {@code _nested}, with one object for each level from the outermost. */
+  private void writeElement(NestedElement innermost) {
+    Deque<NestedElement> elements = new ArrayDeque<>();
+    for (NestedElement element = innermost; element != null; element = element.parent()) {
+      elements.addFirst(element);
+    }
+    for (NestedElement element : elements) {
+      int prefixLength = element.parent() == null ? 0 : element.parent().path().length() + 1;
+      json.writeObjectPropertyStart("_nested")
+          .writeStringProperty("field", element.path().substring(prefixLength))
+          .writeNumberProperty("offset", element.indexInParent());
+    }
+    elements.forEach(_ -> json.writeEndObject());
   }
 }

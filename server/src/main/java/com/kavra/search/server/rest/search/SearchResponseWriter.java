@@ -47,8 +47,7 @@ record SearchResponseWriter(
         .writeHits(response.totalHits(), response.maxScore(), response.hits());
     if (!response.aggregations().isEmpty()) {
       json.writeObjectPropertyStart("aggregations");
-      new AggregationWriter(
-              json, format, search.aggregationMetadata(), response, search.request().aggregations())
+      new AggregationWriter(json, format, search, response, search.request().aggregations())
           .writeAll(response.aggregations());
       json.writeEndObject();
     }
