@@ -11,7 +11,6 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.FileDownload;
 import com.kavra.search.replication.files.FileTransfer;
-import com.kavra.search.replication.files.Relay;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -93,18 +92,13 @@ final class ImportDownloader {
   private void startAttempt(NodeId source, StageMessage.Request request, Staging staging) {
     staging.isRunning = true;
     String shareName = StageMessage.getShareName(replica.getShardId(), request.export());
-    // An earlier attempt may have failed because of the relay's copy.
-    Relay relay =
-        request.relay() == null || staging.download != null
-            ? null
-            : new Relay(request.relay(), shareName);
+
     var _ =
         imports
             .stageExport(
                 request.export(),
                 directory -> {
-                  FileDownload download =
-                      fileTransfer.download(source, shareName, relay, directory);
+                  FileDownload download = fileTransfer.download(source, shareName, directory);
                   staging.download = download;
                   return download.getCompletion();
                 })

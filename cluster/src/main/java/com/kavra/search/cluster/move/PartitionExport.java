@@ -15,7 +15,6 @@ import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.files.AsyncSemaphore;
 import com.kavra.search.replication.files.FileSet;
 import com.kavra.search.scheduler.SerialExecutor;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +29,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The copy phase of a move: one export on the source's leader, and its download by each voter of
- * the target. Confined to the source's writer thread.
+ * the target. The source serves requests over the same links, so it sends one export at a time.
+ * Confined to the source's writer thread.
  */
 final class PartitionExport {
   private static final Duration STAGE_TIMEOUT = Duration.ofSeconds(2);
@@ -42,7 +42,7 @@ final class PartitionExport {
   private final SerialExecutor executor;
   private final ShardLocation target;
   private final ExportId id;
-  private final CopyRoutes routes;
+  private final CompletableFuture<Void> uploadEnd = new CompletableFuture<>();
   private final AsyncSemaphore uploads;
   private final Path directory;
   private final IndexSchema schema;
@@ -50,6 +50,7 @@ final class PartitionExport {
   private final Map<NodeId, Long> failingSinceNanos = new HashMap<>();
   private final Set<NodeId> damageReporters = new HashSet<>();
 
+  private boolean mayUpload;
   private boolean isDamaged;
   private long copyStartNanos;
   private long copiedBytes;
@@ -68,8 +69,7 @@ final class PartitionExport {
     this.target = target;
     this.id = id;
     this.uploads = uploads;
-    routes =
-        new CopyRoutes(context.transport().getLocalNodeId(), HashCommon.mix(id.move().epoch()));
+
     // A failed attempt with the same id may still be deleting its directory.
     directory =
         source
@@ -114,7 +114,7 @@ final class PartitionExport {
                       .getLeaderDirectory()
                       .listReplicas(target, leader.orElse(null));
               List<CompletableFuture<Progress>> replies =
-                  replicas.stream().map(replica -> pollReplica(replica, replicas)).toList();
+                  replicas.stream().map(this::pollReplica).toList();
               return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
                   .thenApplyAsync(
                       _ ->
@@ -129,7 +129,7 @@ final class PartitionExport {
 
   /** Returns a delay for the next poll that is small against the time spent so far. */
   Duration getPollDelay() {
-    return Duration.ofMillis(Math.clamp(getElapsedMillis() / 8, 5, 250));
+    return Duration.ofMillis(Math.clamp(getElapsedMillis() / 8, 5, mayUpload ? 250 : 100));
   }
 
   MoveStatus getStatus(long pendingChangeCount) {
@@ -159,7 +159,7 @@ final class PartitionExport {
 
   /** Deletes the files, as soon as they are no longer written or read. */
   void discard() {
-    routes.endUpload();
+    uploadEnd.complete(null);
     var _ =
         filesShared.whenComplete(
             (_, failure) -> {
@@ -171,12 +171,11 @@ final class PartitionExport {
             });
   }
 
-  private CompletableFuture<Progress> pollReplica(NodeId replica, List<NodeId> replicas) {
-    if (!routes.mayDownload(replica)) {
+  private CompletableFuture<Progress> pollReplica(NodeId replica) {
+    if (!mayUpload) {
       return CompletableFuture.completedFuture(Progress.WAITING);
     }
-    StageMessage.Request request =
-        new StageMessage.Request(target.shardId(), id, routes.findRelay(replica, replicas));
+    StageMessage.Request request = new StageMessage.Request(target.shardId(), id);
     return context
         .transport()
         .send(replica, StageMessage.TYPE, request, STAGE_TIMEOUT)
@@ -189,7 +188,13 @@ final class PartitionExport {
 
   private void shareFiles(List<String> fileNames) {
 
-    routes.requestUpload(uploads);
+    var _ =
+        uploads.runWithPermit(
+            () -> {
+              mayUpload = true;
+              copyStartNanos = executor.getMonotonicNanos();
+              return uploadEnd;
+            });
     context
         .fileTransfer()
         .share(getShareName(), new FileSet(directory, fileNames, this::deleteFiles));
@@ -202,7 +207,9 @@ final class PartitionExport {
 
   private Optional<ShardCommand.Import> evaluateProgress(
       List<NodeId> voters, List<NodeId> replicas, List<Progress> replies) {
-    routes.recordProgress(replicas, replies);
+    if (mayUpload && replies.stream().noneMatch(Progress::isDownloading)) {
+      uploadEnd.complete(null);
+    }
     long nowNanos = executor.getMonotonicNanos();
     List<NodeId> readyVoters = new ArrayList<>();
     boolean isWaiting = false;

@@ -1,11 +1,9 @@
 package com.kavra.search.cluster.move;
 
 import com.kavra.search.cluster.shard.ownership.ExportId;
-import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.MessageType;
-import org.jspecify.annotations.Nullable;
 
 /** The message by which a source's leader has each replica of the target download an export. */
 final class StageMessage {
@@ -16,11 +14,8 @@ final class StageMessage {
 
   private StageMessage() {}
 
-  /**
-   * Asks a replica of shard {@code targetId} to download from the sender, through {@code relay} if
-   * that is not null.
-   */
-  record Request(ShardId targetId, ExportId export, @Nullable NodeId relay) {}
+  /** Asks a replica of shard {@code targetId} to download from the sender. */
+  record Request(ShardId targetId, ExportId export) {}
 
   /** Returns the name under which the source shares an export. */
   static String getShareName(ShardId targetId, ExportId export) {
@@ -31,8 +26,8 @@ final class StageMessage {
     static final Progress WAITING = new Progress(State.RUNNING, 0, 0);
     static final Progress FAILING = new Progress(State.FAILING, 0, 0);
 
-    boolean isCopied() {
-      return state == State.READY || (totalBytes > 0 && copiedBytes == totalBytes);
+    boolean isDownloading() {
+      return state == State.RUNNING && (totalBytes == 0 || copiedBytes < totalBytes);
     }
   }
 

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  * change of the map is all that it takes.
  */
 public final class SearchReplicaPlanner {
-  /** They form one chain, to which the shard's leader sends its files once. */
+  /** They share their chunks, so the shard's leader sends its files once. */
   private static final int MAX_COPIES_PER_SHARD = 16;
 
   /** What the nodes last reported about their replicas. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkedDownload implements FileDownload {
   private static final int WORKER_COUNT = 4;
+  private static final int WORKERS_PER_RELAY = 2;
 
   private final SerialExecutor timerExecutor;
   private final Executor fileExecutor;
@@ -32,6 +33,7 @@ final class ChunkedDownload implements FileDownload {
   private List<FileInfo> files = List.of();
   private int nextFileIndex;
   private long nextOffset;
+  private int nextChunkNumber;
   private long copiedBytes;
   private int runningWorkerCount = WORKER_COUNT;
   private @Nullable Throwable failure;
@@ -98,6 +100,9 @@ final class ChunkedDownload implements FileDownload {
       stopWorker();
       return;
     }
+    if (tryAddWorker()) {
+      fileExecutor.execute(this::copyNextChunk);
+    }
     CompletableFuture.completedFuture(range)
         .thenCompose(this::copyChunk)
         .whenComplete(
@@ -111,13 +116,20 @@ final class ChunkedDownload implements FileDownload {
             });
   }
 
+  private synchronized boolean tryAddWorker() {
+    boolean isNeeded =
+        runningWorkerCount < WORKER_COUNT + WORKERS_PER_RELAY * source.getRelayCount();
+    runningWorkerCount += isNeeded ? 1 : 0;
+    return isNeeded;
+  }
+
   private synchronized @Nullable FileRange takeNextRange() {
     while (failure == null && nextFileIndex < files.size()) {
       FileInfo file = files.get(nextFileIndex);
       if (nextOffset < file.sizeBytes()) {
         int length = (int) Math.min(FileMessages.CHUNK_BYTES, file.sizeBytes() - nextOffset);
         nextOffset += length;
-        return new FileRange(file.name(), nextOffset - length, length);
+        return new FileRange(nextChunkNumber++, file.name(), nextOffset - length, length);
       }
       nextFileIndex++;
       nextOffset = 0;
@@ -145,7 +157,7 @@ final class ChunkedDownload implements FileDownload {
         || Crc32c.computeChecksum(content) != chunk.checksum()) {
       throw new IllegalStateException("checksum mismatch in " + range + " of " + source);
     }
-    directory.writeChunk(range, content);
+    directory.writeChunk(range, content, chunk.checksum());
     synchronized (this) {
       copiedBytes += range.length();
     }

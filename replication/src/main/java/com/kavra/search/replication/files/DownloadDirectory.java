@@ -27,7 +27,7 @@ final class DownloadDirectory {
   /** Leaves space for the logs, which grow during a copy. */
   private static final double REQUIRED_SPACE_FACTOR = 1.1;
 
-  /** The next node of a chain reads what was just written, so this much of a file stays cached. */
+  /** Other nodes read what was just written, so this much of a file stays cached. */
   private static final long CACHED_TAIL_BYTES = 8 * SYNC_INTERVAL_BYTES;
 
   private final Path directory;
@@ -84,11 +84,11 @@ final class DownloadDirectory {
     }
   }
 
-  void writeChunk(FileRange range, byte[] content) {
+  void writeChunk(FileRange range, byte[] content, int checksum) {
     Path path = resolveFile(range.fileName());
     try (FileChannel channel = FileChannel.open(path, WRITE)) {
       DurableFiles.writeFully(channel, ByteBuffer.wrap(content), range.offset());
-      relayedFiles.recordStoredChunk(range);
+      relayedFiles.recordStoredChunk(range, checksum);
       if (range.getEnd() % SYNC_INTERVAL_BYTES == 0) {
         channel.force(false);
         PageCache.releaseBefore(path, range.getEnd() - CACHED_TAIL_BYTES);

@@ -4,9 +4,11 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,8 @@ final class FileMessages {
 
   record FileInfo(String name, long sizeBytes) {}
 
-  record FileRange(String fileName, long offset, int length) {
+  /** The location of a chunk. {@code number} counts the chunks of the whole set. */
+  record FileRange(int number, String fileName, long offset, int length) {
     long getEnd() {
       return offset + length;
     }
@@ -33,6 +36,7 @@ final class FileMessages {
             (writer, request) ->
                 writer
                     .writeString(request.setName)
+                    .writeVarInt(request.range.number)
                     .writeString(request.range.fileName)
                     .writeVarLong(request.range.offset)
                     .writeVarInt(request.range.length)
@@ -40,7 +44,11 @@ final class FileMessages {
             reader ->
                 new ChunkRequest(
                     reader.readString(),
-                    new FileRange(reader.readString(), reader.readVarLong(), reader.readVarInt()),
+                    new FileRange(
+                        reader.readVarInt(),
+                        reader.readString(),
+                        reader.readVarLong(),
+                        reader.readVarInt()),
                     reader.readNullable(BinaryReader::readInt)));
   }
 
@@ -61,22 +69,51 @@ final class FileMessages {
                     .writeNullable(chunk.content, BinaryWriter::writeByteArray),
             reader ->
                 new Chunk(reader.readInt(), reader.readNullable(BinaryReader::readByteArray)));
+
+    static Chunk create(byte[] content) {
+      return new Chunk(Crc32c.computeChecksum(content), content);
+    }
+
+    Chunk omitKnownContent(ChunkRequest request) {
+      return Objects.equals(request.localChecksum, checksum) ? new Chunk(checksum, null) : this;
+    }
   }
 
-  static final MessageType<String, List<FileInfo>> LIST_FILES =
+  /** An answer of the source, with the other nodes that copy the same files. */
+  record SourceReply<T>(T body, List<Relay> relays) {
+    static <T> Codec<SourceReply<T>> createCodec(Codec<T> bodyCodec) {
+      return Codec.of(
+          (writer, reply) -> {
+            bodyCodec.write(writer, reply.body);
+            writer.writeList(
+                reply.relays,
+                (_, relay) -> writer.writeLong(relay.node().value()).writeString(relay.setName()));
+          },
+          reader ->
+              new SourceReply<>(
+                  bodyCodec.read(reader),
+                  reader.readList(
+                      _ -> new Relay(new NodeId(reader.readLong()), reader.readString()))));
+    }
+  }
+
+  static final MessageType<String, SourceReply<List<FileInfo>>> LIST_FILES =
       new MessageType<>(
           "files.list",
           Lane.BULK,
           Codec.of(BinaryWriter::writeString, BinaryReader::readString),
-          Codec.of(
-              (writer, files) ->
-                  writer.writeList(
-                      files, (_, file) -> writer.writeString(file.name).writeLong(file.sizeBytes)),
-              reader ->
-                  reader.readList(_ -> new FileInfo(reader.readString(), reader.readLong()))));
+          SourceReply.createCodec(
+              Codec.of(
+                  (writer, files) ->
+                      writer.writeList(
+                          files,
+                          (_, file) -> writer.writeString(file.name).writeLong(file.sizeBytes)),
+                  reader ->
+                      reader.readList(_ -> new FileInfo(reader.readString(), reader.readLong())))));
 
-  static final MessageType<ChunkRequest, Chunk> READ_CHUNK =
-      new MessageType<>("files.read", Lane.BULK, ChunkRequest.CODEC, Chunk.CODEC);
+  static final MessageType<ChunkRequest, SourceReply<Chunk>> READ_CHUNK =
+      new MessageType<>(
+          "files.read", Lane.BULK, ChunkRequest.CODEC, SourceReply.createCodec(Chunk.CODEC));
 
   /** The answer is empty if the relay is still waiting for the chunk itself. */
   static final MessageType<RelayRequest, Optional<Chunk>> RELAY_CHUNK =

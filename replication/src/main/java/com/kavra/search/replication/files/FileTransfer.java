@@ -2,12 +2,12 @@ package com.kavra.search.replication.files;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
-import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.files.FileMessages.Chunk;
 import com.kavra.search.replication.files.FileMessages.ChunkRequest;
 import com.kavra.search.replication.files.FileMessages.FileInfo;
 import com.kavra.search.replication.files.FileMessages.FileRange;
 import com.kavra.search.replication.files.FileMessages.RelayRequest;
+import com.kavra.search.replication.files.FileMessages.SourceReply;
 import com.kavra.search.scheduler.PageCache;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
@@ -23,7 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * Shares sets of immutable files with other nodes, and copies theirs. Thread-safe.
@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each chunk carries a checksum. A copy resumes by sending the checksums of the chunks that the
  * target directory already holds, so it is right whatever an earlier attempt or a crash left there.
  *
- * <p>Nodes that need the same files form a chain, in which each is the {@link Relay} of the next.
- * The source then sends them once, and all copies end at about the same time.
+ * <p>Nodes that need the same files at the same time divide the chunks among themselves, and each
+ * is a {@link Relay} for its share. The source then sends the files once, over all their links. See
+ * journal/file-copies.md.
  */
 public final class FileTransfer {
   private record DownloadKey(NodeId source, String setName) {}
@@ -45,7 +46,7 @@ public final class FileTransfer {
   private final Executor fileExecutor;
   private final ByteRateLimiter rateLimiter;
   private final Map<NodeId, AsyncSemaphore> requestsByPeer = new ConcurrentHashMap<>();
-  private final Map<String, FileSet> sharedSets = new ConcurrentHashMap<>();
+  private final SharedSets sharedSets = new SharedSets();
   private final Map<DownloadKey, RelayedFiles> relayedDownloads = new ConcurrentHashMap<>();
 
   /** {@code bytesPerSecond} limits all downloads of this node together. */
@@ -60,10 +61,12 @@ public final class FileTransfer {
     this.rateLimiter = new ByteRateLimiter(bytesPerSecond, timerExecutor.getMonotonicNanos());
     transport.register(
         FileMessages.LIST_FILES,
-        (_, name) -> CompletableFuture.supplyAsync(() -> listFiles(name), fileExecutor));
+        (sender, name) -> answerAsSource(sender, name, 0, () -> listFiles(name)));
     transport.register(
         FileMessages.READ_CHUNK,
-        (_, request) -> CompletableFuture.supplyAsync(() -> readChunk(request), fileExecutor));
+        (sender, request) ->
+            answerAsSource(
+                sender, request.setName(), request.range().number(), () -> readChunk(request)));
     transport.register(FileMessages.RELAY_CHUNK, (_, request) -> relayChunk(request));
   }
 
@@ -72,7 +75,7 @@ public final class FileTransfer {
    * shared again, also after a restart, must stand for the same bytes.
    */
   public void share(String name, FileSet files) {
-    FileSet previous = sharedSets.put(name, files);
+    FileSet previous = sharedSets.putSet(name, files);
     if (previous != null) {
       previous.releaseAction().run();
     }
@@ -80,7 +83,7 @@ public final class FileTransfer {
 
   /** Releases the set with this name, if any. Copies of it that are still running fail. */
   public void unshare(String name) {
-    FileSet files = sharedSets.remove(name);
+    FileSet files = sharedSets.removeSet(name);
     if (files != null) {
       files.releaseAction().run();
     }
@@ -90,7 +93,7 @@ public final class FileTransfer {
    * Starts to make {@code directory} an exact copy of the set that {@code source} shares as {@code
    * name}. Existing files are modified in place, and files outside the set are deleted.
    */
-  public FileDownload download(NodeId source, String name, @Nullable Relay relay, Path directory) {
+  public FileDownload download(NodeId source, String name, Path directory) {
     DownloadKey key = new DownloadKey(source, name);
     RelayedFiles relayedFiles = new RelayedFiles(timerExecutor, fileExecutor);
     relayedDownloads.put(key, relayedFiles);
@@ -102,10 +105,20 @@ public final class FileTransfer {
             timerExecutor,
             fileExecutor,
             rateLimiter,
-            new ChunkSource(transport, timerExecutor, source, name, sourceRequests, relay),
+            new ChunkSource(transport, timerExecutor, source, name, sourceRequests),
             new DownloadDirectory(directory, relayedFiles));
     download.start();
     return download;
+  }
+
+  private <T> CompletableFuture<SourceReply<T>> answerAsSource(
+      NodeId sender, String name, int chunkNumber, Supplier<T> reader) {
+    List<Relay> relays =
+        sender.equals(transport.getLocalNodeId())
+            ? List.of()
+            : sharedSets.recordProgress(sender, name, chunkNumber);
+    return CompletableFuture.supplyAsync(
+        () -> new SourceReply<>(reader.get(), relays), fileExecutor);
   }
 
   private List<FileInfo> listFiles(String name) {
@@ -132,7 +145,7 @@ public final class FileTransfer {
     try (FileChannel channel = FileChannel.open(path)) {
       byte[] content = DurableFiles.readFully(channel, range.offset(), range.length());
       PageCache.releaseBefore(path, range.getEnd());
-      return createChunk(request, content);
+      return Chunk.create(content).omitKnownContent(request);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -147,17 +160,11 @@ public final class FileTransfer {
     }
     return files
         .readChunk(chunk.range())
-        .thenApply(stored -> stored.map(content -> createChunk(chunk, content)));
-  }
-
-  private static Chunk createChunk(ChunkRequest request, byte[] content) {
-    int checksum = Crc32c.computeChecksum(content);
-    Integer localChecksum = request.localChecksum();
-    return new Chunk(checksum, localChecksum != null && localChecksum == checksum ? null : content);
+        .thenApply(stored -> stored.map(content -> content.omitKnownContent(chunk)));
   }
 
   private FileSet getSharedSet(String name) {
-    FileSet files = sharedSets.get(name);
+    FileSet files = sharedSets.findSet(name);
     if (files == null) {
       throw ErrorType.NOT_FOUND.createException(
           "node %s does not share file set [%s]", transport.getLocalNodeId(), name);

@@ -8,4 +8,4 @@ import com.kavra.search.model.NodeId;
  *
  * @param setName the name under which the source shares the files with {@code node}
  */
-public record Relay(NodeId node, String setName) {}
+record Relay(NodeId node, String setName) {}

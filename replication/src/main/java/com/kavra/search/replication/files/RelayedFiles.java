@@ -1,7 +1,10 @@
 package com.kavra.search.replication.files;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.replication.files.FileMessages.Chunk;
 import com.kavra.search.replication.files.FileMessages.FileRange;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.io.IOException;
@@ -19,8 +22,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Serves the stored chunks of one download to the next node of a chain. It reads through open
- * channels, because the owner renames the files as soon as they are complete. Thread-safe.
+ * Serves the stored chunks of one download to other nodes that copy the same files. It reads
+ * through open channels, because the owner renames the files as soon as they are complete.
+ * Thread-safe.
  */
 final class RelayedFiles {
   /**
@@ -32,7 +36,10 @@ final class RelayedFiles {
 
   private final SerialExecutor timerExecutor;
   private final Executor fileExecutor;
-  private final Map<FileRange, CompletableFuture<Void>> storedChunks = new ConcurrentHashMap<>();
+
+  /** Completes with the checksum that the source sent, once the chunk is stored. */
+  private final Map<FileRange, CompletableFuture<Integer>> storedChunks = new ConcurrentHashMap<>();
+
   private final AtomicBoolean wasRequested = new AtomicBoolean();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
@@ -48,14 +55,14 @@ final class RelayedFiles {
     channels.put(fileName, FileChannel.open(path));
   }
 
-  void recordStoredChunk(FileRange range) {
-    awaitChunk(range).complete(null);
+  void recordStoredChunk(FileRange range, int checksum) {
+    awaitChunk(range).complete(checksum);
   }
 
   /**
    * Returns the bytes of {@code range}, or nothing if they are not stored within {@link #MAX_WAIT}.
    */
-  CompletableFuture<Optional<byte[]>> readChunk(FileRange range) {
+  CompletableFuture<Optional<Chunk>> readChunk(FileRange range) {
     wasRequested.set(true);
     CompletableFuture<Boolean> outcome = awaitChunk(range).thenApply(_ -> true);
     if (!outcome.isDone()) {
@@ -94,13 +101,18 @@ final class RelayedFiles {
     }
   }
 
-  private CompletableFuture<Void> awaitChunk(FileRange range) {
+  private CompletableFuture<Integer> awaitChunk(FileRange range) {
     return storedChunks.computeIfAbsent(range, _ -> new CompletableFuture<>());
   }
 
-  private byte[] readRange(FileRange range) {
+  private Chunk readRange(FileRange range) {
     try {
-      return DurableFiles.readFully(getChannel(range.fileName()), range.offset(), range.length());
+      Chunk chunk =
+          Chunk.create(
+              DurableFiles.readFully(getChannel(range.fileName()), range.offset(), range.length()));
+      checkState(
+          chunk.checksum() == awaitChunk(range).resultNow(), "checksum mismatch in %s", range);
+      return chunk;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -108,10 +108,7 @@ final class CheckpointDownloader {
     if (isClosed) {
       throw new CancellationException("group " + context.groupId() + " is closed");
     }
-    download =
-        context
-            .fileTransfer()
-            .download(peer, offer.fileSetName(), offer.relay(), getDownloadDirectory());
+    download = context.fileTransfer().download(peer, offer.fileSetName(), getDownloadDirectory());
     lastFileWork =
         download.getCompletion().thenRunAsync(this::renameDownload, context.fileExecutor());
     return lastFileWork.thenApply(

@@ -4,7 +4,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.StateMachine;
-import com.kavra.search.replication.files.Relay;
 import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.ReplicatedLog;
@@ -12,14 +11,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,8 +58,7 @@ final class CheckpointWriter {
   private final StateMachine<?> stateMachine;
   private final Supplier<GroupCheckpoint> appliedState;
 
-  /** In the order of their creation. */
-  private final SequencedMap<NodeId, Lease> leases = new LinkedHashMap<>();
+  private final Map<NodeId, Lease> leases = new TreeMap<>();
 
   /** Applied indexes, oldest first, that divide the retained bytes into equal parts. */
   private final Deque<Long> retentionMarks = new ArrayDeque<>();
@@ -254,29 +250,20 @@ final class CheckpointWriter {
     return Optional.of(CompletableFuture.completedFuture(lease.offer));
   }
 
+  /** Peers that start together get the same checkpoint, so that they can share its chunks. */
   private CompletableFuture<CheckpointOffer> startLease(NodeId peer, long minimumIndex) {
     boolean isOutdated =
-        findRelay(peer) == null
+        leases.isEmpty()
             && bytesSinceCheckpoint > settings.checkpointLogBytes() / LEASE_THRESHOLD_DIVISOR;
     return writeUnlessCovered(isOutdated ? appliedState.get().getIndex() : minimumIndex)
         .thenApply(checkpoint -> createLease(peer, checkpoint));
-  }
-
-  /** Returns the end of the chain of peers that copy the newest checkpoint, if there is one. */
-  private @Nullable Relay findRelay(NodeId peer) {
-    Map.Entry<NodeId, Lease> last = leases.lastEntry();
-    return last == null
-            || last.getKey().equals(peer)
-            || last.getValue().offer.index() != durableCheckpoint.getIndex()
-        ? null
-        : new Relay(last.getKey(), last.getValue().offer.fileSetName());
   }
 
   private CheckpointOffer createLease(NodeId peer, GroupCheckpoint checkpoint) {
     checkOpen();
     releaseLease(peer);
     String name = "checkpoint/" + context.groupId() + "/" + peer + "/" + checkpoint.getIndex();
-    CheckpointOffer offer = new CheckpointOffer(name, checkpoint.getIndex(), findRelay(peer));
+    CheckpointOffer offer = new CheckpointOffer(name, checkpoint.getIndex());
     context.fileTransfer().share(name, stateMachine.pinCheckpoint());
     leases.put(
         peer, new Lease(offer, offer.index() + 1, context.getMonotonicNanos() + LEASE_NANOS));

@@ -4,11 +4,9 @@ import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupId;
-import com.kavra.search.replication.files.Relay;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.OneWayMessageType;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The messages between the replicas of a group, besides those of its log. */
 final class GroupMessages {
@@ -20,12 +18,8 @@ final class GroupMessages {
 
   record CheckpointRequest(GroupId groupId, long minimumIndex) {}
 
-  /**
-   * A checkpoint that stays shared while the requester renews its lease.
-   *
-   * @param relay the previous peer that has leased the same checkpoint
-   */
-  record CheckpointOffer(String fileSetName, long index, @Nullable Relay relay) {}
+  /** A checkpoint that stays shared while the requester renews its lease. */
+  record CheckpointOffer(String fileSetName, long index) {}
 
   /** One read barrier round between two nodes: the applied index of each listed group. */
   static final MessageType<List<GroupId>, long[]> APPLIED_INDEXES =

@@ -21,7 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class FileTransferTest {
   private static final NodeId SOURCE = new NodeId(1);
-  private static final Relay RELAY = new Relay(new NodeId(3), "set");
+  private static final NodeId TARGET = new NodeId(2);
+  private static final NodeId RELAY = new NodeId(3);
+  private static final int CHUNK_COUNT = 22;
   private static final int BYTES_PER_SECOND = FileMessages.CHUNK_BYTES;
   private static final int LARGE_FILE_BYTES = 20 * FileMessages.CHUNK_BYTES + 5;
   private static final List<String> FILE_NAMES = List.of("empty", "nested/large", "small");
@@ -33,9 +35,9 @@ final class FileTransferTest {
   private final Path sourceDirectory = sourceMachine.getDataDirectory();
   private final Path targetDirectory = targetMachine.getDataDirectory();
   private final FileTransfer source = startTransfer(sourceMachine, SOURCE);
-  private final FileTransfer target = startTransfer(targetMachine, new NodeId(2));
+  private final FileTransfer target = startTransfer(targetMachine, TARGET);
   private final SimulatedMachine relayMachine = new SimulatedMachine(simulator, network, "relay");
-  private final FileTransfer relay = startTransfer(relayMachine, RELAY.node());
+  private final FileTransfer relay = startTransfer(relayMachine, RELAY);
   private final AtomicInteger releaseCount = new AtomicInteger();
 
   private final AtomicInteger sourceReadCount = new AtomicInteger();
@@ -69,34 +71,32 @@ final class FileTransferTest {
   }
 
   @Test
-  void copyThroughARelayEndsWithTheRelaysAndReadsNoChunkFromTheSource() throws IOException {
-    Path relayDirectory = relayMachine.getDataDirectory().resolve("partial");
-    FileDownload download = target.download(SOURCE, "set", RELAY, targetDirectory);
-    simulator.runFor(Duration.ofMillis(500));
-    simulator.waitFor(relay.download(SOURCE, "set", null, relayDirectory).getCompletion());
+  void concurrentCopiesReadMostChunksFromTheSourceOnce() throws IOException {
+    FileDownload relayed = relay.download(SOURCE, "set", relayMachine.getDataDirectory());
 
-    assertThat(simulator.runUntil(download.getCompletion()::isDone, Duration.ofSeconds(2)))
-        .isTrue();
-    assertThat(sourceReadCount).hasValue(22);
+    assertThat(measureDownload()).isLessThan(Duration.ofSeconds(23));
+    simulator.waitFor(relayed.getCompletion());
+    // The first node requests four chunks before it learns of the second.
+    assertThat(sourceReadCount).hasValueBetween(CHUNK_COUNT, CHUNK_COUNT + 4);
     assertDirectoriesEqual();
   }
 
   @Test
   void relayServesFilesThatItsOwnerHasRenamed() throws IOException {
     Path relayDirectory = relayMachine.getDataDirectory().resolve("partial");
-    simulator.waitFor(relay.download(SOURCE, "set", null, relayDirectory).getCompletion());
+    simulator.waitFor(relay.download(SOURCE, "set", relayDirectory).getCompletion());
     Files.move(relayDirectory, relayDirectory.resolveSibling("complete"));
 
-    simulator.waitFor(target.download(SOURCE, "set", RELAY, targetDirectory).getCompletion());
+    simulator.waitFor(target.download(SOURCE, "set", targetDirectory).getCompletion());
 
-    assertThat(sourceReadCount).hasValue(22);
+    assertThat(sourceReadCount).hasValueLessThan(2 * CHUNK_COUNT);
     assertDirectoriesEqual();
   }
 
   @Test
   void continuesFromTheSourceWhenTheRelayFails() throws IOException {
-    FileDownload relayed = relay.download(SOURCE, "set", null, relayMachine.getDataDirectory());
-    FileDownload download = target.download(SOURCE, "set", RELAY, targetDirectory);
+    FileDownload relayed = relay.download(SOURCE, "set", relayMachine.getDataDirectory());
+    FileDownload download = target.download(SOURCE, "set", targetDirectory);
     simulator.runFor(Duration.ofSeconds(8));
     relayed.cancel();
 
@@ -105,11 +105,13 @@ final class FileTransferTest {
   }
 
   @Test
-  void continuesFromTheSourceWhenTheChainIsACycle() throws IOException {
-    FileDownload relayed = relay.download(SOURCE, "set", RELAY, relayMachine.getDataDirectory());
+  void ignoresARelayWhoseCopyIsDamaged() throws IOException {
+    Path relayDirectory = relayMachine.getDataDirectory();
+    simulator.waitFor(relay.download(SOURCE, "set", relayDirectory).getCompletion());
+    Files.write(relayDirectory.resolve("nested/large"), new byte[LARGE_FILE_BYTES]);
 
-    simulator.waitFor(target.download(SOURCE, "set", RELAY, targetDirectory).getCompletion());
-    simulator.waitFor(relayed.getCompletion());
+    measureDownload();
+
     assertDirectoriesEqual();
   }
 
@@ -122,7 +124,7 @@ final class FileTransferTest {
 
   @Test
   void resumesAfterACancelledCopy() throws IOException {
-    FileDownload first = target.download(SOURCE, "set", null, targetDirectory);
+    FileDownload first = target.download(SOURCE, "set", targetDirectory);
     simulator.runFor(Duration.ofSeconds(12));
     first.cancel();
     assertThatThrownBy(() -> simulator.waitFor(first.getCompletion()))
@@ -152,11 +154,11 @@ final class FileTransferTest {
       throws IOException {
     FaultyDisk disk = new FaultyDisk(directory);
     disk.failNextSync(path -> path.endsWith("large"));
-    FileDownload first = target.download(SOURCE, "set", null, disk.getRoot());
+    FileDownload first = target.download(SOURCE, "set", disk.getRoot());
     assertThatThrownBy(() -> simulator.waitFor(first.getCompletion()))
         .hasMessageContaining("injected");
 
-    simulator.waitFor(target.download(SOURCE, "set", null, disk.getRoot()).getCompletion());
+    simulator.waitFor(target.download(SOURCE, "set", disk.getRoot()).getCompletion());
     disk.losePower();
 
     assertThat(
@@ -170,7 +172,7 @@ final class FileTransferTest {
     SimulatedMachine smallMachine =
         new SimulatedMachine(simulator, network, "small", LARGE_FILE_BYTES);
 
-    FileDownload download = target.download(SOURCE, "set", null, smallMachine.getDataDirectory());
+    FileDownload download = target.download(SOURCE, "set", smallMachine.getDataDirectory());
 
     assertThatThrownBy(() -> simulator.waitFor(download.getCompletion()))
         .hasCauseInstanceOf(InsufficientSpaceException.class);
@@ -179,7 +181,7 @@ final class FileTransferTest {
 
   @Test
   void failsAndReleasesWhenTheSetIsNoLongerShared() {
-    FileDownload download = target.download(SOURCE, "set", null, targetDirectory);
+    FileDownload download = target.download(SOURCE, "set", targetDirectory);
     simulator.runFor(Duration.ofSeconds(2));
     source.unshare("set");
     source.unshare("set");
@@ -193,8 +195,7 @@ final class FileTransferTest {
   void refusesAFileNameOutsideTheDirectory() {
     source.share(
         "outside", new FileSet(sourceDirectory.resolve("nested"), List.of("../small"), () -> {}));
-    FileDownload download =
-        target.download(SOURCE, "outside", null, targetDirectory.resolve("inner"));
+    FileDownload download = target.download(SOURCE, "outside", targetDirectory.resolve("inner"));
 
     assertThatThrownBy(() -> simulator.waitFor(download.getCompletion()))
         .hasMessageContaining("outside the download directory");
@@ -204,7 +205,8 @@ final class FileTransferTest {
   private FileTransfer startTransfer(SimulatedMachine machine, NodeId node) {
     SimulatedMachine.Boot boot = machine.boot(node);
     boot.transport().setAddress(SOURCE, SimulatedNetwork.getAddress("source"));
-    boot.transport().setAddress(RELAY.node(), SimulatedNetwork.getAddress("relay"));
+    boot.transport().setAddress(RELAY, SimulatedNetwork.getAddress("relay"));
+    boot.transport().setAddress(TARGET, SimulatedNetwork.getAddress("target"));
     return new FileTransfer(
         boot.transport(),
         boot.process().createSerialExecutor(),
@@ -214,7 +216,7 @@ final class FileTransferTest {
 
   private Duration measureDownload() {
     long startNanos = simulator.getNowNanos();
-    simulator.waitFor(target.download(SOURCE, "set", null, targetDirectory).getCompletion());
+    simulator.waitFor(target.download(SOURCE, "set", targetDirectory).getCompletion());
     return Duration.ofNanos(simulator.getNowNanos() - startNanos);
   }
 
