@@ -20,10 +20,9 @@ final class CsvRowReader {
   private final List<CsvColumn> columns = new ArrayList<>();
   private final StringFields stringFields = new StringFields();
 
-  CsvRowReader(Input input, ImportOptions options, IndexMapping mapping, RowSink sink)
-      throws IOException {
-    this.table = new CsvTableLocator(input, options).locateTable();
-    this.inputName = input.name();
+  private CsvRowReader(CsvTable table, ImportOptions options, IndexMapping mapping, RowSink sink) {
+ this.table = table;
+ this.inputName = table.input().name();
     this.mapping = mapping;
     this.sink = sink;
     List<String> names = table.header().cells();
@@ -43,11 +42,16 @@ final class CsvRowReader {
     }
   }
 
+  /** Makes the first pass over {@code input}. */
+  static CsvRowReader scanInput(Input input, ImportOptions options, IndexMapping mapping, RowSink sink) throws IOException {
+    return new CsvTableLocator(input, options).scanTable(table -> new CsvRowReader(table, options, mapping, sink), CsvRowReader::observeLine);
+  }
+
   void readRows(LongConsumer progress) throws IOException {
     if (table.header().number() > 1) {
       sink.printNote(getLocation(table.header()) + " is the header; earlier lines are skipped");
     }
-    table.forEachLine(_ -> {}, this::observeLine);
+    
     for (CsvColumn column : columns) {
       column.checkType(table.dialect(), sink);
       if (column.hasFractions()) {

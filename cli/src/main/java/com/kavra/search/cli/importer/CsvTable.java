@@ -11,14 +11,19 @@ import org.apache.commons.csv.CSVException;
  * The table in a CSV input: its dialect, and its header, which titles and blank rows may precede.
  */
 record CsvTable(Input input, CsvDialect dialect, Line header) {
-  /** Passes each data line to {@code action}. A repeated header is not one. */
+  /** A repeated header is no data line. */
+  boolean isDataLine(Line line) {
+    return line.number() > header.number() && !line.cells().equals(header.cells());
+  }
+
+  /** Passes each data line to {@code action}. */
   void forEachLine(LongConsumer progress, Consumer<Line> action) throws IOException {
     try {
       dialect.readLines(
           input,
           progress,
           line -> {
-            if (line.number() > header.number() && !line.cells().equals(header.cells())) {
+            if (isDataLine(line)) {
               action.accept(line);
             }
             return true;

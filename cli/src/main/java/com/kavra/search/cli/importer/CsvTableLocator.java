@@ -1,4 +1,7 @@
 package com.kavra.search.cli.importer;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvDialect.Line;
@@ -24,15 +27,25 @@ final class CsvTableLocator {
     this.csv = options.csv();
   }
 
-  CsvTable locateTable() throws IOException {
+  /**
+   * Finds the table, and returns an observer that has seen each of its data lines. The same pass
+   * decides whether tab-separated cells are quoted. If not, it starts again with a new observer.
+   */
+  <T> T scanTable(Function<CsvTable, T> createObserver, BiConsumer<T, Line> observeLine) throws IOException {
     CsvTable table = findHeader();
     if (csv.headerLine() == null) {
       checkHeader(table);
     }
-    if (csv.hasQuoting() == null && table.dialect().delimiter() == '\t' && !isQuoted(table)) {
-      return new CsvTable(input, new CsvDialect('\t', false), table.header());
+    if (csv.hasQuoting() == null && table.dialect().delimiter() == '\t' ) {
+      T observer = createObserver.apply(table);
+      if (tryScanWithQuoting(table, line -> observeLine.accept(observer, line))) {
+        return observer;
+      }
+      table = new CsvTable(input, new CsvDialect('\t', false), table.header());
     }
-    return table;
+    T observer = createObserver.apply(table);
+    table.forEachLine(_ -> {}, line -> observeLine.accept(observer, line));
+    return observer;
   }
 
   /** The header is the first line with two values or more, and only its delimiter divides it. */
@@ -102,7 +115,7 @@ final class CsvTableLocator {
    * Spreadsheets quote tab-separated cells, and most other programs do not. Returns whether the
    * input is valid with quoting, and throws if it is but quoting would join cells.
    */
-  private boolean isQuoted(CsvTable table) throws IOException {
+  private boolean tryScanWithQuoting(CsvTable table, Consumer<Line> action) throws IOException {
     List<Line> joinedLines = new ArrayList<>();
     try {
       table
@@ -114,7 +127,10 @@ final class CsvTableLocator {
                 if (joinedLines.isEmpty()
                     && line.cells().stream().anyMatch(cell -> cell.contains("\t"))) {
                   joinedLines.add(line);
-                }
+}
+ if (table.isDataLine(line)) {
+ action.accept(line);
+}
                 return true;
               });
     } catch (CSVException _) {

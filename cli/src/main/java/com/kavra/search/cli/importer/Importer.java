@@ -81,7 +81,7 @@ public final class Importer {
     try {
       switch (format) {
         case JSON -> new JsonRowReader(input, mapping, sink).readRows(progress);
-        case CSV -> new CsvRowReader(input, options, mapping, sink).readRows(progress);
+        case CSV -> CsvRowReader.scanInput(input, options, mapping, sink).readRows(progress);
       }
     } catch (CharacterCodingException e) {
       throw new CommandException(

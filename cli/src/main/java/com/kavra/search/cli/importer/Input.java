@@ -43,11 +43,11 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
               new Input(
                   name,
                   encoding,
-                  progress -> new GZIPInputStream(track(Files.newInputStream(file), 1, progress))));
+                  progress -> new GZIPInputStream(trackProgress(Files.newInputStream(file), 1, progress))));
       default ->
           action.accept(
               new Input(
-                  name, encoding, progress -> track(Files.newInputStream(file), 1, progress)));
+                  name, encoding, progress -> trackProgress(Files.newInputStream(file), 1, progress)));
     }
   }
 
@@ -101,7 +101,7 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
             new Input(
                 file + ":" + entry.getName(),
                 encoding,
-                progress -> track(zip.getInputStream(entry), compressionRatio, progress)));
+                progress -> trackProgress(zip.getInputStream(entry), compressionRatio, progress)));
       }
     } catch (ZipException e) {
       throw new CommandException(file + " is not a valid zip file: " + e.getMessage(), e);
@@ -113,7 +113,7 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
     return !entry.isDirectory() && !FilenameUtils.getName(entry.getName()).startsWith(".");
   }
 
-  private static InputStream track(InputStream bytes, double scale, LongConsumer progress)
+  private static InputStream trackProgress(InputStream bytes, double scale, LongConsumer progress)
       throws IOException {
     return BoundedInputStream.builder()
         .setInputStream(bytes)
