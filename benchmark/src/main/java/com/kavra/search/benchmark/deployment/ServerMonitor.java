@@ -1,4 +1,5 @@
 package com.kavra.search.benchmark.deployment;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
@@ -20,16 +21,13 @@ public final class ServerMonitor {
   /** Keeps the monitor's own requests negligible on a large local cluster. */
   private static final int MAX_STATISTICS_NODE_COUNT = 6;
 
-  private final @Nullable ClusterDirectory localDirectory;
+  private final ResourceSampler resources;
   private final boolean samplesEveryUrl;
   private final List<StatisticsSampler> samplers;
-  private final Map<Long, Duration> cpuByPid = new HashMap<>();
+  
   private final List<Long> segmentCounts = new ArrayList<>();
   private final List<Long> bufferedDocuments = new ArrayList<>();
-  private Duration cpu = Duration.ZERO;
-
-  private long peakResidentBytes;
-  private long peakAnonymousBytes;
+  
   private final long firstSampleNanos;
   private long lastSampleNanos;
 
@@ -38,7 +36,7 @@ public final class ServerMonitor {
    */
   public ServerMonitor(@Nullable ClusterDirectory directory, List<URI> urls, SearchSystem system) {
     boolean isLocal = directory != null && !directory.findNodeProcesses().isEmpty();
-    this.localDirectory = isLocal ? directory : null;
+    this.resources = isLocal ? new ProcessSampler(requireNonNull(directory)) : this::sumReportedResources;
     int nodeCount = isLocal ? MAX_STATISTICS_NODE_COUNT : urls.size();
     this.samplers =
         urls.stream()
@@ -48,7 +46,6 @@ public final class ServerMonitor {
     this.samplesEveryUrl = samplers.size() == urls.size();
     takeSample();
     firstSampleNanos = lastSampleNanos;
-    cpu = Duration.ZERO;
   }
 
   public void sampleIfDue() {
@@ -65,17 +62,10 @@ public final class ServerMonitor {
 
   public ServerUsage finishMonitoring() {
     takeSample();
-    return new ServerUsage(
+    ResourceSampler.Totals totals = resources.getTotals();
+ return new ServerUsage(
         (lastSampleNanos - firstSampleNanos) / 1e9,
-        (localDirectory != null ? cpu.toNanos() : sumOverNodes(StatisticsSampler::getCpuNanos))
-            / 1e9,
-        localDirectory != null
-            ? peakResidentBytes
-            : sumOverNodes(StatisticsSampler::getResidentBytes),
-        peakAnonymousBytes,
-        localDirectory != null
-            ? localDirectory.measureDataBytes()
-            : sumOverNodes(node -> node.sumOverReplicas("disk_bytes")),
+        totals.cpuNanos() / 1e9, totals.residentBytes(), totals.anonymousBytes(), totals.diskBytes(),
         samplesEveryUrl ? sumOverNodes(StatisticsSampler::getShardCpuNanos) / 1e9 : 0,
         List.copyOf(bufferedDocuments),
         List.copyOf(segmentCounts));
@@ -83,9 +73,7 @@ public final class ServerMonitor {
 
   private void takeSample() {
     lastSampleNanos = System.nanoTime();
-    if (localDirectory != null) {
-      sampleProcesses(localDirectory);
-    }
+    resources.takeSample();
     if (!samplers.isEmpty()) {
       samplers.forEach(StatisticsSampler::takeSample);
       bufferedDocuments.add(sumOverNodes(node -> node.sumOverReplicas("buffered_documents")));
@@ -93,38 +81,17 @@ public final class ServerMonitor {
     }
   }
 
-  private void sampleProcesses(ClusterDirectory directory) {
-    long residentBytes = 0;
-    long anonymousBytes = 0;
-    for (ProcessHandle process : directory.findNodeProcesses()) {
-      Duration previous = cpuByPid.getOrDefault(process.pid(), Duration.ZERO);
-      Duration current = process.info().totalCpuDuration().orElse(previous);
-      cpuByPid.put(process.pid(), current);
-      cpu = cpu.plus(current.minus(previous));
-      List<String> status = readProcessStatus(process.pid());
-      residentBytes += parseBytes(status, "VmRSS:");
-      anonymousBytes += parseBytes(status, "RssAnon:");
-    }
-    peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
-    peakAnonymousBytes = Math.max(peakAnonymousBytes, anonymousBytes);
+  private ResourceSampler.Totals sumReportedResources() {
+    return new ResourceSampler.Totals(
+        sumOverNodes(StatisticsSampler::getCpuNanos),
+        sumOverNodes(StatisticsSampler::getResidentBytes),
+        /* anonymousBytes= */ 0,
+        sumOverNodes(node -> node.sumOverReplicas("disk_bytes")));
   }
 
   private long sumOverNodes(ToLongFunction<StatisticsSampler> figure) {
     return samplers.stream().mapToLong(figure).sum();
   }
 
-  private static List<String> readProcessStatus(long pid) {
-    try {
-      return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status"));
-    } catch (IOException e) {
-      return List.of(); // The process has exited, or this is not Linux.
-    }
-  }
-
-  private static long parseBytes(List<String> status, String key) {
-    return status.stream()
-        .filter(line -> line.startsWith(key))
-        .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)) * 1024)
-        .sum();
-  }
+  
 }
