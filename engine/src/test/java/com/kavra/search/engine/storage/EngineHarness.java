@@ -102,7 +102,11 @@ public final class EngineHarness implements AutoCloseable {
     return directory.resolve("working");
   }
 
-  public void setSchema(IndexSchema newSchema) {
+  IndexSchema getSchema() {
+ return schema;
+ }
+
+ public void setSchema(IndexSchema newSchema) {
     schema = newSchema;
     engine.setSchema(newSchema);
   }

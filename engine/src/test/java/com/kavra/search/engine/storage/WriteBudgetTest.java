@@ -1,4 +1,6 @@
 package com.kavra.search.engine.storage;
+import com.kavra.search.engine.DocumentState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,6 +111,24 @@ final class WriteBudgetTest {
 
     assertThat(harness.applyEntry(updates, budget)).containsExactly(true, true, false);
     assertThat(harness.applyEntry(updates, budget)).containsExactly(true, true, true);
+  }
+
+  /** Release 0.1.0 applied such a change in place, and a peer's checkpoint may hold the result. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movedChangeIndexesALateFieldUnlessTheMovePredatesTheUpgrade(boolean isExportedAfterUpgrade) {
+    harness.applyEntry(List.of(EngineHarness.createIndex("a", "{\"note\":\"late\",\"stock\":1}")), WriteBudget.UNLIMITED);
+    harness.extendMapping("{\"properties\":{\"note\":{\"type\":\"text\"}}}");
+    if (isExportedAfterUpgrade) {
+      harness.attach(harness.export(EngineHarness.PARTITION));
+    }
+
+    harness.getEngine().putDocumentState(
+        EngineHarness.PARTITION, new DocumentState("a", 2, 1, "{\"note\":\"late\",\"stock\":2}".getBytes(UTF_8), 0));
+
+    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    assertThat(snapshot.getFieldStatistics("note").documentCount()).isEqualTo(isExportedAfterUpgrade ? 1 : 0);
+    snapshot.release();
   }
 
   @Test

@@ -62,7 +62,8 @@ public record LateFields(int fieldCount, boolean mayHaveUnmappedValues, long seq
         : this;
   }
 
-  private boolean isUnknown() {
+  /** Returns whether no write with a budget, and no export, has followed release 0.1.0. */
+ public boolean isUnknown() {
     return sequenceNumberLimit == UNKNOWN.sequenceNumberLimit;
   }
 

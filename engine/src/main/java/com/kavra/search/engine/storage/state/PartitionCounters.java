@@ -93,6 +93,13 @@ public final class PartitionCounters {
     return copy;
   }
 
+  /** Like {@link #copy}. Every replica of the target gets this copy, so it can end the unknown state. */
+  public PartitionCounters copyForExport(Mapping mapping) {
+    PartitionCounters copy = copy();
+    copy.lateFields = lateFields.resolveForWrite(mapping, nextSequenceNumber);
+    return copy;
+  }
+
   public void writeTo(DataOutput output) throws IOException {
     output.writeVInt(partitionOrdinal);
     fieldTotals.writeTo(output);

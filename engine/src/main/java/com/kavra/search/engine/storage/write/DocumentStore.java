@@ -215,10 +215,11 @@ public final class DocumentStore {
     DocumentKey key = DocumentKey.of(state.id());
     CurrentDocument current = find(key, partitionOrdinal);
     byte[] source = state.source();
-    if (source != null
-        && current != null
+    // A move that release 0.1.0 began has the effect that it had on the replicas of that release.
+    boolean ignoresLateFields = getCounters(partitionOrdinal).getLateFields().isUnknown();
+    if (source != null && current != null
         && current.isLive()
-        && !hasUnindexedField(current)
+        && (ignoresLateFields || !hasUnindexedField(current))
         && tryUpdateColumns(current, source, state)) {
       return;
     }
