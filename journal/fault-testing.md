@@ -146,7 +146,7 @@ Ending a fan-out's backoff outside its scope, as before 454f9bd, fails 35 of the
 
 At 4e4906ed the long fault test passed 35 faults with a new seed. A run of 300 new simulation seeds failed at seed 77100237:
 I11, "node-4 opened shard-5 under the id of its lost disk". In the trace the node's disk was rolled back, it deleted its three old
-replicas, and then it opened a replica of a shard that it had never opened before. So the disk had lost nothing of that shard, and the checker
-may be too strict here. Neither the checker nor the system was changed, and the question is open.
+replicas, and then it opened a replica of a shard that it had never opened before. The first guess was that the checker was too strict. It was
+[a fault of the system](membership.md#former-peers).
 
 `FailedSyncTest` and `DamagedSegmentIT` both fail on the engine of a4a4688.

@@ -45,6 +45,37 @@ A rolled-back node can be vouched for by a voter that joined after the copy was 
 voter remembers nothing. The simulation found this (seed 4924). The newcomer has copied everything
 committed, and the older peers expose the rollback when they are reachable again, so it stays.
 
+## Former peers
+
+In seed 77100237 a node with a rolled-back disk was cut off for 0.6 s as it started, so its first announcements timed
+out. A change of the replica count then removed it from all its groups. With no peers left it asked nobody again. Three seconds
+later it was made a founder of two new shards. One fellow founder had never met it and confirmed it. The others remembered the
+newer epoch and were reachable, but their old timeouts counted as "down", so it opened both logs.
+
+Those shards had lost nothing, which made it look like a false alarm. It is not, for two reasons. The same stale timeout would
+open a group that was created between the copy and the crash, in which the node has voted. And the evidence stays on the peers: whenever
+one shares a group with the node again, the node gives up its id and every replica that it has gained since, perhaps a shard's only copy.
+
+| Option | Verdict |
+|---|---|
+| Exempt new groups in the checker | Hides both effects. |
+| Take a new id when the last replica is deleted | Does not cover a node that is given a new group before it loses the last old one. |
+| Ask every node of the map at each start | 160 connections for each start. |
+| Ask, each second, every node whose epoch this disk stores and that has not confirmed this start | Chosen. That list is already durable, so a restart does not forget it. A timeout is also forgotten when its node becomes a peer again. |
+
+With that the seed's node gave up its id at 39.6 s. `rollbackIsDetectedAfterTheNodeHasLeftAllItsGroups` fails without it.
+
+The checker kept its rule, and became stricter in three ways. A rollback must be detected by the end of the run. A damaged log is watched in
+every group of the map, where it was watched only in groups whose configuration some replica had read since the checker was attached. And
+a stopped replica is excused only by a full disk or by damage to its own checkpoint, where any disk loss on its node did.
+
+## Two cases that stay
+
+| Case | Why |
+|---|---|
+| Most seeds are emptied, the rest are down, and one is started with `--bootstrap` | Nothing that is running differs from a first deployment with one machine late. Requiring every seed would stop that deployment, and still not cover members that are no seeds. The old members are refused by the new cluster and keep their data. |
+| An expelled majority is only cut off | It cannot tell the cut from the death of the minority, which it must survive. A lease held by the minority would end that guarantee. `kavra recover` lists the nodes and asks for confirmation. |
+
 ## Polling
 
 The first plan had heartbeats from nodes to the controller, and a separate push of map updates. It was

@@ -32,8 +32,7 @@ The first version of that still ran out of memory. Each finished flush had queue
 busy, and the callback kept the flushed chunks reachable.
 
 No flush helps with one document of 60 million tokens. Refusing it by the local heap size would make versions and sequence
-numbers differ between replicas. It is stored whole and indexed up to half of the heap, which is more than release 0.1.0
-could have acknowledged with that heap.
+numbers differ between replicas. See [below](#a-document-that-does-not-fit).
 
 ## Results
 
@@ -65,5 +64,30 @@ checkpoint. The guess that this changes no outcome was wrong, because the parsed
 replicas deferred different writes. Of 400 acknowledged updates of 20 KB documents, two replicas lacked 295; under another
 leader, one replica applied them up to four times. Now the first write with a budget sets it, at the same log index everywhere.
 
-Reading the code found a second case of that kind, which was not reproduced: a replica that indexes only part of a huge document,
+Reading the code found a second case of that kind, which `OmittedFieldsTest` now reproduces: a replica that indexes only part of a huge document,
 for lack of heap, charged the budget for that part alone. It now charges for every token, as the other replicas do.
+
+A third came from a move. A replica that replays a change of release 0.1.0 indexed the document's late fields, while a peer with that change
+in its checkpoint had not. Exports now end the unknown state, and a partition that is still in it applies changes as 0.1.0 did.
+
+`ReplicaAgreementTest` looks for the whole kind: three engines with different heaps, flushes and restarts apply one random log.
+
+## A document that does not fit
+
+At first such a document was stored whole and indexed up to half of the heap. Replicas then gave different answers, with no error.
+
+| Option | Verdict |
+|---|---|
+| A fixed limit for entries without a budget | Equal on replicas that replay the entry, but not on one whose checkpoint holds it, and silently wrong on all. |
+| Stop the replica, or copy a peer's checkpoint | The checkpoint holds the same tokens in a buffer chunk. With equal heaps every replica stops, which locks the data away. |
+| Index in bounded memory, through the disk | Buffer, flush and merge all hold a document's postings in memory. |
+| Refuse every search of the shard on that replica | One document that was never acknowledged would end all searches of a single node. |
+| Leave the largest fields out, record them, and refuse only searches that read them | Chosen. |
+
+The record is in the partition's counters, so it follows checkpoints, copies and moves. Field lengths are kept, so `exists`, length statistics and the
+check for late fields are the same everywhere. A version of the statistics that is built from such a replica counts that document's terms once too few.
+The same record covers a stored document with over 1M values. Cutting that at the millionth value had also dropped later fields, so that
+a replica answered 413 to an update which its peer applied in place. Each field now keeps two further values.
+
+The test of that case took 38 s: the check for late fields opened a column for each value, and each opening scanned the document's values. It now
+checks each field once. Any document with a long numeric array could hold a shard's writer that way.

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     until a status with the new voters has this false
  * @param isRecovered whether the replica has caught up since it was opened, and so takes part in
  *     read barriers
- * @param failure why the replica has stopped for good, such as a failed fsync; the owner closes it
- *     and may open it again
+ * @param failure why the replica has stopped permanently, such as a failed fsync; the owner closes
+ *     it and may open it again
  */
 public record GroupStatus(
     long term,

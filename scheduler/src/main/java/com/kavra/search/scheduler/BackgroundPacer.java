@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 final class BackgroundPacer implements Runnable {
   /** How a kind of work sleeps. */
   enum Policy {
-    /** Runs a fifth of the time, because merges that fall behind make every search dearer. */
+    /** Runs a fifth of the time, because merges that fall behind make every search slower. */
     INDEXING(4, Duration.ofMillis(20)),
     /** Runs a tenth of the time. */
     EXPENSIVE_SEARCH(9, Duration.ofNanos(9 * ExpensiveQueue.SLICE_NANOS));

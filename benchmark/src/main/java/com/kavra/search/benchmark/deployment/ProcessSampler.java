@@ -1,11 +1,12 @@
 package com.kavra.search.benchmark.deployment;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.util.List;
-import java.util.HashMap;
-import java.io.IOException;
+
 import com.google.common.base.CharMatcher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Asks the operating system about the processes of a local cluster. Memory is the peak. */
@@ -38,7 +39,11 @@ final class ProcessSampler implements ResourceSampler {
 
   @Override
   public Totals getTotals() {
-    return new Totals(sumCpuNanos() - initialCpuNanos, peakResidentBytes, peakAnonymousBytes, directory.measureDataBytes());
+    return new Totals(
+        sumCpuNanos() - initialCpuNanos,
+        peakResidentBytes,
+        peakAnonymousBytes,
+        directory.measureDataBytes());
   }
 
   private long sumCpuNanos() {

@@ -1,16 +1,11 @@
 package com.kavra.search.benchmark.deployment;
+
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.CharMatcher;
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +19,10 @@ public final class ServerMonitor {
   private final ResourceSampler resources;
   private final boolean samplesEveryUrl;
   private final List<StatisticsSampler> samplers;
-  
+
   private final List<Long> segmentCounts = new ArrayList<>();
   private final List<Long> bufferedDocuments = new ArrayList<>();
-  
+
   private final long firstSampleNanos;
   private long lastSampleNanos;
 
@@ -36,7 +31,8 @@ public final class ServerMonitor {
    */
   public ServerMonitor(@Nullable ClusterDirectory directory, List<URI> urls, SearchSystem system) {
     boolean isLocal = directory != null && !directory.findNodeProcesses().isEmpty();
-    this.resources = isLocal ? new ProcessSampler(requireNonNull(directory)) : this::sumReportedResources;
+    this.resources =
+        isLocal ? new ProcessSampler(requireNonNull(directory)) : this::sumReportedResources;
     int nodeCount = isLocal ? MAX_STATISTICS_NODE_COUNT : urls.size();
     this.samplers =
         urls.stream()
@@ -63,9 +59,12 @@ public final class ServerMonitor {
   public ServerUsage finishMonitoring() {
     takeSample();
     ResourceSampler.Totals totals = resources.getTotals();
- return new ServerUsage(
+    return new ServerUsage(
         (lastSampleNanos - firstSampleNanos) / 1e9,
-        totals.cpuNanos() / 1e9, totals.residentBytes(), totals.anonymousBytes(), totals.diskBytes(),
+        totals.cpuNanos() / 1e9,
+        totals.residentBytes(),
+        totals.anonymousBytes(),
+        totals.diskBytes(),
         samplesEveryUrl ? sumOverNodes(StatisticsSampler::getShardCpuNanos) / 1e9 : 0,
         List.copyOf(bufferedDocuments),
         List.copyOf(segmentCounts));
@@ -92,6 +91,4 @@ public final class ServerMonitor {
   private long sumOverNodes(ToLongFunction<StatisticsSampler> figure) {
     return samplers.stream().mapToLong(figure).sum();
   }
-
-  
 }

@@ -21,8 +21,8 @@ final class CsvRowReader {
   private final StringFields stringFields = new StringFields();
 
   private CsvRowReader(CsvTable table, ImportOptions options, IndexMapping mapping, RowSink sink) {
- this.table = table;
- this.inputName = table.input().name();
+    this.table = table;
+    this.inputName = table.input().name();
     this.mapping = mapping;
     this.sink = sink;
     List<String> names = table.header().cells();
@@ -43,15 +43,18 @@ final class CsvRowReader {
   }
 
   /** Makes the first pass over {@code input}. */
-  static CsvRowReader scanInput(Input input, ImportOptions options, IndexMapping mapping, RowSink sink) throws IOException {
-    return new CsvTableLocator(input, options).scanTable(table -> new CsvRowReader(table, options, mapping, sink), CsvRowReader::observeLine);
+  static CsvRowReader scanInput(
+      Input input, ImportOptions options, IndexMapping mapping, RowSink sink) throws IOException {
+    return new CsvTableLocator(input, options)
+        .scanTable(
+            table -> new CsvRowReader(table, options, mapping, sink), CsvRowReader::observeLine);
   }
 
   void readRows(LongConsumer progress) throws IOException {
     if (table.header().number() > 1) {
       sink.printNote(getLocation(table.header()) + " is the header; earlier lines are skipped");
     }
-    
+
     for (CsvColumn column : columns) {
       column.checkType(table.dialect(), sink);
       if (column.hasFractions()) {

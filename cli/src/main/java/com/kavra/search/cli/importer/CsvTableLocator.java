@@ -1,7 +1,4 @@
 package com.kavra.search.cli.importer;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvDialect.Line;
@@ -10,6 +7,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.commons.csv.CSVException;
 
 /** Finds the dialect and the header of a CSV input, and throws where there are two readings. */
@@ -31,12 +31,13 @@ final class CsvTableLocator {
    * Finds the table, and returns an observer that has seen each of its data lines. The same pass
    * decides whether tab-separated cells are quoted. If not, it starts again with a new observer.
    */
-  <T> T scanTable(Function<CsvTable, T> createObserver, BiConsumer<T, Line> observeLine) throws IOException {
+  <T> T scanTable(Function<CsvTable, T> createObserver, BiConsumer<T, Line> observeLine)
+      throws IOException {
     CsvTable table = findHeader();
     if (csv.headerLine() == null) {
       checkHeader(table);
     }
-    if (csv.hasQuoting() == null && table.dialect().delimiter() == '\t' ) {
+    if (csv.hasQuoting() == null && table.dialect().delimiter() == '\t') {
       T observer = createObserver.apply(table);
       if (tryScanWithQuoting(table, line -> observeLine.accept(observer, line))) {
         return observer;
@@ -127,10 +128,10 @@ final class CsvTableLocator {
                 if (joinedLines.isEmpty()
                     && line.cells().stream().anyMatch(cell -> cell.contains("\t"))) {
                   joinedLines.add(line);
-}
- if (table.isDataLine(line)) {
- action.accept(line);
-}
+                }
+                if (table.isDataLine(line)) {
+                  action.accept(line);
+                }
                 return true;
               });
     } catch (CSVException _) {

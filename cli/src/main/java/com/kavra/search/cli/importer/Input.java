@@ -43,11 +43,14 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
               new Input(
                   name,
                   encoding,
-                  progress -> new GZIPInputStream(trackProgress(Files.newInputStream(file), 1, progress))));
+                  progress ->
+                      new GZIPInputStream(trackProgress(Files.newInputStream(file), 1, progress))));
       default ->
           action.accept(
               new Input(
-                  name, encoding, progress -> trackProgress(Files.newInputStream(file), 1, progress)));
+                  name,
+                  encoding,
+                  progress -> trackProgress(Files.newInputStream(file), 1, progress)));
     }
   }
 

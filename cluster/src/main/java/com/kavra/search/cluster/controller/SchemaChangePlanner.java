@@ -284,7 +284,7 @@ final class SchemaChangePlanner {
           && mustConfirm.test(shard)
           && !VoterPlanner.hasReachableMajority(map, shard.getVoters())) {
         throw ErrorType.UNAVAILABLE.createException(
-            "index [%s] cannot change while shard %s has no reachable majority; if its nodes are gone for good, run [kavra recover]",
+            "index [%s] cannot change while shard %s has no reachable majority; if its nodes are permanently lost, run [kavra recover]",
             index.name(), shard.id());
       }
     }

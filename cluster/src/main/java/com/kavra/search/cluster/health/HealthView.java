@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The state of the cluster as one node sees it.
  *
  * @param unavailableShards those that hold a partition and have no majority
- * @param problems one sentence for each thing that is wrong, which stays the same while it lasts
+ * @param problems one sentence for each fault, which stays the same while it lasts
  * @param canServe whether a request is as likely to succeed through this node as through any
  */
 public record HealthView(

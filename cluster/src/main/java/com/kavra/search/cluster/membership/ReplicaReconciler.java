@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It acts only on a map that it has made durable. Otherwise a restart could bring back an older
  * map, and with it a reason to delete a replica that votes or to re-create one that has voted. A
- * replica opens only when its group has vouched for the disk (I11).
+ * replica opens only when its group has confirmed the disk (I11).
  *
  * <p>A replica whose log is damaged or missing may have voted, so it is neither opened nor deleted.
  * The controller removes it from its group, and adds it again once it has been deleted. The same

@@ -25,14 +25,14 @@ import java.util.concurrent.CompletableFuture;
  * <p>Confined to the control executor, apart from {@link #isPassed} and {@link #awaitPassed}.
  */
 public final class SeedCheck {
-  private static final MessageType<Standing, Standing> GET_STANDING =
-      MessageType.ofRecords("seed.get_standing", Standing.class, Standing.class);
+  private static final MessageType<ClusterSummary, ClusterSummary> GET_SUMMARY =
+      MessageType.ofRecords("seed.get_summary", ClusterSummary.class, ClusterSummary.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
-  private static final Comparator<Standing> LEAST_ESTABLISHED_FIRST =
-      Comparator.comparing(Standing::hasHeldIndex)
-          .thenComparingInt(Standing::nodeCount)
-          .thenComparingLong(Standing::clusterId);
+  private static final Comparator<ClusterSummary> LEAST_ESTABLISHED_FIRST =
+      Comparator.comparing(ClusterSummary::hasHeldIndex)
+          .thenComparingInt(ClusterSummary::nodeCount)
+          .thenComparingLong(ClusterSummary::clusterId);
 
   private final NodeEnvironment environment;
   private final LocalClusterMap localMap;
@@ -42,7 +42,7 @@ public final class SeedCheck {
   private volatile boolean isConfirmedBySeeds;
 
   /** How established a node's cluster is. {@code clusterId} is 0 if the node has joined none. */
-  record Standing(long clusterId, boolean hasHeldIndex, int nodeCount) {}
+  record ClusterSummary(long clusterId, boolean hasHeldIndex, int nodeCount) {}
 
   public SeedCheck(
       NodeEnvironment environment, LocalClusterMap localMap, List<InetSocketAddress> seeds) {
@@ -51,12 +51,12 @@ public final class SeedCheck {
     this.seeds = seeds;
     isConfirmedBySeeds = seeds.isEmpty();
     round = new CoalescedOperation<>(environment.executor(), this::askSeeds);
-    environment.transport().register(GET_STANDING, (_, _) -> completedFuture(getStanding()));
+    environment.transport().register(GET_SUMMARY, (_, _) -> completedFuture(summarizeCluster()));
   }
 
   /** Asks the seeds now and then every second, until the cluster has held an index. */
   public void start() {
-    if (!getStanding().hasHeldIndex()) {
+    if (!summarizeCluster().hasHeldIndex()) {
       round
           .requestRun()
           .whenComplete((_, _) -> environment.executor().schedule(INTERVAL, this::start));
@@ -70,7 +70,7 @@ public final class SeedCheck {
 
   /** Returns whether this node's cluster is known to be the only one of its seeds. */
   public boolean isPassed() {
-    return isConfirmedBySeeds || getStanding().hasHeldIndex();
+    return isConfirmedBySeeds || summarizeCluster().hasHeldIndex();
   }
 
   /** Completes if {@link #isPassed} is true after at most one more round, or fails with a 503. */
@@ -79,23 +79,23 @@ public final class SeedCheck {
   }
 
   private CompletableFuture<Void> askSeeds() {
-    Map<InetSocketAddress, Standing> answers = new LinkedHashMap<>();
+    Map<InetSocketAddress, ClusterSummary> answers = new LinkedHashMap<>();
     return CompletableFuture.allOf(
             seeds.stream()
                 .map(
                     seed ->
                         environment
                             .transport()
-                            .sendToAddress(seed, GET_STANDING, getStanding(), TIMEOUT)
+                            .sendToAddress(seed, GET_SUMMARY, summarizeCluster(), TIMEOUT)
                             .thenAcceptAsync(
-                                standing -> answers.put(seed, standing), environment.executor()))
+                                summary -> answers.put(seed, summary), environment.executor()))
                 .toArray(CompletableFuture[]::new))
         .exceptionally(_ -> null)
         .thenRunAsync(() -> evaluateAnswers(answers), environment.executor());
   }
 
-  private void evaluateAnswers(Map<InetSocketAddress, Standing> answers) {
-    Standing local = getStanding();
+  private void evaluateAnswers(Map<InetSocketAddress, ClusterSummary> answers) {
+    ClusterSummary local = summarizeCluster();
     if (local.clusterId() == 0) {
       throw ErrorType.UNAVAILABLE.createException("this node has not joined a cluster yet");
     }
@@ -117,7 +117,7 @@ public final class SeedCheck {
     isConfirmedBySeeds = true;
   }
 
-  private void rejectConflict(Standing local, InetSocketAddress seed, Standing other) {
+  private void rejectConflict(ClusterSummary local, InetSocketAddress seed, ClusterSummary other) {
     String reason =
         "seed %s:%d belongs to cluster %x, and this node to the empty cluster %x"
             .formatted(seed.getHostString(), seed.getPort(), other.clusterId(), local.clusterId());
@@ -128,9 +128,9 @@ public final class SeedCheck {
     throw ErrorType.UNAVAILABLE.createException("%s", reason);
   }
 
-  private Standing getStanding() {
+  private ClusterSummary summarizeCluster() {
     ClusterMap map = localMap.getMap();
-    return new Standing(
+    return new ClusterSummary(
         map.getClusterId(), map.getNextShardId().value() > 0, map.getNodes().size());
   }
 }

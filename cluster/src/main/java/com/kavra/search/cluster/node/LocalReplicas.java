@@ -36,8 +36,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Presents this node's metadata replica and shard replicas to the membership service as one kind of
- * thing, and owns each shard's writer executor. Confined to the control executor.
+ * Presents this node's metadata replica and shard replicas to the membership service through one
+ * interface, and owns each shard's writer executor. Confined to the control executor.
  */
 final class LocalReplicas implements ReplicaHost {
   private final NodeEnvironment environment;

@@ -164,9 +164,7 @@ record RecoveryRun(
             });
   }
 
-  /**
-   * A restarted node opens its replicas only once the expelled nodes need not vouch for its disk.
-   */
+  /** A restarted node opens its replicas only once the expelled nodes need not confirm its disk. */
   private CompletableFuture<LogPosition> fetchPosition(
       NodeId nodeId, GroupId groupId, long deadlineNanos) {
     CompletableFuture<LogPosition> result = new CompletableFuture<>();

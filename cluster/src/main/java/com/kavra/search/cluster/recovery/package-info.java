@@ -1,4 +1,4 @@
-/** An operator's recovery of groups that have lost their majority for good. */
+/** An operator's recovery of groups that have permanently lost their majority. */
 @NullMarked
 package com.kavra.search.cluster.recovery;
 

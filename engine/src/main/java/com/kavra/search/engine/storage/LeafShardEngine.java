@@ -209,7 +209,9 @@ final class LeafShardEngine implements ShardEngine {
     directories.forEach(
         (partition, path) ->
             requests.add(
-                new ExportWriter.Request(totals.getOrCreate(partition.toOrdinal()).copyForExport(store.getMapping()), path)));
+                new ExportWriter.Request(
+                    totals.getOrCreate(partition.toOrdinal()).copyForExport(store.getMapping()),
+                    path)));
     CompletableFuture<Void> completion =
         write(new ExportWriter(context, requests, mergeScheduler.findSharedDictionary()), snapshot);
     mergeScheduler.getWorkloadDetector().recordExport(completion);

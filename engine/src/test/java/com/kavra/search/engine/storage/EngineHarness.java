@@ -103,10 +103,10 @@ public final class EngineHarness implements AutoCloseable {
   }
 
   IndexSchema getSchema() {
- return schema;
- }
+    return schema;
+  }
 
- public void setSchema(IndexSchema newSchema) {
+  public void setSchema(IndexSchema newSchema) {
     schema = newSchema;
     engine.setSchema(newSchema);
   }

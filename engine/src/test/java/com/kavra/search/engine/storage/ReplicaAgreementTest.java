@@ -1,26 +1,28 @@
 package com.kavra.search.engine.storage;
-import com.kavra.search.engine.EngineSnapshot;
-import java.nio.file.Path;
-import java.util.Arrays;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.SplittableRandom;
-import com.kavra.search.engine.WriteSequence;
-import com.kavra.search.engine.ShardEngine;
+
 import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.Stream;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import java.io.IOException;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.codec.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.LongStream;
-import com.kavra.search.engine.storage.state.EngineSettings;
-import com.kavra.search.engine.WriteOperation;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Engines that apply one random log agree on every outcome and every deferral, although they differ
@@ -50,7 +52,9 @@ final class ReplicaAgreementTest {
   void replicasAgreeOnEveryOutcome(long seed, @TempDir Path directory) throws IOException {
     random = new SplittableRandom(seed);
     EngineSettings smallChunks = EngineHarness.createSettings(40);
-    try (var buffering = new EngineHarness(directory.resolve("buffering"), EngineHarness.createSettings(30_000));
+    try (var buffering =
+            new EngineHarness(
+                directory.resolve("buffering"), EngineHarness.createSettings(30_000));
         var restarting = new EngineHarness(directory.resolve("restarting"), smallChunks);
         var smallHeap =
             new EngineHarness(
@@ -74,17 +78,20 @@ final class ReplicaAgreementTest {
   }
 
   private WriteBudget drawBudget() {
-    WriteBudget budget = new WriteBudget(1L << random.nextInt(11, 23), 1L << random.nextInt(22, 25));
+    WriteBudget budget =
+        new WriteBudget(1L << random.nextInt(11, 23), 1L << random.nextInt(22, 25));
     return random.nextInt(8) == 0 ? budget.withFullBuffer() : budget;
   }
 
   private void extendMapping() {
     String field = LATE_FIELDS.get(random.nextInt(LATE_FIELDS.size()));
-    replicas.forEach(replica -> replica.extendMapping("{\"dynamic\":false,\"properties\":{" + field + "}}"));
+    replicas.forEach(
+        replica -> replica.extendMapping("{\"dynamic\":false,\"properties\":{" + field + "}}"));
   }
 
   private void applyWrites(WriteBudget budget) {
-    List<WriteOperation> operations = Stream.generate(this::drawOperation).limit(1L << random.nextInt(8)).toList();
+    List<WriteOperation> operations =
+        Stream.generate(this::drawOperation).limit(1L << random.nextInt(8)).toList();
     assertAgreement(
         replica -> {
           List<String> outcomes = new ArrayList<>();
@@ -105,7 +112,9 @@ final class ReplicaAgreementTest {
     return switch (random.nextInt(12)) {
       case 0 -> EngineHarness.createDelete(id);
       case 1, 2 -> EngineHarness.createIndex(id, drawJson(/* memberCount= */ 8));
-      default -> EngineHarness.createUpdate(replicas.getFirst().getSchema(), id, drawJson(random.nextInt(1, 3)));
+      default ->
+          EngineHarness.createUpdate(
+              replicas.getFirst().getSchema(), id, drawJson(random.nextInt(1, 3)));
     };
   }
 
@@ -128,7 +137,8 @@ final class ReplicaAgreementTest {
 
   /** The lengths are on both sides of the limits of a small and of an ordinary document. */
   private String drawText() {
-    int wordCount = random.nextInt(100) == 0 ? 70_000 : random.nextInt(20) == 0 ? 6_000 : random.nextInt(20);
+    int wordCount =
+        random.nextInt(100) == 0 ? 70_000 : random.nextInt(20) == 0 ? 6_000 : random.nextInt(20);
     return ("w" + random.nextInt(3) + " ").repeat(wordCount);
   }
 
@@ -138,7 +148,10 @@ final class ReplicaAgreementTest {
     lines.add(engine.getPartitionStatistics(EngineHarness.PARTITION).toString());
     for (int number = 0; number < ID_COUNT; number++) {
       DocumentState state = engine.getDocumentState(EngineHarness.PARTITION, "id-" + number);
-      lines.add(state == null ? "absent" : state.id() + " " + Arrays.hashCode(DocumentState.CODEC.encode(state)));
+      lines.add(
+          state == null
+              ? "absent"
+              : state.id() + " " + Arrays.hashCode(DocumentState.CODEC.encode(state)));
     }
     EngineSnapshot snapshot = engine.createSnapshot();
     for (String field : List.of("title", "title.copy", "note", "brand", "stock.raw")) {

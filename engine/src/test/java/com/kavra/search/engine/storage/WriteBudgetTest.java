@@ -1,9 +1,9 @@
 package com.kavra.search.engine.storage;
-import com.kavra.search.engine.DocumentState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.OperationOutcome;
@@ -117,17 +117,23 @@ final class WriteBudgetTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void movedChangeIndexesALateFieldUnlessTheMovePredatesTheUpgrade(boolean isExportedAfterUpgrade) {
-    harness.applyEntry(List.of(EngineHarness.createIndex("a", "{\"note\":\"late\",\"stock\":1}")), WriteBudget.UNLIMITED);
+    harness.applyEntry(
+        List.of(EngineHarness.createIndex("a", "{\"note\":\"late\",\"stock\":1}")),
+        WriteBudget.UNLIMITED);
     harness.extendMapping("{\"properties\":{\"note\":{\"type\":\"text\"}}}");
     if (isExportedAfterUpgrade) {
       harness.attach(harness.export(EngineHarness.PARTITION));
     }
 
-    harness.getEngine().putDocumentState(
-        EngineHarness.PARTITION, new DocumentState("a", 2, 1, "{\"note\":\"late\",\"stock\":2}".getBytes(UTF_8), 0));
+    harness
+        .getEngine()
+        .putDocumentState(
+            EngineHarness.PARTITION,
+            new DocumentState("a", 2, 1, "{\"note\":\"late\",\"stock\":2}".getBytes(UTF_8), 0));
 
     EngineSnapshot snapshot = harness.getEngine().createSnapshot();
-    assertThat(snapshot.getFieldStatistics("note").documentCount()).isEqualTo(isExportedAfterUpgrade ? 1 : 0);
+    assertThat(snapshot.getFieldStatistics("note").documentCount())
+        .isEqualTo(isExportedAfterUpgrade ? 1 : 0);
     snapshot.release();
   }
 

@@ -17,7 +17,9 @@ public sealed interface MapChange {
 
   record RemoveNode(NodeId nodeId) implements MapChange {}
 
-  /** Bans node ids for good. Those in the map stay, as superseded, until they host nothing. */
+  /**
+   * Permanently excludes node ids. Those in the map stay, as superseded, until they host nothing.
+   */
   record ExpelNodes(List<NodeId> nodeIds) implements MapChange {}
 
   record PutMetadataGroup(GroupMembership membership) implements MapChange {}

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /**
  * Holds a leader to the speed of a voter that is far behind, which a faster majority would
- * otherwise leave behind for good.
+ * otherwise leave behind permanently.
  *
  * <p>Each byte that such a voter applies lets the leader append a little less than a byte. A voter
  * that has applied nothing for a second is ignored, so a dead, paused or hung one delays nothing.

@@ -27,6 +27,6 @@ public interface LogListener {
   /** Completes when every earlier event has been handled. */
   CompletableFuture<Void> awaitEventsHandled();
 
-  /** The log has stopped for good, for example after a failed write or fsync. */
+  /** The log has stopped permanently, for example after a failed write or fsync. */
   void onFailure(Throwable cause);
 }

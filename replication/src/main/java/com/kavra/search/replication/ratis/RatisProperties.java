@@ -32,7 +32,7 @@ final class RatisProperties {
       Rpc.setFirstElectionTimeoutMax(properties, toDuration(20));
     }
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(1000));
-    // By default a pause of a minute closes the server for good.
+    // By default a pause of a minute closes the server permanently.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
     // Retries are deduplicated above the log, and followers fill this cache too.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(1000));

@@ -18,7 +18,10 @@ import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
-/** The values of {@code replication.log}. Every node of a cluster uses the same one, for good. */
+/**
+ * The values of {@code replication.log}. Every node of a cluster uses the same one, and cannot
+ * change it.
+ */
 public enum LogLibrary {
   /** The Raft log that the simulation runs. */
   BUILTIN,

@@ -70,7 +70,7 @@ public final class ProxiedCluster implements AutoCloseable {
 
   /** Founds the cluster, and waits until every node has joined. */
   public void start() throws IOException {
-    launch(nodes.getFirst(), List.of("--bootstrap"));
+    launchNode(nodes.getFirst(), List.of("--bootstrap"));
     startStoppedNodes();
     new ClusterProbe(getClients()).waitUntilRecovered();
   }
@@ -128,7 +128,7 @@ public final class ProxiedCluster implements AutoCloseable {
   void startStoppedNodes() throws IOException {
     for (LocalNode node : nodes) {
       if (!processes.containsKey(node)) {
-        launch(node, List.of());
+        launchNode(node, List.of());
       }
     }
   }
@@ -194,7 +194,7 @@ public final class ProxiedCluster implements AutoCloseable {
     Files.write(getHostsFile(node), network.getHostsEntries(node));
   }
 
-  private void launch(LocalNode node, List<String> extraArguments) throws IOException {
+  private void launchNode(LocalNode node, List<String> extraArguments) throws IOException {
     writeConfig(node);
     Path configDirectory = Path.of(System.getProperty("kavra.home"), "config");
     List<String> command = new ArrayList<>();

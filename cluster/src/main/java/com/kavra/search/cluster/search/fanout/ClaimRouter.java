@@ -61,7 +61,7 @@ final class ClaimRouter {
 
   /**
    * Returns claims for the partitions of {@code claim} as {@code map} places them. Partitions of a
-   * retired generation are empty for good, so they are dropped or replaced by their successor.
+   * retired generation are permanently empty, so they are dropped or replaced by their successor.
    *
    * @param newestGeneration the newest generation that the read covers without being told to
    */

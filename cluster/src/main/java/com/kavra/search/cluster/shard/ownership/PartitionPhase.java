@@ -28,7 +28,7 @@ public enum PartitionPhase {
   MOVED,
   /** The shard holds a hidden copy that is not complete. */
   IMPORTING,
-  /** The partition was sealed and empty, and stays so for good. */
+  /** The partition was sealed and empty, and never changes again. */
   RETIRED;
 
   /** Returns whether the shard serves reads and writes of the partition. */

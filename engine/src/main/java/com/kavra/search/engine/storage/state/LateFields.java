@@ -63,7 +63,7 @@ public record LateFields(int fieldCount, boolean mayHaveUnmappedValues, long seq
   }
 
   /** Returns whether no write with a budget, and no export, has followed release 0.1.0. */
- public boolean isUnknown() {
+  public boolean isUnknown() {
     return sequenceNumberLimit == UNKNOWN.sequenceNumberLimit;
   }
 

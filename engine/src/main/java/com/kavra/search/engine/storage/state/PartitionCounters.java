@@ -93,7 +93,10 @@ public final class PartitionCounters {
     return copy;
   }
 
-  /** Like {@link #copy}. Every replica of the target gets this copy, so it can end the unknown state. */
+  /**
+   * Like {@link #copy}. Every replica of the target gets this copy, so it can end the unknown
+   * state.
+   */
   public PartitionCounters copyForExport(Mapping mapping) {
     PartitionCounters copy = copy();
     copy.lateFields = lateFields.resolveForWrite(mapping, nextSequenceNumber);

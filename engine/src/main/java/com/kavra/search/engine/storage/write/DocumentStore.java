@@ -217,7 +217,8 @@ public final class DocumentStore {
     byte[] source = state.source();
     // A move that release 0.1.0 began has the effect that it had on the replicas of that release.
     boolean ignoresLateFields = getCounters(partitionOrdinal).getLateFields().isUnknown();
-    if (source != null && current != null
+    if (source != null
+        && current != null
         && current.isLive()
         && (ignoresLateFields || !hasUnindexedField(current))
         && tryUpdateColumns(current, source, state)) {
