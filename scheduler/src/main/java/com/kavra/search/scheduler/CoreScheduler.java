@@ -1,5 +1,6 @@
 package com.kavra.search.scheduler;
 
+import java.util.function.UnaryOperator;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import java.time.Duration;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Network, replication and shard writer threads, which are not managed here, never queue
  *       behind a search and outrank it in the kernel.
- *   <li>Simple searches, on one worker for each core, in slices. {@link DemotionPolicy} moves those
+ *   <li>Simple searches, on one of the {@link SearchWorkers} for each core. {@link DemotionPolicy} moves those
  *       that only look cheap to the next class.
  *   <li>Expensive searches, as {@link ExpensiveWorkMode} and {@link ExpensiveQueue} describe. They
  *       keep about a tenth of a contended core.
@@ -26,25 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. Every queue is bounded (I12).
  */
 public final class CoreScheduler implements Scheduler, AutoCloseable {
-  private static final long SIMPLE_SLICE_NANOS = Duration.ofMillis(1).toNanos();
-
   /** In cooperative mode, a busy worker runs one expensive slice in every such period. */
   private static final long GUARANTEED_SLICE_PERIOD_NANOS = 10 * ExpensiveQueue.SLICE_NANOS;
 
-  /** Waking and parking a worker cost about 10 µs, so a wait this short is left to those awake. */
-  private static final long TOLERATED_WAIT_NANOS = 400_000;
-
-  /** A longer step was paused, and counts as this long in the estimate of the queue delay. */
-  private static final long MAX_STEP_SAMPLE_NANOS = Duration.ofMillis(25).toNanos();
-
-  private static final Duration TARGET_QUEUE_DELAY = Duration.ofMillis(20);
-
-  /**
-   * A shorter queue is slow because the node lacks CPU, which rejecting a few clients cannot cure.
-   */
-  private static final int MIN_SHEDDING_QUEUE_LENGTH = 32;
-
-  private static final int SIMPLE_CAPACITY = 8192;
   private static final int ADMITTED_CAPACITY = 512;
   private static final int DEMOTED_CAPACITY_PER_WORKER = 32;
   private static final int BACKGROUND_CAPACITY = 16_384;
@@ -53,37 +38,23 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private final int workerCount;
   private final ClassMetrics simpleMetrics = new ClassMetrics();
   private final ClassMetrics expensiveMetrics = new ClassMetrics();
-  private final DemotionPolicy demotionPolicy = new DemotionPolicy();
-
-  /** The elapsed time for which a step occupies a worker, including preemption and delivery. */
-  private final MovingAverage stepNanos = new MovingAverage(SIMPLE_SLICE_NANOS, 256);
-
-  private final LoadShedder loadShedder = new LoadShedder(TARGET_QUEUE_DELAY, System.nanoTime());
-  private final OverrunMonitor overrunMonitor =
-      new OverrunMonitor(
-          () ->
-              BackgroundPacer.create(
-                  BackgroundPacer.Policy.EXPENSIVE_SEARCH, this::estimateQueueDelayNanos));
+  private final OverrunMonitor overrunMonitor;
   private final MemoryBudget memoryBudget =
       MemoryBudget.createForHeap(Runtime.getRuntime().maxMemory());
   private final ExpensiveQueue expensiveQueue;
-  private final WorkerPool searchWorkers;
+  private final SearchWorkers searchWorkers;
   private final @Nullable LowPriorityWorkers lowPriorityWorkers;
   private final ThreadPoolExecutor backgroundExecutor;
   private final PausableExecutor indexingExecutor;
 
   private CoreScheduler(SchedulerConfig config) {
     workerCount = config.workerCount();
+    overrunMonitor = new OverrunMonitor(workerCount, () -> BackgroundPacer.create(BackgroundPacer.Policy.EXPENSIVE_SEARCH, this::estimateQueueDelayNanos));
     expensiveQueue =
         new ExpensiveQueue(ADMITTED_CAPACITY, DEMOTED_CAPACITY_PER_WORKER * workerCount);
     boolean cooperative = config.expensiveWorkMode() == ExpensiveWorkMode.COOPERATIVE;
     searchWorkers =
-        new WorkerPool(
-            workerCount,
-            KernelPriority.SEARCH,
-            "search-",
-            cooperative ? new CooperativeWork() : new SimpleWork(),
-            overrunMonitor);
+        new SearchWorkers(workerCount, this::demoteTask, cooperative ? CooperativeWork::new : UnaryOperator.identity(), overrunMonitor);
     lowPriorityWorkers =
         cooperative
             ? null
@@ -91,7 +62,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
                 workerCount,
                 expensiveQueue,
                 this::estimateQueueDelayNanos,
-                this::enqueueSimple,
+                searchWorkers::enqueueTask,
                 overrunMonitor);
     // A long merge and a long export must leave a thread for flushes, even on one core.
     int backgroundThreadCount = workerCount + 2;
@@ -111,7 +82,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   public static CoreScheduler start(SchedulerConfig config) {
     CoreScheduler scheduler = new CoreScheduler(config);
     // Low-priority threads hand outcomes to a search worker, but may not start one.
-    scheduler.searchWorkers.wakeWorker(0);
+    scheduler.searchWorkers.wakeWorker();
     scheduler.overrunMonitor.start();
     return scheduler;
   }
@@ -121,7 +92,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     TaskEntry entry = new TaskEntry(task, affinityKey, getMetrics(searchClass), System.nanoTime());
     boolean accepted =
         switch (searchClass) {
-          case SIMPLE -> offerSimple(entry);
+          case SIMPLE -> searchWorkers.offerTask(entry);
           case EXPENSIVE -> offerExpensive(entry);
         };
     if (!accepted) {
@@ -131,18 +102,17 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public boolean shouldShedLoad() {
-    boolean isQueueLong = searchWorkers.getQueuedCount() >= MIN_SHEDDING_QUEUE_LENGTH;
-    return loadShedder.shouldReject(isQueueLong ? estimateQueueDelayNanos() : 0, System.nanoTime());
+    return searchWorkers.shouldShedLoad();
   }
 
   @Override
   public boolean isSheddingLoad() {
-    return loadShedder.isShedding(System.nanoTime());
+    return searchWorkers.isSheddingLoad();
   }
 
   @Override
   public long estimateQueueDelayNanos() {
-    return searchWorkers.getQueuedCount() / workerCount * stepNanos.getMean();
+    return searchWorkers.estimateQueueDelayNanos();
   }
 
   @Override
@@ -208,20 +178,8 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     backgroundExecutor.shutdown();
   }
 
-  private boolean offerSimple(TaskEntry entry) {
-    if (searchWorkers.getQueuedCount() >= SIMPLE_CAPACITY) {
-      return false;
-    }
-    enqueueSimple(entry);
-    return true;
-  }
-
-  private void enqueueSimple(TaskEntry entry) {
-    searchWorkers.enqueue(entry, TOLERATED_WAIT_NANOS / Math.max(1, stepNanos.getMean()));
-  }
-
   private boolean offerExpensive(TaskEntry entry) {
-    expensiveQueue.removeCancelled().forEach(this::enqueueSimple);
+    expensiveQueue.removeCancelled().forEach(searchWorkers::enqueueTask);
     if (!expensiveQueue.offerAdmitted(entry)) {
       return false;
     }
@@ -231,45 +189,16 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
 
   private void wakeExpensiveWorker() {
     if (lowPriorityWorkers == null) {
-      searchWorkers.wakeWorker(0);
+      searchWorkers.wakeWorker();
     } else {
       lowPriorityWorkers.wakeWorker();
     }
   }
 
   private static void rejectTask(TaskEntry entry, SearchClass searchClass) {
-    entry.reject(
-        new KavraException(
-            ErrorType.BUSY,
-            searchClass == SearchClass.SIMPLE
+    entry.rejectAsBusy(searchClass == SearchClass.SIMPLE
                 ? "the node's queue of simple searches is full"
-                : "the node's queue of expensive searches is full"));
-    entry.deliverOutcome();
-  }
-
-  private void runSimpleStep(int workerIndex) {
-    TaskEntry entry = searchWorkers.poll(workerIndex);
-    if (entry == null) {
-      return;
-    }
-    if (entry.hasEnded()) {
-      entry.deliverOutcome();
-      return;
-    }
-    long startNanos = System.nanoTime();
-    long sliceCpuNanos = entry.runSlice(startNanos, SIMPLE_SLICE_NANOS);
-    if (entry.hasEnded()) {
-      demotionPolicy.recordEndedTask(entry.getCpuNanos());
-      entry.deliverOutcome();
-    } else if (!demotionPolicy.shouldDemote(entry.getCpuNanos(), sliceCpuNanos, entry::getShape)) {
-      searchWorkers.requeue(entry, workerIndex);
-      if (searchWorkers.getQueuedCount() > 1) {
-        searchWorkers.wakeWorker(workerIndex);
-      }
-    } else {
-      demoteTask(entry);
-    }
-    stepNanos.addSample(Math.min(System.nanoTime() - startNanos, MAX_STEP_SAMPLE_NANOS));
+                : "the node's queue of expensive searches is full");
   }
 
   private void demoteTask(TaskEntry entry) {
@@ -289,19 +218,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     TaskEntry entry = turn.entry();
     entry.runSlice(System.nanoTime(), ExpensiveQueue.SLICE_NANOS);
     if (!expensiveQueue.finishTurn(turn, System.nanoTime())) {
-      enqueueSimple(entry);
-    }
-  }
-
-  private final class SimpleWork implements WorkerPool.Work {
-    @Override
-    public void runStep(int workerIndex) {
-      runSimpleStep(workerIndex);
-    }
-
-    @Override
-    public boolean isAvailable(int workerIndex) {
-      return searchWorkers.getQueuedCount() > 0;
+      searchWorkers.enqueueTask(entry);
     }
   }
 
@@ -309,13 +226,24 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     /** Each element is confined to the worker with that index. */
     private final long[] lastExpensiveSliceNanos = new long[workerCount];
 
+    private final WorkerPool.Work simpleWork;
+
+    CooperativeWork(WorkerPool.Work simpleWork) {
+      this.simpleWork = simpleWork;
+    }
+
+    @Override
+    public void recordOverrun(int workerIndex) {
+      simpleWork.recordOverrun(workerIndex);
+    }
+
     @Override
     public void runStep(int workerIndex) {
       if (expensiveQueue.getSize() > 0 && isExpensiveTurn(workerIndex)) {
         lastExpensiveSliceNanos[workerIndex] = System.nanoTime();
         runCooperativeStep();
       } else {
-        runSimpleStep(workerIndex);
+        simpleWork.runStep(workerIndex);
       }
     }
 

@@ -54,6 +54,11 @@ public final class CurrentTask {
     }
   }
 
+  /** Returns whether the calling thread runs a task that reserves from {@code account}. */
+  public static boolean isChargedTo(MemoryAccount account) {
+    return account.equals(findMemoryAccount());
+  }
+
   /** Ends the task with a 429 if the heap is full, whatever the task has reserved. */
   static void checkHeap() {
     MemoryAccount account = findMemoryAccount();

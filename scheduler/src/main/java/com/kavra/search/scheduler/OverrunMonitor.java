@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import com.kavra.search.model.ErrorType;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -39,6 +41,8 @@ final class OverrunMonitor implements AutoCloseable {
   private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
   private static final long PERIOD_WITH_DETACHED_THREADS_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MIN_SLEEP_NANOS = Duration.ofMillis(1).toNanos();
+  private static final Duration MAX_UNPOLLED_CPU = Duration.ofSeconds(1);
+  private static final Logger LOGGER = LoggerFactory.getLogger(OverrunMonitor.class);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** A worker whose thread can be replaced. */
@@ -49,6 +53,7 @@ final class OverrunMonitor implements AutoCloseable {
     void replaceThread();
   }
 
+  private final int maxRunningCount;
   private final Supplier<Runnable> pacerFactory;
   private final List<Observation> observations = new CopyOnWriteArrayList<>();
   private final LongAdder overrunCount = new LongAdder();
@@ -61,8 +66,12 @@ final class OverrunMonitor implements AutoCloseable {
   private final AtomicBoolean isWakeable = new AtomicBoolean();
   private volatile boolean isClosed;
 
-  /** {@code pacerFactory} creates the action that a detached thread runs at each poll. */
-  OverrunMonitor(Supplier<Runnable> pacerFactory) {
+  /**
+   * @param maxRunningCount the detached threads after this many mostly sleep, since together they would outweigh the workers
+   * @param pacerFactory creates the action that a detached thread runs at each poll
+   */
+  OverrunMonitor(int maxRunningCount, Supplier<Runnable> pacerFactory) {
+    this.maxRunningCount = maxRunningCount;
     this.pacerFactory = pacerFactory;
   }
 
@@ -95,9 +104,12 @@ final class OverrunMonitor implements AutoCloseable {
 
   private void monitorWorkers() {
     while (!isClosed) {
-      detachedThreads.removeIf(detached -> !detached.thread().isAlive());
+      detachedThreads.removeIf(detached -> !detached.thread.isAlive());
       evictExcessTask();
-      detachedThreads.forEach(detached -> detached.thread().requestHeapCheck());
+      for (int i = 0; i < detachedThreads.size(); i++) {
+        detachedThreads.get(i).checkPolling();
+        detachedThreads.get(i).thread.requestCheck(/* shouldSuspend= */ i >= maxRunningCount);
+      }
       long sleepNanos =
           detachedThreads.isEmpty() ? PERIOD_NANOS : PERIOD_WITH_DETACHED_THREADS_NANOS;
       for (Observation observation : observations) {
@@ -113,13 +125,13 @@ final class OverrunMonitor implements AutoCloseable {
       return;
     }
     List<DetachedThread> running =
-        detachedThreads.stream().filter(detached -> !detached.thread().isEvicted()).toList();
+        detachedThreads.stream().filter(detached -> !detached.thread.isEvicted()).toList();
     if (running.size() > MAX_DETACHED_TASK_COUNT
         || (running.size() > TARGET_DETACHED_TASK_COUNT
             && running.getFirst().getStepCpuNanos() >= EVICTION_CPU_NANOS)) {
       running
           .getFirst()
-          .thread()
+          .thread
           .evictTask(
               ErrorType.BUSY.createException(
                   "the node has reached its limit of %d searches that overrun their time slices",
@@ -127,9 +139,34 @@ final class OverrunMonitor implements AutoCloseable {
     }
   }
 
-  private record DetachedThread(WorkerThread thread, long startCpuNanos) {
+  /** Confined to the monitor's thread. */
+  private static final class DetachedThread {
+    final WorkerThread thread;
+    private final long startCpuNanos;
+    private long lastPollCpuNanos;
+    private boolean isReported;
+
+    DetachedThread(WorkerThread thread, long startCpuNanos) {
+      this.thread = thread;
+      this.startCpuNanos = startCpuNanos;
+    }
+
     long getStepCpuNanos() {
       return THREADS.getThreadCpuTime(thread.threadId()) - startCpuNanos;
+    }
+
+    /** Logs the stack of a loop that lacks a {@link CurrentTask#pollPreemption}. */
+    void checkPolling() {
+      long cpuNanos = getStepCpuNanos();
+      if (!thread.isCheckRequested()) {
+        lastPollCpuNanos = cpuNanos;
+      } else if (!isReported && cpuNanos - lastPollCpuNanos > MAX_UNPOLLED_CPU.toNanos()) {
+        isReported = true;
+        LOGGER.warn(
+            "A search has used {} ms of CPU time without checking its deadline, at {}",
+            MAX_UNPOLLED_CPU.toMillis(),
+            List.of(thread.getStackTrace()));
+      }
     }
   }
 

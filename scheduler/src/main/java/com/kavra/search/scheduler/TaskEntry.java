@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler;
 
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -107,9 +109,11 @@ final class TaskEntry implements TimeSlice {
     return true;
   }
 
-  void reject(Throwable busyError) {
+  /** Ends the task with a 429, and tells it so. */
+  void rejectAsBusy(String reason) {
     metrics.rejectedTasks().increment();
-    endWithFailure(busyError);
+    endWithFailure(new KavraException(ErrorType.BUSY, reason));
+    deliverOutcome();
   }
 
   /** Charges the task's later slices to {@code lowerClassMetrics}. */
@@ -138,6 +142,10 @@ final class TaskEntry implements TimeSlice {
     return ended;
   }
 
+  boolean hasStarted() {
+    return started;
+  }
+
   boolean hasSucceeded() {
     return ended && failure == null;
   }
@@ -146,12 +154,14 @@ final class TaskEntry implements TimeSlice {
     return affinityKey;
   }
 
-  /** Returns the {@linkplain SearchTask#computeShape shape} of the task. */
+  /** Returns the {@linkplain SearchTask#computeShape shape} of the task, on any thread. */
   int getShape() {
-    if (shape == null) {
-      shape = task.computeShape();
+    Integer knownShape = shape;
+    if (knownShape == null) {
+      knownShape = task.computeShape();
+      shape = knownShape;
     }
-    return shape;
+    return knownShape;
   }
 
   long getSubmitNanos() {

@@ -30,6 +30,9 @@ final class WorkerPool implements AutoCloseable {
 
     /** Returns whether {@link #runStep} would find something to do. */
     boolean isAvailable(int workerIndex);
+
+    /** Called by the monitor when a step loses the worker {@code workerIndex}. */
+    default void recordOverrun(int workerIndex) {}
   }
 
   private enum State {
@@ -70,17 +73,12 @@ final class WorkerPool implements AutoCloseable {
    */
   void enqueue(TaskEntry entry, long toleratedBacklog) {
     int homeIndex = Math.floorMod(entry.getAffinityKey(), workers.length);
-    requeue(entry, homeIndex);
+    queuedCount.incrementAndGet();
+    workers[homeIndex].queue.add(entry);
     monitor.wakeIfStepIsLong(workers[homeIndex].thread, entry.getSubmitNanos());
     if (queuedCount.get() > toleratedBacklog * awakeCount.get()) {
       wakeWorker(homeIndex);
     }
-  }
-
-  /** Queues {@code entry} for the calling worker, which needs no wake-up. */
-  void requeue(TaskEntry entry, int workerIndex) {
-    queuedCount.incrementAndGet();
-    workers[workerIndex].queue.add(entry);
   }
 
   /** Takes the oldest task of the worker's own queue, or else steals one. */
@@ -151,6 +149,7 @@ final class WorkerPool implements AutoCloseable {
 
     @Override
     public void replaceThread() {
+      work.recordOverrun(index);
       WorkerThread replacement = new WorkerThread(thread.getName(), priority, this::runSteps);
       thread = replacement;
       replacement.start();

@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import com.kavra.search.model.KavraException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class WorkerThread extends Thread {
   private static final long DETACHED = -2;
 
+  /** Finite, because a running thread may wait for a class that a suspended one initializes. */
+  private static final long SUSPENSION_NANOS = Duration.ofMillis(100).toNanos();
+
   private final KernelPriority priority;
   private final Consumer<WorkerThread> body;
 
@@ -22,7 +27,8 @@ final class WorkerThread extends Thread {
 
   private volatile long stepStartNanos;
   private volatile int kernelThreadId;
-  private volatile boolean isHeapCheckRequested;
+  private volatile boolean isCheckRequested;
+  private volatile boolean isSuspended;
   private volatile Runnable pacer = () -> {};
   private volatile @Nullable KavraException evictionError;
 
@@ -85,9 +91,21 @@ final class WorkerThread extends Thread {
     evictionError = error;
   }
 
-  /** Makes the next poll of this detached thread throw if the heap is full. */
-  void requestHeapCheck() {
-    isHeapCheckRequested = true;
+  /**
+   * Makes the next poll of this detached thread throw if the heap is full, and first sleep if {@code
+   * shouldSuspend}.
+   */
+  void requestCheck(boolean shouldSuspend) {
+    if (isSuspended && !shouldSuspend) {
+      LockSupport.unpark(this);
+    }
+    isSuspended = shouldSuspend;
+    isCheckRequested = true;
+  }
+
+  /** Returns whether the thread has not polled since the last {@link #requestCheck}. */
+  boolean isCheckRequested() {
+    return isCheckRequested;
   }
 
   boolean isEvicted() {
@@ -105,8 +123,11 @@ final class WorkerThread extends Thread {
     if (runningTask.isCancelled()) {
       throw new CancellationException("the search was cancelled");
     }
-    if (isHeapCheckRequested) {
-      isHeapCheckRequested = false;
+    if (isCheckRequested) {
+      if (isSuspended) {
+        LockSupport.parkNanos(SUSPENSION_NANOS);
+      }
+      isCheckRequested = false;
       CurrentTask.checkHeap();
     }
     pacer.run();

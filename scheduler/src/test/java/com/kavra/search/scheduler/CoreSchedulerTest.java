@@ -118,6 +118,36 @@ class CoreSchedulerTest {
   }
 
   @Test
+  void aShortTaskOvertakesAFloodOfAnotherShape() {
+    try (CoreScheduler scheduler = startScheduler(1, ExpensiveWorkMode.COOPERATIVE)) {
+      List<FakeTask> flood = Stream.generate(() -> FakeTask.createBusy(1)).limit(200).toList();
+      FakeTask other = FakeTask.createInstant();
+      other.shape = 1;
+      CompletableFuture<Long> earlierCount =
+          other.outcome.thenApply(_ -> flood.stream().filter(task -> task.outcome.isDone()).count());
+
+      submitTogether(scheduler, Stream.concat(flood.stream(), Stream.of(other)).toList());
+
+      assertThat(earlierCount.join()).isLessThan(100);
+    }
+  }
+
+  @Test
+  void aTaskOfTwoSlicesDoesNotWaitForTheWholeQueueAgain() {
+    try (CoreScheduler scheduler = startScheduler(1, ExpensiveWorkMode.COOPERATIVE)) {
+      AtomicInteger sliceCount = new AtomicInteger();
+      FakeTask first = new FakeTask(_ -> sliceCount.incrementAndGet() == 2);
+      List<FakeTask> later = Stream.generate(FakeTask::createInstant).limit(100).toList();
+      CompletableFuture<Boolean> wasLastDone =
+          first.outcome.thenApply(_ -> later.getLast().outcome.isDone());
+
+      submitTogether(scheduler, Stream.concat(Stream.of(first), later.stream()).toList());
+
+      assertThat(wasLastDone.join()).isFalse();
+    }
+  }
+
+  @Test
   void abortsATaskThatThrows() {
     try (CoreScheduler scheduler = startScheduler(1, ExpensiveWorkMode.COOPERATIVE)) {
       RuntimeException failure = new IllegalStateException("expected by the test");
@@ -167,6 +197,13 @@ class CoreSchedulerTest {
 
   private static CoreScheduler startScheduler(int workerCount, ExpensiveWorkMode mode) {
     return CoreScheduler.start(new SchedulerConfig(workerCount, mode));
+  }
+
+  /** Submits {@code tasks} from the only worker, so that none runs before all are queued. */
+  private static void submitTogether(Scheduler scheduler, List<FakeTask> tasks) {
+    FakeTask submitter = FakeTask.createInstant();
+    submitter.outcome.thenRun(() -> tasks.forEach(task -> scheduler.submit(task, SearchClass.SIMPLE, 0)));
+    scheduler.submit(submitter, SearchClass.SIMPLE, 0);
   }
 
   private static void submitSimpleSearchesForever(Scheduler scheduler) {

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import java.util.Objects;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchTask;
@@ -22,6 +23,12 @@ record CoordinatorTask<T>(ReadScope scope, ResumableTask<T> task, CompletableFut
   @Override
   public void abort(Throwable cause) {
     scope.execute(() -> result.completeExceptionally(cause));
+  }
+
+  /** What a read has reserved tells the size of its request and of its replies. */
+  @Override
+  public int computeShape() {
+    return Objects.hash(task.getClass(), Long.highestOneBit(getMemoryAccount().getReservedBytes()));
   }
 
   @Override

@@ -139,6 +139,7 @@ public final class GetService {
 
   private static CompletableFuture<List<DocumentState>> serveGet(
       ActiveRead read, List<String> ids) {
+    read.setShapeFunction(() -> Integer.highestOneBit(ids.size()));
     return read.submitTaskForEachView(
             SearchClass.SIMPLE, viewIndex -> new LookupTask(read.getViews().get(viewIndex), ids))
         .thenApply(documents -> documents.stream().flatMap(List::stream).toList());

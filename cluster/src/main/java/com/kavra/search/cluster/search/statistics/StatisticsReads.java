@@ -129,6 +129,7 @@ final class StatisticsReads {
   }
 
   private CompletableFuture<CountTable> serveCountKeys(ActiveRead read, List<StatisticsKey> keys) {
+    read.setShapeFunction(() -> keys.stream().mapToInt(key -> key.kind().name().hashCode()).sum());
     return read.submitTaskForEachView(
             SearchClass.SIMPLE,
             viewIndex -> {
