@@ -1,13 +1,11 @@
 package com.kavra.search.scheduler;
 
-import java.util.function.UnaryOperator;
-import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.KavraException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Network, replication and shard writer threads, which are not managed here, never queue
  *       behind a search and outrank it in the kernel.
- *   <li>Simple searches, on one of the {@link SearchWorkers} for each core. {@link DemotionPolicy} moves those
- *       that only look cheap to the next class.
+ *   <li>Simple searches, on one of the {@link SearchWorkers} for each core. {@link DemotionPolicy}
+ *       moves those that only look cheap to the next class.
  *   <li>Expensive searches, as {@link ExpensiveWorkMode} and {@link ExpensiveQueue} describe. They
  *       keep about a tenth of a contended core.
  *   <li>Indexing, merging and moves, on threads that keep about a quarter of a contended core. The
@@ -49,12 +47,21 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
 
   private CoreScheduler(SchedulerConfig config) {
     workerCount = config.workerCount();
-    overrunMonitor = new OverrunMonitor(workerCount, () -> BackgroundPacer.create(BackgroundPacer.Policy.EXPENSIVE_SEARCH, this::estimateQueueDelayNanos));
+    overrunMonitor =
+        new OverrunMonitor(
+            workerCount,
+            () ->
+                BackgroundPacer.create(
+                    BackgroundPacer.Policy.EXPENSIVE_SEARCH, this::estimateQueueDelayNanos));
     expensiveQueue =
         new ExpensiveQueue(ADMITTED_CAPACITY, DEMOTED_CAPACITY_PER_WORKER * workerCount);
     boolean cooperative = config.expensiveWorkMode() == ExpensiveWorkMode.COOPERATIVE;
     searchWorkers =
-        new SearchWorkers(workerCount, this::demoteTask, cooperative ? CooperativeWork::new : UnaryOperator.identity(), overrunMonitor);
+        new SearchWorkers(
+            workerCount,
+            this::demoteTask,
+            cooperative ? CooperativeWork::new : UnaryOperator.identity(),
+            overrunMonitor);
     lowPriorityWorkers =
         cooperative
             ? null
@@ -196,9 +203,10 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   private static void rejectTask(TaskEntry entry, SearchClass searchClass) {
-    entry.rejectAsBusy(searchClass == SearchClass.SIMPLE
-                ? "the node's queue of simple searches is full"
-                : "the node's queue of expensive searches is full");
+    entry.rejectAsBusy(
+        searchClass == SearchClass.SIMPLE
+            ? "the node's queue of simple searches is full"
+            : "the node's queue of expensive searches is full");
   }
 
   private void demoteTask(TaskEntry entry) {

@@ -35,7 +35,9 @@ final class FloodDetector {
     floodEndNanos = nowNanos;
   }
 
-  /** Records that a task of {@code shape} used up its first slice, which took {@code sliceNanos}. */
+  /**
+   * Records that a task of {@code shape} used up its first slice, which took {@code sliceNanos}.
+   */
   synchronized void recordLongSlice(int shape, long sliceNanos, long nowNanos) {
     int slot = Math.floorMod(shape, SHAPE_SLOT_COUNT);
     long addedNanos =

@@ -1,7 +1,5 @@
 package com.kavra.search.scheduler;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.kavra.search.model.ErrorType;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -13,6 +11,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes a worker away from a step that does not return, so that no request can occupy one, whatever
@@ -67,7 +67,8 @@ final class OverrunMonitor implements AutoCloseable {
   private volatile boolean isClosed;
 
   /**
-   * @param maxRunningCount the detached threads after this many mostly sleep, since together they would outweigh the workers
+   * @param maxRunningCount the detached threads after this many mostly sleep, since together they
+   *     would outweigh the workers
    * @param pacerFactory creates the action that a detached thread runs at each poll
    */
   OverrunMonitor(int maxRunningCount, Supplier<Runnable> pacerFactory) {

@@ -29,8 +29,8 @@ public interface SearchTask {
   void abort(Throwable cause);
 
   /**
-   * Returns a hash that is equal for searches that differ only in their values. Called from any thread, and only
-   * when some task has run long. It takes microseconds.
+   * Returns a hash that is equal for searches that differ only in their values. Called from any
+   * thread, and only when some task has run long. It takes microseconds.
    */
   default int computeShape() {
     return 0;

@@ -69,7 +69,11 @@ final class SearchWorkers implements AutoCloseable {
     deferredShedder = new LoadShedder(TARGET_DEFERRED_DELAY, nowNanos);
     pool =
         new WorkerPool(
-            workerCount, KernelPriority.SEARCH, "search-", workDecorator.apply(new Work()), monitor);
+            workerCount,
+            KernelPriority.SEARCH,
+            "search-",
+            workDecorator.apply(new Work()),
+            monitor);
   }
 
   /** Queues a new task, or returns false if there is no room. */
@@ -130,7 +134,8 @@ final class SearchWorkers implements AutoCloseable {
     public void runStep(int workerIndex) {
       long startNanos = System.nanoTime();
       SecondaryQueue queue = selectSecondaryQueue(workerIndex, startNanos);
-      TaskEntry entry = queue == null ? pool.poll(workerIndex) : queue.poll(workerIndex, startNanos);
+      TaskEntry entry =
+          queue == null ? pool.poll(workerIndex) : queue.poll(workerIndex, startNanos);
       if (entry == null) {
         return;
       }

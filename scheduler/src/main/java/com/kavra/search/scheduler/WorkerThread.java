@@ -1,10 +1,10 @@
 package com.kavra.search.scheduler;
 
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import com.kavra.search.model.KavraException;
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -92,8 +92,8 @@ final class WorkerThread extends Thread {
   }
 
   /**
-   * Makes the next poll of this detached thread throw if the heap is full, and first sleep if {@code
-   * shouldSuspend}.
+   * Makes the next poll of this detached thread throw if the heap is full, and first sleep if
+   * {@code shouldSuspend}.
    */
   void requestCheck(boolean shouldSuspend) {
     if (isSuspended && !shouldSuspend) {

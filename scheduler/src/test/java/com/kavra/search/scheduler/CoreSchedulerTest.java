@@ -124,7 +124,8 @@ class CoreSchedulerTest {
       FakeTask other = FakeTask.createInstant();
       other.shape = 1;
       CompletableFuture<Long> earlierCount =
-          other.outcome.thenApply(_ -> flood.stream().filter(task -> task.outcome.isDone()).count());
+          other.outcome.thenApply(
+              _ -> flood.stream().filter(task -> task.outcome.isDone()).count());
 
       submitTogether(scheduler, Stream.concat(flood.stream(), Stream.of(other)).toList());
 
@@ -202,7 +203,8 @@ class CoreSchedulerTest {
   /** Submits {@code tasks} from the only worker, so that none runs before all are queued. */
   private static void submitTogether(Scheduler scheduler, List<FakeTask> tasks) {
     FakeTask submitter = FakeTask.createInstant();
-    submitter.outcome.thenRun(() -> tasks.forEach(task -> scheduler.submit(task, SearchClass.SIMPLE, 0)));
+    submitter.outcome.thenRun(
+        () -> tasks.forEach(task -> scheduler.submit(task, SearchClass.SIMPLE, 0)));
     scheduler.submit(submitter, SearchClass.SIMPLE, 0);
   }
 

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.search.aggregation.AggregationPlan;
+import com.kavra.search.engine.search.highlight.Highlighter;
 import com.kavra.search.engine.search.plan.CostEstimator;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A search request, resolved against the schema of one index. Immutable and thread-safe. */
 public final class CompiledSearch {
+  /** The plan, weight and statistics key of a term, and its scorer in one leaf. */
+  private static final long CLAUSE_BYTES = 512;
+
+  private final int clauseCount;
   private final SearchRequest request;
   private final IndexId indexId;
   private final SortPlan sort;
@@ -75,6 +80,7 @@ public final class CompiledSearch {
             : request.rescore().stages().stream()
                 .map(stage -> compiler.compileScoring(stage.query()))
                 .toList();
+    clauseCount = compiler.getClauseCount();
   }
 
   /**
@@ -120,6 +126,16 @@ public final class CompiledSearch {
             ? matchCount * (1 + countAggregations(request.aggregations()))
             : matchCount / 16;
     return (long) cost + 64L * (request.from() + request.size());
+  }
+
+  /** Returns roughly the memory of this search, which may be much more than that of its request. */
+  public long estimateMemoryBytes() {
+    long byteCount = CLAUSE_BYTES * Math.max(clauseCount, weights.getKeys().size());
+    for (HitContent content : contents) {
+      Highlighter highlighter = content.highlighter();
+      byteCount += highlighter == null ? 0 : highlighter.estimateMemoryBytes();
+    }
+    return byteCount;
   }
 
   public IndexId getIndexId() {

@@ -5,15 +5,16 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.MemoryAccount;
-import com.kavra.search.scheduler.SearchClass;
-import com.kavra.search.scheduler.SearchTask;
-import com.kavra.search.scheduler.TimeSlice;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,9 @@ final class Exchange {
 
   /** Each byte of a search can multiply with the fields of a mapping. */
   private static final int MAX_INLINE_READ_BYTES = 1024;
+
+  /** A search of any length can name every field of a mapping with this. */
+  private static final byte FIELD_WILDCARD = '*';
 
   /** Gzip expands at most 1,000 times. */
   private static final int MAX_INLINE_GZIP_WRITE_BYTES = 512;
@@ -96,18 +100,22 @@ final class Exchange {
     patternBytes = head.target().length() + (isReadOnly() ? (long) body.getLength() : 0);
     boolean isLarge =
         isReadOnly()
-            ? head.isGzip() || patternBytes > MAX_INLINE_READ_BYTES
+            ? head.isGzip()
+                || patternBytes > MAX_INLINE_READ_BYTES
+                || body.containsByte(FIELD_WILDCARD)
             : body.getLength()
                 > (head.isGzip() ? MAX_INLINE_GZIP_WRITE_BYTES : MAX_INLINE_WRITE_BYTES);
-    if (isLarge) {
-      offloadWork(this::invokeHandler);
-    } else {
-      invokeHandler();
-    }
+    CompletableFuture<RestResponse> future =
+        isLarge
+            ? offloadStep(() -> invokeHandler(isReadOnly() ? createOffloader() : null))
+                .thenCompose(Function.identity())
+            : invokeHandler(null);
+    future.whenComplete(
+        (response, failure) ->
+            finishRequest(failure == null ? response : describeFailure(failure)));
   }
 
-  private void invokeHandler() {
-    CompletableFuture<RestResponse> future;
+  private CompletableFuture<RestResponse> invokeHandler(@Nullable ReadOffloader offloader) {
     try {
       byte[] bytes = body.finish(head.isGzip());
       if (isReadOnly()) {
@@ -115,16 +123,12 @@ final class Exchange {
       } else if (head.isAdministrative()) {
         AuditLog.logRequest(head, channel, bytes);
       }
-      future =
-          head.endpoint()
-              .handler()
-              .handle(new RestRequest(head, bytes, cancellation, memoryAccount));
+      return head.endpoint()
+          .handler()
+          .handle(new RestRequest(head, bytes, cancellation, memoryAccount, offloader));
     } catch (RuntimeException | StackOverflowError e) {
-      future = CompletableFuture.failedFuture(e);
+      return CompletableFuture.failedFuture(e);
     }
-    future.whenComplete(
-        (response, failure) ->
-            finishRequest(failure == null ? response : describeFailure(failure)));
   }
 
   /**
@@ -156,7 +160,10 @@ final class Exchange {
   }
 
   private void offloadRendering(RestResponse response) {
-    offloadWork(() -> dispatchResponse(renderResponse(response, Long.MAX_VALUE)));
+    offloadStep(() -> renderResponse(response, Long.MAX_VALUE))
+        .exceptionally(
+            failure -> ResponseRenderer.renderError(describeFailure(failure), channel.alloc()))
+        .thenAccept(this::dispatchResponse);
   }
 
   private void dispatchResponse(FullHttpResponse rendered) {
@@ -198,12 +205,15 @@ final class Exchange {
     return head.endpoint().route().isMonitoring();
   }
 
-  private void offloadWork(Runnable work) {
-    if (isReadOnly()) {
-      server.scheduler().submit(new OffloadedWork(work), SearchClass.SIMPLE, channel.hashCode());
-    } else {
-      server.largeWriteExecutor().execute(work);
-    }
+  private <T> CompletableFuture<T> offloadStep(Supplier<T> step) {
+    return isReadOnly()
+        ? createOffloader().submitStep(step)
+        : CompletableFuture.supplyAsync(step, server.largeWriteExecutor());
+  }
+
+  private ReadOffloader createOffloader() {
+    int shape = Objects.hash(head.endpoint().template(), Long.numberOfLeadingZeros(patternBytes));
+    return new ReadOffloader(server.scheduler(), memoryAccount, cancellation, shape);
   }
 
   private RestResponse describeFailure(Throwable failure) {
@@ -214,38 +224,5 @@ final class Exchange {
       LOGGER.error("{} {} failed", head.method(), head.endpoint().template(), error);
     }
     return RestResponse.ofError(error);
-  }
-
-  /** Parsing or rendering as one step, which loses its worker if it overruns. */
-  private final class OffloadedWork implements SearchTask {
-    private final Runnable work;
-
-    OffloadedWork(Runnable work) {
-      this.work = work;
-    }
-
-    @Override
-    public boolean runSlice(TimeSlice slice) {
-      work.run();
-      return true;
-    }
-
-    @Override
-    public void complete() {}
-
-    @Override
-    public void abort(Throwable cause) {
-      dispatchResponse(ResponseRenderer.renderError(describeFailure(cause), channel.alloc()));
-    }
-
-    @Override
-    public MemoryAccount getMemoryAccount() {
-      return memoryAccount;
-    }
-
-    @Override
-    public boolean isCancelled() {
-      return cancellation.isCancelled();
-    }
   }
 }

@@ -6,7 +6,10 @@ import com.kavra.search.scheduler.MemoryAccount;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A routed and authorized request. A getter fails with a 400 that names a malformed parameter. */
@@ -16,8 +19,16 @@ public final class RestRequest {
   private final Cancellation cancellation;
   private final MemoryAccount memoryAccount;
 
+  /** Null unless the request is a read that is too large for an I/O thread. */
+  private final @Nullable ReadOffloader offloader;
+
   RestRequest(
-      RequestHead head, byte[] body, Cancellation cancellation, MemoryAccount memoryAccount) {
+      RequestHead head,
+      byte[] body,
+      Cancellation cancellation,
+      MemoryAccount memoryAccount,
+      @Nullable ReadOffloader offloader) {
+    this.offloader = offloader;
     this.head = head;
     this.body = body;
     this.cancellation = cancellation;
@@ -111,6 +122,16 @@ public final class RestRequest {
   /** Returns the account for what the request expands to. The server closes it. */
   public MemoryAccount getMemoryAccount() {
     return memoryAccount;
+  }
+
+  /**
+   * Starts a part of a read whose CPU time depends on the request. A callback must use this,
+   * because it may run on an I/O thread.
+   */
+  public <T> CompletableFuture<T> startPart(Supplier<CompletableFuture<T>> starter) {
+    return offloader == null || offloader.isInStep()
+        ? starter.get()
+        : offloader.submitStep(starter).thenCompose(Function.identity());
   }
 
   /** Cancels {@code future} if the client disconnects before it has the response. */

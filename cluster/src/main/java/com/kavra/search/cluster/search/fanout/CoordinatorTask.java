@@ -1,10 +1,10 @@
 package com.kavra.search.cluster.search.fanout;
 
-import java.util.Objects;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Work of a read's coordinator that is too long for an I/O thread. It ends with the read. */

@@ -171,6 +171,7 @@ final class NodeSearch {
 
   private ResumableTask<PartialResult> startSearch(ShardView view, SearchScope scope) {
     CompiledSearch search = getCompiledSearch();
+    CurrentTask.reserveMemory(search.estimateMemoryBytes());
     return searcher
         .startSearch(search, request.statistics(), view.snapshot().engine(), scope)
         .mapResult(result -> PartialResult.fromShard(search.getRequest(), scope, result));

@@ -12,12 +12,15 @@ final class SearchShape {
   private SearchShape() {}
 
   /**
-   * Hashes the first keys of a valid search body, which name its query types and fields, and no value.
+   * Hashes the first keys of a valid search body, which name its query types and fields, and no
+   * value.
    */
   static int computeShape(byte[] json) {
     int hash = 0;
     try (JsonParser parser = Json.REQUEST_FACTORY.createParser(ObjectReadContext.empty(), json)) {
-      for (JsonToken token = parser.nextToken(); token != null && parser.currentLocation().getByteOffset() < MAX_HASHED_BYTES; token = parser.nextToken()) {
+      for (JsonToken token = parser.nextToken();
+          token != null && parser.currentLocation().getByteOffset() < MAX_HASHED_BYTES;
+          token = parser.nextToken()) {
         if (token == JsonToken.PROPERTY_NAME) {
           hash = 31 * hash + parser.currentName().hashCode();
         }

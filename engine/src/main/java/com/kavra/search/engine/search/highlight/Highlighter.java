@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.BytesRef;
 import tools.jackson.databind.JsonNode;
 
@@ -37,8 +38,11 @@ public final class Highlighter {
 
   private static final long PARSED_BYTES_PER_SOURCE_BYTE = 3;
   private static final long TOKEN_BYTES_PER_CHAR = 40;
+  private static final long TARGET_BYTES = 80;
 
-  private final List<Target> targets = new ArrayList<>();
+  /** By field name. Of several patterns that match a field, the last applies. */
+  private final Map<String, Target> targets = new LinkedHashMap<>();
+
   private final int pathPrefixLength;
 
   /** A field to highlight, with the terms and phrases to mark in it. */
@@ -51,19 +55,25 @@ public final class Highlighter {
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
     List<PostingsKey> keys = new ArrayList<>();
     collectKeys(query, keys);
+    Map<String, List<PostingsKey>> keysByField =
+        keys.stream().collect(Collectors.groupingBy(PostingsKey::field));
     for (Highlight.Field options : highlight.fields()) {
       for (FieldMapping field : FieldPatterns.listFields(schema.mapping(), options.pattern())) {
         List<PostingsKey> fieldKeys =
-            keys.stream()
-                .filter(key -> !options.requireFieldMatch() || key.field().equals(field.name()))
-                .toList();
+            options.requireFieldMatch() ? keysByField.getOrDefault(field.name(), List.of()) : keys;
         if (!field.type().isNumeric()
             && NestedLevels.isBelow(field.name(), level)
             && (!fieldKeys.isEmpty() || options.noMatchSize() > 0)) {
-          targets.add(new Target(field, options, analyzers.getIndexAnalyzer(field), fieldKeys));
+          targets.put(
+              field.name(),
+              new Target(field, options, analyzers.getIndexAnalyzer(field), fieldKeys));
         }
       }
     }
+  }
+
+  public long estimateMemoryBytes() {
+    return TARGET_BYTES * targets.size();
   }
 
   /**
@@ -80,7 +90,7 @@ public final class Highlighter {
     CurrentTask.reserveMemory(reservedBytes);
     JsonNode document = Json.MAPPER.readTree(source);
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
-    for (Target target : targets) {
+    for (Target target : targets.values()) {
       CurrentTask.pollPreemption();
       List<String> values = new ArrayList<>();
       collectValues(document, target.field().getSourcePath().substring(pathPrefixLength), values);
@@ -100,6 +110,7 @@ public final class Highlighter {
         new Fragmenter(target.options(), target.field().type() == FieldType.KEYWORD);
     int remainingLength = MAX_ANALYZED_LENGTH;
     for (String value : values) {
+      CurrentTask.pollPreemption();
       String analyzedPart = value.substring(0, Math.min(value.length(), remainingLength));
       remainingLength -= analyzedPart.length();
       fragmenter.addValue(

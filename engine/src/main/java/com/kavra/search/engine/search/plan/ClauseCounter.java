@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.scheduler.CurrentTask;
 
 /** Bounds the size of one request's plan (I12). Not thread-safe. */
 final class ClauseCounter {
@@ -11,8 +12,13 @@ final class ClauseCounter {
 
   /** Counts {@code count} more terms or ranges, and throws a 400 past the limit. */
   void addClauses(int count) {
+    CurrentTask.pollPreemption();
     clauseCount += count;
     checkCount(clauseCount);
+  }
+
+  int getClauseCount() {
+    return clauseCount;
   }
 
   /** Throws a 400 if {@code count} clauses exceed the limit. */

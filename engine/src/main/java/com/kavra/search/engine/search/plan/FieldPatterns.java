@@ -1,10 +1,10 @@
 package com.kavra.search.engine.search.plan;
 
-import com.kavra.search.engine.search.postings.Glob;
+import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.List;
-import org.apache.lucene.util.BytesRef;
 
 /** Resolves field names that may contain {@code *}. */
 public final class FieldPatterns {
@@ -16,9 +16,9 @@ public final class FieldPatterns {
       FieldMapping field = mapping.findField(pattern);
       return field == null ? List.of() : List.of(field);
     }
-    Glob glob = Glob.parse(pattern.replace("\\", "\\\\").replace("?", "\\?"), false);
+    CurrentTask.pollPreemption();
     return mapping.getVisibleFields().stream()
-        .filter(field -> glob.matches(new BytesRef(field.name())))
+        .filter(field -> NamePatterns.matches(pattern, field.name()))
         .toList();
   }
 }

@@ -20,6 +20,7 @@ public final class QueryCompiler {
   private final Mapping mapping;
   private final WeightTable weights;
   private final long nowMillis;
+  private final ClauseCounter clauses;
   private final ValueQueryCompiler values;
   private final TextQueryCompiler texts;
 
@@ -27,7 +28,7 @@ public final class QueryCompiler {
   private final String level;
 
   public QueryCompiler(IndexSchema schema, WeightTable weights, long nowMillis) {
-    ClauseCounter clauses = new ClauseCounter();
+    clauses = new ClauseCounter();
     mapping = schema.mapping();
     this.weights = weights;
     this.nowMillis = nowMillis;
@@ -38,11 +39,17 @@ public final class QueryCompiler {
 
   private QueryCompiler(QueryCompiler outer, String level) {
     mapping = outer.mapping;
+    clauses = outer.clauses;
     weights = outer.weights;
     nowMillis = outer.nowMillis;
     values = outer.values;
     texts = outer.texts;
     this.level = level;
+  }
+
+  /** Returns the number of terms and ranges in all queries that have been compiled. */
+  public int getClauseCount() {
+    return clauses.getClauseCount();
   }
 
   public Mapping getMapping() {

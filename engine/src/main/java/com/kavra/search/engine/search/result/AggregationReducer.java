@@ -95,7 +95,9 @@ final class AggregationReducer {
       Aggregation.Terms terms, List<PartialBucket> buckets) {
     return buckets.stream()
         .filter(bucket -> bucket.docCount() >= terms.minDocCount())
-        .collect(Comparators.least(terms.size(), createComparator(terms.order())));
+        .collect(
+            Comparators.least(
+                Math.min(terms.size(), buckets.size()), createComparator(terms.order())));
   }
 
   private List<FilterResult> reduceFilters(

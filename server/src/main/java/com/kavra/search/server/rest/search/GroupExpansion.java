@@ -9,6 +9,7 @@ import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.search.Collapse;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.server.http.RestRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,20 +31,23 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
    * any.
    */
   static CompletableFuture<SearchResponse> searchAndExpand(
-      ParsedSearch search, Function<ParsedSearch, CompletableFuture<SearchResponse>> searcher) {
+      RestRequest request,
+      ParsedSearch search,
+      Function<ParsedSearch, CompletableFuture<SearchResponse>> searcher) {
+    CompletableFuture<SearchResponse> response = request.startPart(() -> searcher.apply(search));
     Collapse collapse = search.request().collapse();
     if (collapse == null || collapse.innerHits().isEmpty()) {
-      return searcher.apply(search);
+      return response;
     }
-    return searcher
-        .apply(search)
-        .thenCompose(
-            page -> {
-              GroupExpansion expansion = new GroupExpansion(search, collapse, page);
-              return page.hits().isEmpty()
-                  ? completedFuture(page)
-                  : searcher.apply(expansion.createSearch()).thenApply(expansion::addInnerHits);
-            });
+    return response.thenCompose(
+        page -> {
+          GroupExpansion expansion = new GroupExpansion(search, collapse, page);
+          return page.hits().isEmpty()
+              ? completedFuture(page)
+              : request
+                  .startPart(() -> searcher.apply(expansion.createSearch()))
+                  .thenApply(expansion::addInnerHits);
+        });
   }
 
   private ParsedSearch createSearch() {

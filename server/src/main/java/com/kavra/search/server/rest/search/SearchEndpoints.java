@@ -137,6 +137,7 @@ public final class SearchEndpoints {
         .thenCompose(
             expression ->
                 GroupExpansion.searchAndExpand(
+                    request,
                     search,
                     part ->
                         request.cancelOnDisconnect(
