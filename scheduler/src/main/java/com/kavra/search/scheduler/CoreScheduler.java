@@ -41,18 +41,13 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
       MemoryBudget.createForHeap(Runtime.getRuntime().maxMemory());
   private final ExpensiveQueue expensiveQueue;
   private final SearchWorkers searchWorkers;
-  private final @Nullable LowPriorityWorkers lowPriorityWorkers;
+  private final @Nullable WorkerPool lowPriorityWorkers;
   private final ThreadPoolExecutor backgroundExecutor;
   private final PausableExecutor indexingExecutor;
 
   private CoreScheduler(SchedulerConfig config) {
     workerCount = config.workerCount();
-    overrunMonitor =
-        new OverrunMonitor(
-            workerCount,
-            () ->
-                BackgroundPacer.create(
-                    BackgroundPacer.Policy.EXPENSIVE_SEARCH, this::estimateQueueDelayNanos));
+    overrunMonitor = new OverrunMonitor(workerCount, this::createExpensivePacer);
     expensiveQueue =
         new ExpensiveQueue(ADMITTED_CAPACITY, DEMOTED_CAPACITY_PER_WORKER * workerCount);
     boolean cooperative = config.expensiveWorkMode() == ExpensiveWorkMode.COOPERATIVE;
@@ -65,11 +60,12 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     lowPriorityWorkers =
         cooperative
             ? null
-            : new LowPriorityWorkers(
+            : new WorkerPool(
                 workerCount,
-                expensiveQueue,
-                this::estimateQueueDelayNanos,
-                searchWorkers::enqueueTask,
+                KernelPriority.BATCH,
+                "expensive-",
+                new LowPriorityWork(
+                    expensiveQueue, this::createExpensivePacer, searchWorkers::enqueueTask),
                 overrunMonitor);
     // A long merge and a long export must leave a thread for flushes, even on one core.
     int backgroundThreadCount = workerCount + 2;
@@ -185,6 +181,11 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     backgroundExecutor.shutdown();
   }
 
+  private BackgroundPacer createExpensivePacer() {
+    return BackgroundPacer.create(
+        BackgroundPacer.Policy.EXPENSIVE_SEARCH, this::estimateQueueDelayNanos);
+  }
+
   private boolean offerExpensive(TaskEntry entry) {
     expensiveQueue.removeCancelled().forEach(searchWorkers::enqueueTask);
     if (!expensiveQueue.offerAdmitted(entry)) {
@@ -198,7 +199,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     if (lowPriorityWorkers == null) {
       searchWorkers.wakeWorker();
     } else {
-      lowPriorityWorkers.wakeWorker();
+      lowPriorityWorkers.wakeWorker(0);
     }
   }
 

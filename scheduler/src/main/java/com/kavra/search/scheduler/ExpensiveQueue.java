@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * {@link DemotedTasks} decides which one is rejected when there are too many. Thread-safe.
  */
 final class ExpensiveQueue {
-  static final long SLICE_NANOS = 500_000;
+  static final long SLICE_NANOS = 1_000_000;
 
   /**
    * Leaves an admitted search time to finish on every node before its deadline. A rejection wastes

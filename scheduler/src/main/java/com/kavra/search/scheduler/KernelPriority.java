@@ -25,14 +25,11 @@ enum KernelPriority {
   /** Weight 110: a quarter of a core that it shares with a search worker. */
   BACKGROUND(10),
 
-  /** Weight 36: a tenth of a core that it shares with a search worker. */
-  LOW(15),
-
   /**
-   * {@code SCHED_IDLE}. The kernel treats a core that runs only such threads as free, so a waking
-   * thread is placed there and preempts at once. Beside a search worker the share is 1%.
+   * The same weight in {@code SCHED_BATCH}, so that a waking thread preempts no other. With less
+   * weight, other processes could keep a thread from its safepoint for most of a second.
    */
-  IDLE(19);
+  BATCH(10);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(KernelPriority.class);
   private static final ThreadLocal<KernelPriority> CURRENT = ThreadLocal.withInitial(() -> NORMAL);
@@ -57,7 +54,7 @@ enum KernelPriority {
   boolean isReachableFromCurrentThread() {
     boolean isDetached =
         Thread.currentThread() instanceof WorkerThread thread && thread.isDetached();
-    return compareTo(getCurrent()) >= 0 && (!isDetached || compareTo(LOW) >= 0);
+    return compareTo(getCurrent()) >= 0 && (!isDetached || compareTo(BATCH) >= 0);
   }
 
   /**
@@ -101,11 +98,11 @@ enum KernelPriority {
     try (Arena arena = Arena.ofConfined()) {
       int status =
           (int) Libc.SET_PRIORITY.invokeExact(Libc.PRIO_PROCESS, kernelThreadId, niceValue);
-      if (this == IDLE) {
+      if (this == BATCH) {
         status =
             (int)
                 Libc.SET_SCHEDULER.invokeExact(
-                    kernelThreadId, Libc.SCHED_IDLE, arena.allocate(JAVA_INT));
+                    kernelThreadId, Libc.SCHED_BATCH, arena.allocate(JAVA_INT));
       }
       if (status != 0) {
         LOGGER.debug("The kernel refused priority {}; the process may have a lower one", this);

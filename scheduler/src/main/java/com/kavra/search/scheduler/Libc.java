@@ -12,7 +12,7 @@ import java.lang.invoke.MethodHandle;
 /** Linux functions, linked on first use, which keeps the cost out of the node's start-up. */
 final class Libc {
   static final int PRIO_PROCESS = 0;
-  static final int SCHED_IDLE = 5;
+  static final int SCHED_BATCH = 3;
   static final int O_RDONLY = 0;
   static final int POSIX_FADV_DONTNEED = 4;
 

@@ -76,8 +76,8 @@ final class WorkerThread extends Thread {
       return false;
     }
     pacer = newPacer;
-    if (priority.compareTo(KernelPriority.LOW) < 0) {
-      KernelPriority.LOW.applyToThread(kernelThreadId);
+    if (priority.compareTo(KernelPriority.BATCH) < 0) {
+      KernelPriority.BATCH.applyToThread(kernelThreadId);
     }
     return true;
   }

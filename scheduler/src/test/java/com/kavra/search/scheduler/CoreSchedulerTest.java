@@ -108,7 +108,7 @@ class CoreSchedulerTest {
   }
 
   @Test
-  void finishesLongScansAcrossChangesOfPriority() {
+  void finishesMoreScansThanThereAreThreads() {
     try (CoreScheduler scheduler = startScheduler(2, ExpensiveWorkMode.LOW_PRIORITY_POOL)) {
       List<FakeTask> scans = Stream.generate(() -> FakeTask.createBusy(300)).limit(3).toList();
       scans.forEach(scan -> scheduler.submit(scan, SearchClass.EXPENSIVE, 0));
