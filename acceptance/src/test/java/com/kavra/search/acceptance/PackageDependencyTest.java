@@ -9,6 +9,15 @@ import org.junit.jupiter.api.Test;
 /** Maven keeps the modules free of cycles. This does the same for the packages within them. */
 final class PackageDependencyTest {
   @Test
+  void acceptanceTestPackagesFormNoCycle() {
+    slices()
+        .matching("com.kavra.search.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(new ClassFileImporter().importPackagesOf(PackageDependencyTest.class));
+  }
+
+  @Test
   void packagesFormNoCycle() {
     slices()
         .matching("com.kavra.search.(**)")

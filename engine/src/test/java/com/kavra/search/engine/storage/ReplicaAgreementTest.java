@@ -36,6 +36,7 @@ final class ReplicaAgreementTest {
       List.of(
           "\"note\":{\"type\":\"text\"}",
           "\"rank\":{\"type\":\"long\"}",
+          "\"offers\":{\"type\":\"nested\",\"properties\":{\"note\":{\"type\":\"text\"},\"size\":{\"type\":\"long\"}}}",
           "\"title\":{\"type\":\"text\",\"fields\":{\"copy\":{\"type\":\"text\"}}}",
           "\"stock\":{\"type\":\"long\",\"fields\":{\"raw\":{\"type\":\"keyword\"}}}");
 
@@ -121,7 +122,7 @@ final class ReplicaAgreementTest {
   private String drawJson(int memberCount) {
     ObjectNode json = Json.MAPPER.createObjectNode();
     for (int i = 0; i < memberCount; i++) {
-      switch (random.nextInt(9)) {
+      switch (random.nextInt(10)) {
         case 0 -> json.put("title", drawText());
         case 1 -> json.put("note", drawText());
         case 2 -> json.put("brand", "b" + random.nextInt(3));
@@ -129,6 +130,11 @@ final class ReplicaAgreementTest {
         case 4 -> json.put("price", random.nextInt(3) / 2.0);
         case 5 -> json.putArray("sizes").add(random.nextInt(3));
         case 6 -> json.putNull(random.nextBoolean() ? "price" : "brand");
+        case 7 ->
+            json.putArray("offers")
+                .addObject()
+                .put("note", drawText())
+                .put("size", random.nextInt(3));
         default -> json.put("stock", 1 << random.nextInt(0, 20));
       }
     }

@@ -164,10 +164,16 @@ final class QueryDeletion {
   private RestResponse renderResponse() {
     int status =
         failures.stream()
-            .mapToInt(failure -> failure.error().getType().getHttpStatus())
+            .mapToInt(failure -> getReportedType(failure.error().getType()).getHttpStatus())
             .max()
             .orElse(200);
     return RestResponse.ofJson(status, this::writeResponse);
+  }
+
+  /** A client would repeat the request after a 429 or 503, and so exceed {@code max_docs}. */
+  private ErrorType getReportedType(ErrorType type) {
+    boolean isRetryable = type == ErrorType.BUSY || type == ErrorType.UNAVAILABLE;
+    return isRetryable && deletedCount > 0 ? ErrorType.WRITE_OUTCOME_UNKNOWN : type;
   }
 
   private void writeResponse(JsonGenerator json) {

@@ -122,6 +122,12 @@ record ScrollCursor(
 
   private Page createPage(ParsedSearch search, SearchResponse response) {
     List<SearchResponse.Hit> hits = response.hits();
+    for (SearchResponse.Hit hit : hits) {
+      // The search names its indices, and another index or an alias may have taken over a name.
+      if (!indexIds.containsValue(hit.rank().indexId().value())) {
+        throw IndexNameResolver.createNotFoundException(String.join(",", indexIds.keySet()));
+      }
+    }
     if (indexIds.size() > 1 && hits.size() == search.request().size()) {
       // Documents with one id in several indices tie, so a page must not end between them.
       String lastId = hits.getLast().document().id();

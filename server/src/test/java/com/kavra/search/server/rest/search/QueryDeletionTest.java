@@ -1,0 +1,137 @@
+package com.kavra.search.server.rest.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.cluster.search.get.GetRequest;
+import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.server.http.RestResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What {@code _delete_by_query} does when documents or the index change between its batches. */
+final class QueryDeletionTest {
+  private static final IndexMetadata INDEX =
+      IndexMetadata.create(new IndexId(1), "listings", 0, IndexSettings.DEFAULTS, Mapping.EMPTY);
+
+  private final Queue<List<SearchResponse.Hit>> pages = new ArrayDeque<>();
+  private final Map<String, ErrorType> errorsById = new HashMap<>();
+  private final List<String> deletedIds = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"false, 409, a", "true, 200, a c"})
+  void conflictEndsTheDeletionUnlessItProceeds(
+      boolean proceeds, int expectedStatus, String expectedIds) {
+    addPage(INDEX.id(), "a", "b");
+    addPage(INDEX.id(), "c");
+    errorsById.put("b", ErrorType.VERSION_CONFLICT);
+
+    assertThat(deleteMatches(proceeds).status()).isEqualTo(expectedStatus);
+    assertThat(String.join(" ", deletedIds)).isEqualTo(expectedIds);
+  }
+
+  @Test
+  void indexThatTakesOverTheNameLosesNoDocument() {
+    addPage(INDEX.id(), "a");
+    addPage(new IndexId(2), "b");
+
+    assertThatThrownBy(() -> deleteMatches(/* proceeds= */ true))
+        .hasMessageContaining("no such index [listings]");
+    assertThat(deletedIds).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 503", "b, 500"})
+  void statusIsRetryableOnlyIfNothingWasDeleted(String refusedId, int expectedStatus) {
+    addPage(INDEX.id(), "a");
+    addPage(INDEX.id(), "b");
+    errorsById.put(refusedId, ErrorType.UNAVAILABLE);
+
+    assertThat(deleteMatches(/* proceeds= */ true).status()).isEqualTo(expectedStatus);
+  }
+
+  private void addPage(IndexId indexId, String... ids) {
+    RankedHit rank =
+        new RankedHit(
+            0, 0, Float.NaN, 0, indexId, List.of(new SortValue.OfLong(0), new SortValue.OfLong(0)));
+    pages.add(
+        Arrays.stream(ids)
+            .map(
+                id ->
+                    new SearchResponse.Hit(
+                        INDEX.name(), rank, new FetchedDocument(id, 1, 0, null, Map.of())))
+            .toList());
+  }
+
+  private RestResponse deleteMatches(boolean proceeds) {
+    ParsedSearch search = ParsedSearch.parse("{\"size\":2,\"sort\":\"_doc\"}".getBytes(UTF_8));
+    return new QueryDeletion(
+            new PageCoordinator(),
+            (requests, _) -> completedFuture(requests.stream().map(this::applyDelete).toList()),
+            new QueryDeletion.Options(search, Long.MAX_VALUE, proceeds, Duration.ofSeconds(1)),
+            new MemoryBudget(1 << 30).openAccount())
+        .start(List.of(INDEX))
+        .join();
+  }
+
+  private WriteOutcome applyDelete(WriteRequest request) {
+    ErrorType error = errorsById.get(request.id());
+    if (error != null) {
+      return new WriteOutcome.Failure(new KavraException(error, "injected"));
+    }
+    deletedIds.add(request.id());
+    return new OperationOutcome.Success(WriteResult.DELETED, 2, 1)
+        .toWriteOutcome(request.index(), request.id());
+  }
+
+  private final class PageCoordinator implements SearchCoordinator {
+    @Override
+    public void checkAdmission() {}
+
+    @Override
+    public CompletableFuture<SearchResponse> search(
+        String indexExpression, ParsedSearch search, MemoryAccount memoryAccount) {
+      List<SearchResponse.Hit> hits = pages.isEmpty() ? List.of() : pages.remove();
+      return completedFuture(
+          new SearchResponse(
+              1, new TotalHits(3, true), Float.NaN, hits, List.of(), Map.of(), null));
+    }
+
+    @Override
+    public CompletableFuture<List<GetResult>> getDocuments(
+        List<GetRequest> requests, MemoryAccount memoryAccount) {
+      throw new UnsupportedOperationException("a deletion reads no document by id");
+    }
+  }
+}
