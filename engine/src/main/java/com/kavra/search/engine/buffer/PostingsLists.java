@@ -49,7 +49,7 @@ final class PostingsLists {
   void appendAll(int[] tokens, int length) {
     for (int start = 0; start < length; start += 2 * PREFETCH_DISTANCE) {
       int end = Math.min(length, start + 2 * PREFETCH_DISTANCE);
-      int count = readAddresses(tokens, start, end, 2, WRITE_ADDRESS, writeAddresses);
+      int count = readHeaders(tokens, start, end, 2, WRITE_ADDRESS, writeAddresses);
       Prefetch.consume(pool.touchAll(writeAddresses, count));
       for (int i = start; i < end; i += 2) {
         append(tokens[i], tokens[i + 1]);
@@ -57,11 +57,35 @@ final class PostingsLists {
     }
   }
 
-  /** Loads the start of the lists of a range of {@code termIds}. The result has no meaning. */
-  int touchLists(int[] termIds, int from, int to) {
-    int[] addresses = new int[to - from];
-    return pool.touchAll(addresses, readAddresses(termIds, from, to, 1, FIRST_ADDRESS, addresses));
-  }
+  /**
+ * Loads the first slices of the lists of a range of {@code termIds}, one slice of every list at a
+ * time, because the links within a list are dependent cache misses. The result has no meaning.
+ */
+int touchLists(int[] termIds, int from, int to) {
+int[] entryCounts = new int[to - from];
+int[] addresses = new int[to - from];
+int listCount = readHeaders(termIds, from, to, 1, ENTRY_COUNT, entryCounts);
+VarHandle.acquireFence();
+var _ = readHeaders(termIds, from, to, 1, FIRST_ADDRESS, addresses);
+int sum = 0;
+for (int readCount = 0; listCount > 0 && readCount < MAX_SLICE_LENGTH; ) {
+sum += pool.touchAll(addresses, listCount);
+int sliceLength = getSliceLength(readCount);
+readCount += sliceLength;
+int longerCount = 0;
+for (int i = 0; i < listCount; i++) {
+int entryCount = entryCounts[i];
+addresses[longerCount] = addresses[i] + sliceLength;
+entryCounts[longerCount] = entryCount;
+longerCount += entryCount > readCount ? 1 : 0;
+}
+listCount = longerCount;
+for (int i = 0; i < listCount; i++) {
+addresses[i] = pool.get(addresses[i]);
+}
+}
+return sum;
+}
 
   void append(int termId, int entry) {
     int header = termId * HEADER_LENGTH;
@@ -116,16 +140,15 @@ final class PostingsLists {
     return (long) headers.length * Integer.BYTES;
   }
 
-  /** Copies one header field of a range of terms to {@code addresses}, and returns their number. */
-  private int readAddresses(
-      int[] termIds, int from, int to, int stride, int addressField, int[] addresses) {
-    int[] current = headers;
-    int count = 0;
-    for (int i = from; i < to; i += stride) {
-      int index = termIds[i] * HEADER_LENGTH + addressField;
-      addresses[count++] = index < current.length ? current[index] : 0;
-    }
-    return count;
+  /** Copies one header field of a range of terms to {@code values}, and returns their number. */
+private int readHeaders(int[] termIds, int from, int to, int stride, int headerField, int[] values) {
+int[] current = headers;
+int count = 0;
+for (int i = from; i < to; i += stride) {
+int index = termIds[i] * HEADER_LENGTH + headerField;
+values[count++] = index < current.length ? current[index] : 0;
+}
+return count;
   }
 
   private int addSlice(int[] current, int header, int entryCount) {

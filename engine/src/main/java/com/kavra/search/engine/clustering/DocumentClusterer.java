@@ -22,8 +22,7 @@ public final class DocumentClusterer {
   /** A model is replaced after this many documents, since the catalogue changes over time. */
   private static final long MAX_ORDERED_COUNT = 32_000_000;
 
-  /** A model that was trained on a merge of {@code documentCount} documents. */
-  private record TrainedModel(ClusterModel model, int fieldOrdinal, int documentCount) {}
+  
 
   @GuardedBy("this")
   private @Nullable TrainedModel current;
@@ -43,83 +42,34 @@ public final class DocumentClusterer {
       // Not CONCATENATED, which would leave the segment due for another merge.
       return (_, _, _) -> {};
     }
-    return (addresses, count, ranges) ->
-        sortByRankAndTieKey(
-            addresses,
-            count,
-            computeRanks(leaves, ordinal, ranges, cancellationCheck),
-            address -> {
-              int index = ranges.findInputIndex(address);
-              return leaves.get(index).getIdHash(address - ranges.getStart(index));
-            });
-  }
+    return new ClusteredOrder(findOrTrainModel(leaves, ordinal, cancellationCheck), leaves, cancellationCheck);
+}
 
-  /** Returns the rank of each address. */
-  private int[] computeRanks(
-      List<LeafContent> leaves, int ordinal, InputRanges ranges, Runnable cancellationCheck) {
-    int[] ranks = new int[ranges.getAddressCount()];
-    Arrays.fill(ranks, ClusterModel.LAST_RANK);
-    ClusterModel model = findOrTrainModel(leaves, ordinal, ranks.length, cancellationCheck);
-    for (int index = 0; index < leaves.size(); index++) {
-      TextField field = MainTextField.findField(leaves.get(index), ordinal);
-      if (field != null) {
-        model.computeRanks(field, ranks, ranges.getStart(index), cancellationCheck);
-      }
-    }
-    return ranks;
-  }
-
-  private ClusterModel findOrTrainModel(
-      List<LeafContent> leaves, int ordinal, int documentCount, Runnable cancellationCheck) {
-    ClusterModel model = tryReuseModel(ordinal, documentCount);
-    if (model != null) {
-      return model;
-    }
+private TrainedModel findOrTrainModel(List<LeafContent> leaves, int ordinal, Runnable cancellationCheck) {
+int documentCount = leaves.stream().mapToInt(LeafContent::getDocumentCount).sum();
+TrainedModel model = tryReuseModel(ordinal, documentCount);
+if (model != null) { return model; }
     List<TextField> fields =
         leaves.stream()
             .map(leaf -> MainTextField.findField(leaf, ordinal))
             .filter(Objects::nonNull)
             .toList();
-    model = new ClusterModel(fields, cancellationCheck);
+    model = new TrainedModel(new ClusterModel(fields, cancellationCheck), ordinal, documentCount);
     synchronized (this) {
-      current = new TrainedModel(model, ordinal, documentCount);
+      current = model;
       orderedCount = 0;
     }
     return model;
   }
 
   /** Returns null if a merge of {@code documentCount} documents should train a better model. */
-  private synchronized @Nullable ClusterModel tryReuseModel(int ordinal, int documentCount) {
-    if (current == null || current.fieldOrdinal != ordinal) {
+  private synchronized @Nullable TrainedModel tryReuseModel(int ordinal, int documentCount) {
+    if (current == null || current.fieldOrdinal() != ordinal) {
       return null;
     }
     orderedCount += documentCount;
     double minSizeRatio = orderedCount > MAX_ORDERED_COUNT ? 0.25 : 2;
-    return documentCount >= minSizeRatio * current.documentCount ? null : current.model;
+    return documentCount >= minSizeRatio * current.documentCount() ? null : current;
   }
 
-  /** Sorts on keys that hold a rank, as many high bits of the tie key as fit, and an address. */
-  private static void sortByRankAndTieKey(
-      int[] addresses, int count, int[] ranks, IntToLongFunction tieKeys) {
-    long addressMask = -1L >>> Long.numberOfLeadingZeros(ranks.length);
-    int prefixBits = 1 + ClusterModel.RANK_BITS;
-    long[] keys = new long[count];
-    for (int i = 0; i < count; i++) {
-      long unsignedTieKey = tieKeys.applyAsLong(addresses[i]) ^ Long.MIN_VALUE;
-      keys[i] =
-          (long) ranks[addresses[i]] << (Long.SIZE - prefixBits)
-              | (unsignedTieKey >>> prefixBits & ~addressMask)
-              | addresses[i];
-    }
-    Arrays.sort(keys);
-    IntComparator byTieKey =
-        (first, second) -> Long.compare(tieKeys.applyAsLong(first), tieKeys.applyAsLong(second));
-    for (int i = 0, runStart = 0; i < count; i++) {
-      addresses[i] = (int) (keys[i] & addressMask);
-      if (i + 1 == count || (keys[i] ^ keys[i + 1]) > addressMask) {
-        IntArrays.quickSort(addresses, runStart, i + 1, byTieKey);
-        runStart = i + 1;
-      }
-    }
-  }
 }

@@ -53,7 +53,7 @@ public final class CompactFrequencies implements TermFrequencies {
     if (current == null) {
       current =
           PostingsBuffer.copyFrequencies(this)
-              .buildTiers(document -> Bm25.encodeLength(lengths.get(document)), bm25);
+              .buildTiers(lengths, bm25);
       tiers = current;
     }
     return current;

@@ -94,7 +94,7 @@ public final class PostingsBuffer {
         DocumentSet.fromSortedArray(documents, size, maxDocument),
         DocumentSet.fromSortedArray(repeatingDocuments, repeatingCount, maxDocument),
         findMaxFrequency(0),
-        bm25 -> buildTiers(document -> Bm25.encodeLength(lengths.get(document)), bm25));
+        bm25 -> buildTiers(lengths, bm25));
   }
 
   void visitOccurrences(TermPostings.OccurrenceVisitor visitor) {
@@ -211,12 +211,17 @@ public final class PostingsBuffer {
     return 1 + laterStarts[repeatRank + 1] - laterStarts[repeatRank];
   }
 
-  /** Returns the tiers of the content, given the length code of each document. */
-  ImpactTiers buildTiers(IntUnaryOperator normByDocument, Bm25 bm25) {
-    float[] saturations = new float[size];
-    for (int rank = 0; rank < size; rank++) {
-      saturations[rank] = bm25.computeSaturation(1, normByDocument.applyAsInt(documents[rank]));
-    }
+  /** Returns the tiers of the content, in a field that has {@code lengths}. */
+ImpactTiers buildTiers(FieldLengths lengths, Bm25 bm25) {
+float[] saturations = new float[size];
+for (int rank = 0; rank < size; rank++) {
+saturations[rank] = bm25.computeSaturation(1, Bm25.encodeLength(lengths.get(documents[rank])));
+}
+return buildTiers(saturations, bm25);
+}
+
+/** Returns the tiers, given by rank the {@code saturations} of one occurrence, which it overwrites. */
+ImpactTiers buildTiers(float[] saturations, Bm25 bm25) {
     for (int rank = 0, repeatRank = 0; repeatRank < repeatingCount; rank++) {
       if (documents[rank] == repeatingDocuments[repeatRank]) {
         saturations[rank] *= (float) getRepeatFrequency(repeatRank++);

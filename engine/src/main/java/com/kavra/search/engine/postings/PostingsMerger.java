@@ -23,7 +23,9 @@ public final class PostingsMerger {
   private final List<OutputRange> outputs;
   private final List<PostingsWriter> writers;
   private final Runnable cancellationCheck;
-  private final Map<Integer, DocumentMap> documentMapsByInput = new HashMap<>();
+  
+/** By rank, the norms of the current term's documents. */
+private int[] norms = {};
 
   /**
    * Creates a merger.
@@ -42,8 +44,9 @@ public final class PostingsMerger {
   /** Writes the field with {@code ordinal} to every output in which a document has it. */
   public void mergeField(int ordinal, List<FieldInput> inputs) throws IOException {
     boolean hasPositions = inputs.stream().anyMatch(input -> input.terms.hasPositions());
-    boolean[] isStarted = startField(ordinal, inputs, hasPositions);
-    mergeTerms(inputs, hasPositions);
+    int[] storedLengths = mergeLengths(inputs);
+boolean[] isStarted = startField(ordinal, storedLengths, hasPositions);
+mergeTerms(inputs, hasPositions, new PostingKeys(storedLengths.length, storedLengths));
     for (int index = 0; index < writers.size(); index++) {
       if (isStarted[index]) {
         writers.get(index).finishField();
@@ -52,9 +55,7 @@ public final class PostingsMerger {
   }
 
   /** Returns whether each output has the field. */
-  private boolean[] startField(int ordinal, List<FieldInput> inputs, boolean hasPositions)
-      throws IOException {
-    int[] allLengths = mergeLengths(inputs);
+  private boolean[] startField(int ordinal, int[] allLengths, boolean hasPositions) throws IOException {
     boolean[] isStarted = new boolean[outputs.size()];
     for (int index = 0; index < outputs.size(); index++) {
       OutputRange output = outputs.get(index);
@@ -86,12 +87,12 @@ public final class PostingsMerger {
     return storedLengths;
   }
 
-  private void mergeTerms(List<FieldInput> inputs, boolean hasPositions) throws IOException {
+  private void mergeTerms(List<FieldInput> inputs, boolean hasPositions, PostingKeys keys) throws IOException {
     List<TermIterator> iterators =
         inputs.stream().map(input -> input.terms.openIterator()).toList();
-    List<DocumentMap> documentMaps = inputs.stream().map(this::getDocumentMap).toList();
+    List<DocumentMap> documentMaps = inputs.stream().map(input -> new DocumentMap(permutation.getNewNumbers(input.inputIndex), input.lengths, keys)).toList();
     MergedTermIterator merged = new MergedTermIterator(iterators);
-    PostingsSorter sorter = new PostingsSorter(permutation.getDocumentCount());
+    PostingsSorter sorter = new PostingsSorter(keys);
     PostingsBuffer buffer = new PostingsBuffer(hasPositions);
     PostingsBuffer slice = new PostingsBuffer(hasPositions);
     for (BytesRef term = merged.nextTerm(); term != null; term = merged.nextTerm()) {
@@ -102,18 +103,19 @@ public final class PostingsMerger {
         appendTerm(inputs.get(index), iterators.get(index), documentMaps.get(index), buffer);
       }
       sorter.sortPostings(buffer);
+norms = ArrayUtil.growNoCopy(norms, buffer.size);
+keys.decodeNorms(buffer.documents, buffer.size, norms);
+keys.decodeDocuments(buffer.documents, buffer.size);
+keys.decodeDocuments(buffer.repeatingDocuments, buffer.repeatingCount);
       if (outputs.size() > 1) {
         splitTerm(term, buffer, slice);
       } else if (buffer.size > 0) {
-        writers.getFirst().addTerm(term, buffer);
+        writers.getFirst().addTerm(term, buffer, norms, 0);
       }
     }
   }
 
-  private DocumentMap getDocumentMap(FieldInput input) {
-    return documentMapsByInput.computeIfAbsent(
-        input.inputIndex, index -> new DocumentMap(permutation.getNewNumbers(index)));
-  }
+  
 
   /** Appends the selected postings of the term on which {@code iterator} is positioned. */
   private static void appendTerm(
@@ -138,9 +140,10 @@ public final class PostingsMerger {
       OutputRange output = outputs.get(index);
       if (postings.documents[rank] < output.getEnd()) {
         slice.clear();
-        rank = copyDocuments(postings, rank, output, slice);
+        int firstRank = rank;
+rank = copyDocuments(postings, firstRank, output, slice);
         repeatRank = copyRepeats(postings, repeatRank, output, slice);
-        writers.get(index).addTerm(term, slice);
+        writers.get(index).addTerm(term, slice, norms, firstRank);
       }
     }
   }

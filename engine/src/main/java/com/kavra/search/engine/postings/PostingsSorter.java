@@ -3,14 +3,15 @@ package com.kavra.search.engine.postings;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 
-/** Sorts renumbered postings by document, in arrays that it reuses. Not thread-safe. */
+/** Sorts postings by their {@link PostingKeys}, in arrays that it reuses. Not thread-safe. */
 final class PostingsSorter {
-  private static final int MAX_INSERTION_SORT_SIZE = 40;
+  private static final int MAX_INSERTION_SORT_SIZE = 24;
 
   /** The counts of one digit, and the ends of its buckets, stay in the first-level cache. */
   private static final int MAX_DIGIT_BITS = 11;
 
   private final int documentBits;
+private final int codeBits;
   private final int[] bucketStarts = new int[1 << MAX_DIGIT_BITS];
   private int[] scratchKeys = {};
   private int[] scratchValues = {};
@@ -18,10 +19,7 @@ final class PostingsSorter {
   private int[] scratchStarts = {};
   private int[] scratchPositions = {};
 
-  /** Creates a sorter of documents below {@code documentLimit}. */
-  PostingsSorter(int documentLimit) {
-    documentBits = Integer.SIZE - Integer.numberOfLeadingZeros(documentLimit);
-  }
+  PostingsSorter(PostingKeys keys) { documentBits = keys.getDocumentBits(); codeBits = keys.getCodeBits(); }
 
   void sortPostings(PostingsBuffer buffer) {
     sortPairs(buffer.documents, buffer.firstPositions, 0, buffer.size);
@@ -70,7 +68,7 @@ final class PostingsSorter {
     }
     scratchKeys = ArrayUtil.growNoCopy(scratchKeys, to);
     scratchValues = ArrayUtil.growNoCopy(scratchValues, to);
-    if (runEnd - from >= to - runEnd) {
+    if (runEnd - from >= (to - from) / 3) {
       sortPairs(keys, values, runEnd, to);
       mergeRuns(keys, values, from, runEnd, to);
     } else {
@@ -107,10 +105,11 @@ final class PostingsSorter {
     int passCount = Math.ceilDiv(documentBits, maxDigitBits);
     int digitBits = Math.ceilDiv(documentBits, passCount);
     for (int pass = 0; pass < passCount; pass++) {
-      if (pass % 2 == 0) {
-        distribute(keys, values, scratchKeys, scratchValues, from, to, pass * digitBits, digitBits);
+      int shift = codeBits + pass * digitBits;
+if (pass % 2 == 0) {
+        distribute(keys, values, scratchKeys, scratchValues, from, to, shift, digitBits);
       } else {
-        distribute(scratchKeys, scratchValues, keys, values, from, to, pass * digitBits, digitBits);
+        distribute(scratchKeys, scratchValues, keys, values, from, to, shift, digitBits);
       }
     }
     if (passCount % 2 == 1) {

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings;
 
+import java.util.Arrays;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.postings.file.PackedInts;
 import java.io.IOException;
@@ -104,14 +105,17 @@ final class PostingsUpgrader {
 
   private void copyField(OldField field, PostingsWriter writer) throws IOException {
     postings.seek(field.lengthsOffset);
-    writer.startField(
-        field.ordinal, readPacked(field.maxDocument, field.lengthBits), field.hasPositions);
+    int[] storedLengths = readPacked(field.maxDocument, field.lengthBits);
+writer.startField(field.ordinal, storedLengths, field.hasPositions);
     for (terms.seek(field.recordsOffset); terms.getFilePointer() < field.recordsEnd; ) {
       byte[] term = new byte[readVarInt(terms)];
       terms.readBytes(term, 0, term.length);
       int size = readVarInt(terms);
       postings.seek(readVarLong(terms));
-      writer.addTerm(new BytesRef(term), readPostings(field, size));
+      PostingsBuffer buffer = readPostings(field, size);
+int[] norms = new int[size];
+Arrays.setAll(norms, rank -> Bm25.encodeLength(Math.max(0, storedLengths[buffer.documents[rank]] - 1)));
+writer.addTerm(new BytesRef(term), buffer, norms, 0);
     }
     writer.finishField();
   }

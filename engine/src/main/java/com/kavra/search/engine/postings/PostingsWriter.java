@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings;
 
+import org.apache.lucene.util.ArrayUtil;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.postings.file.CheckedOutput;
@@ -28,7 +29,7 @@ public final class PostingsWriter implements Closeable {
       FieldLayout layout,
       long lengthsOffset,
       int lengthBits,
-      IntUnaryOperator normByDocument,
+      
       Bm25 bm25,
       TermDictionaryWriter dictionary,
       StoredPostings.Writer postings) {}
@@ -38,6 +39,7 @@ public final class PostingsWriter implements Closeable {
   private final CheckedOutput postings;
   private final List<StoredField.Description> descriptions = new ArrayList<>();
   private @Nullable OpenField openField;
+private float[] saturations = {};
 
   private PostingsWriter(int maxDocument, CheckedOutput terms, CheckedOutput postings) {
     this.maxDocument = maxDocument;
@@ -94,12 +96,12 @@ public final class PostingsWriter implements Closeable {
   void startField(int ordinal, int[] storedLengths, boolean hasPositions) throws IOException {
     int documentCount = 0;
     long tokenCount = 0;
-    byte[] norms = new byte[maxDocument];
+    
     for (int document = 0; document < maxDocument; document++) {
       int length = Math.max(0, storedLengths[document] - 1);
       documentCount += storedLengths[document] == 0 ? 0 : 1;
       tokenCount += length;
-      norms[document] = (byte) Bm25.encodeLength(length);
+      
     }
     long lengthsOffset = postings.getOffset();
     int lengthBits = PackedInts.computeBitWidth(storedLengths, 0, maxDocument);
@@ -113,14 +115,14 @@ public final class PostingsWriter implements Closeable {
             layout,
             lengthsOffset,
             lengthBits,
-            document -> Byte.toUnsignedInt(norms[document]),
+            
             bm25,
             new TermDictionaryWriter(terms),
             new StoredPostings.Writer(layout, postings));
   }
 
-  /** Adds the next term in byte order. {@code buffer} has documents, in ascending order. */
-  void addTerm(BytesRef term, PostingsBuffer buffer) throws IOException {
+  /** Adds the next term in byte order. {@code buffer} has documents, in ascending order, and {@code norms} from {@code normsOffset} on has a lower bound of the {@linkplain Bm25#encodeLength norm} of each. */
+void addTerm(BytesRef term, PostingsBuffer buffer, int[] norms, int normsOffset) throws IOException {
     OpenField field = requireNonNull(openField);
 
     RecordWriter record = field.dictionary.startTerm(term);
@@ -131,7 +133,7 @@ public final class PostingsWriter implements Closeable {
       record.writeByte(0);
       ImpactTiers tiers =
           field.layout.hasPositions()
-              ? buffer.buildTiers(field.normByDocument, field.bm25)
+              ? buildTiers(buffer, norms, normsOffset, field.bm25)
               : ImpactTiers.UNBOUNDED;
       field.postings.writeTerm(buffer, tiers, record);
     }
@@ -150,4 +152,13 @@ public final class PostingsWriter implements Closeable {
             field.lengthBits,
             field.dictionary.finishDictionary()));
   }
+
+
+private ImpactTiers buildTiers(PostingsBuffer buffer, int[] norms, int normsOffset, Bm25 bm25) {
+saturations = ArrayUtil.grow(saturations, buffer.size);
+for (int rank = 0; rank < buffer.size; rank++) {
+saturations[rank] = bm25.computeSaturation(1, norms[normsOffset + rank]);
+}
+return buffer.buildTiers(saturations, bm25);
+}
 }

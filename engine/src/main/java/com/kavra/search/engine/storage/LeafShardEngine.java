@@ -75,7 +75,7 @@ final class LeafShardEngine implements ShardEngine {
       AtomicLong nodeBacklogBytes,
       Runnable layoutListener) {
     this.context = context;
-    leaves = new LeafSet(context);
+    leaves = new LeafSet(context, nodeBacklogBytes::get);
     totals = new PartitionTotals(context.tokenPipeline());
     store =
         new DocumentStore(
@@ -199,8 +199,12 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public boolean isCheckpointWasteful() {
-    return meter.isCheckpointWasteful();
-  }
+    return meter.isCheckpointWasteful(); }
+
+@Override
+public boolean isCheckpointCostly() {
+return getStatistics().bufferDocumentCount() > 2L * context.settings().chunkDocumentCount();
+}
 
   @Override
   public CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories) {

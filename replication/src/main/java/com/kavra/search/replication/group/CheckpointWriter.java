@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import java.util.OptionalLong;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.ReplicationSettings;
@@ -35,7 +36,10 @@ final class CheckpointWriter {
   /** An idle replica writes a checkpoint earlier, which shortens restarts and frees the log. */
   private static final long IDLE_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private static final int IDLE_THRESHOLD_DIVISOR = 64;
+  /** How long a due checkpoint waits for a moment at which it costs less. */
+private static final long MAX_DEFERRAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+private static final int IDLE_THRESHOLD_DIVISOR = 64;
 
   /**
    * A copy starts from a recent checkpoint, because the log after it is sent to each peer
@@ -69,6 +73,7 @@ final class CheckpointWriter {
   private long bytesSinceMark;
   private long lastApplyNanos;
   private long nextAttemptNanos;
+private OptionalLong deferralStartNanos = OptionalLong.empty();
   private boolean isClosed;
 
   CheckpointWriter(
@@ -101,8 +106,7 @@ final class CheckpointWriter {
   /** Starts a checkpoint if the log has grown enough. Called after each run of entries. */
   void checkLogSize(long appliedIndex) {
     lastApplyNanos = context.getMonotonicNanos();
-    if (bytesSinceCheckpoint >= settings.checkpointLogBytes()
-        || appliedIndex - durableCheckpoint.getIndex() >= settings.checkpointLogEntries()) {
+    if (bytesSinceCheckpoint >= settings.checkpointLogBytes() || appliedIndex - durableCheckpoint.getIndex() >= settings.checkpointLogEntries()) {
       startBackgroundCheckpoint();
     }
   }
@@ -206,9 +210,7 @@ final class CheckpointWriter {
   }
 
   private void startBackgroundCheckpoint() {
-    if (!lastOperation.isDone() || context.getMonotonicNanos() - nextAttemptNanos < 0) {
-      return;
-    }
+    if (!lastOperation.isDone() || context.getMonotonicNanos() - nextAttemptNanos < 0 || tryDeferCheckpoint()) { return; }
     enqueueOperation(this::writeCheckpoint)
         .whenCompleteAsync(
             (_, failure) -> {
@@ -220,7 +222,16 @@ final class CheckpointWriter {
             context.executor());
   }
 
-  private CompletableFuture<GroupCheckpoint> writeUnlessCovered(long minimumIndex) {
+  /** Returns whether a due checkpoint waits, during which the log grows by at most half. */
+private boolean tryDeferCheckpoint() {
+long nowNanos = context.getMonotonicNanos();
+long startNanos = deferralStartNanos.orElse(nowNanos);
+boolean isDeferred = stateMachine.isCheckpointCostly() && nowNanos - startNanos < MAX_DEFERRAL_NANOS && bytesSinceCheckpoint - settings.checkpointLogBytes() < settings.checkpointLogBytes() / 2;
+deferralStartNanos = isDeferred ? OptionalLong.of(startNanos) : OptionalLong.empty();
+return isDeferred;
+}
+
+private CompletableFuture<GroupCheckpoint> writeUnlessCovered(long minimumIndex) {
     return durableCheckpoint.getIndex() >= minimumIndex
         ? CompletableFuture.completedFuture(durableCheckpoint)
         : writeCheckpoint();

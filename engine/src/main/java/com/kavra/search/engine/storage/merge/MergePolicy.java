@@ -63,7 +63,12 @@ final class MergePolicy {
         >= scale * settings.minClusteredDocumentCount();
   }
 
-  /** Returns the first candidate and those that fit beside it, or none if the first does not. */
+  /** Returns whether a flush should order its documents, which spares a merge for that alone. */
+boolean shouldClusterFlush(long documentCount, Workload workload) {
+return workload == Workload.SERVING && documentCount >= settings.minClusteredDocumentCount();
+}
+
+/** Returns the first candidate and those that fit beside it, or none if the first does not. */
   private static <T> List<Candidate<T>> selectAffordable(
       List<Candidate<T>> candidates, Cost limit) {
     List<Candidate<T>> selected = new ArrayList<>();

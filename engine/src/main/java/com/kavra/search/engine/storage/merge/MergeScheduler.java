@@ -49,7 +49,7 @@ public final class MergeScheduler {
   /** So many segments cost searches more than merges do, so no merge sleeps for them. */
   private static final int MIN_URGENT_SEGMENT_COUNT = 7;
 
-  private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /**
@@ -71,6 +71,7 @@ public final class MergeScheduler {
   private int mergeCount;
   private volatile int pendingMergeCount;
   private volatile long segmentCount;
+private volatile boolean isFlushUrgent;
   private boolean isRetryPending;
   private long failureNanos;
 
@@ -99,8 +100,10 @@ public final class MergeScheduler {
     }
     isRetryPending = false;
     segmentCount = leaves.getLeaves().stream().filter(leaf -> !leaf.isBuffered()).count();
-    for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
-      start(flush, Cost.NONE, /* isClustered= */ false);
+    isFlushUrgent = countRecentFrozenChunks() > (leaves.isNodeBacklogLarge() ? 0 : 1);
+for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
+      long documentCount = flush.stream().mapToLong(OpenLeaf::getCurrentCount).sum();
+start(flush, Cost.NONE, policy.shouldClusterFlush(documentCount, workloadDetector.getWorkload()));
     }
     while (mergeCount < MAX_MERGE_COUNT && tryStartMerge()) {
       mergeCount++;
@@ -218,9 +221,9 @@ public final class MergeScheduler {
                     ? clusterer.createOrder(contents, mapping, cancellationCheck)
                     : DocumentOrder.CONCATENATED,
             findSharedDictionary());
-    boolean isFilling = isBufferFilling();
+    
     BooleanSupplier isUrgent =
-        task.isFlush() ? () -> isFilling : () -> segmentCount >= MIN_URGENT_SEGMENT_COUNT;
+        task.isFlush() ? () -> isFlushUrgent : () -> segmentCount >= MIN_URGENT_SEGMENT_COUNT;
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
@@ -232,12 +235,12 @@ public final class MergeScheduler {
     context.indexingExecutor().execute(() -> runInBackground(started));
   }
 
-  /** If not, the chunks that wait are a backlog that only shrinks, and its flushes can wait. */
-  private boolean isBufferFilling() {
+  /** Older chunks are a backlog that only shrinks, and its flushes can wait. */
+private long countRecentFrozenChunks() {
     long nowNanos = System.nanoTime();
     return leaves.getLeaves().stream()
         .filter(leaf -> leaf.isBuffered() && !leaves.isGrowing(leaf))
-        .anyMatch(chunk -> nowNanos - chunk.getFrozenNanos() < RECENT_FREEZE_NANOS);
+        .filter(chunk -> nowNanos - chunk.getFrozenNanos() < RECENT_FREEZE_NANOS).count();
   }
 
   private void runInBackground(StartedTask started) {

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.merge;
 
+import com.kavra.search.engine.clustering.ClusteredOrder;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.kavra.search.engine.column.LeafColumns;
@@ -95,14 +96,12 @@ final class MergeTask {
             pacer.run();
           }
         };
-    DocumentSelection selection =
-        new DocumentSelection(
+    DocumentOrder order = orderFactory.createOrder(inputLeaves.stream().map(OpenLeaf::getContent).toList(), cancellationCheck);
+DocumentSelection selection = new DocumentSelection(
             inputLeaves.stream().map(MergeTask::createInput).toList(),
             LATEST,
             /* outputCount= */ 1,
-            _ -> 0,
-            orderFactory.createOrder(
-                inputLeaves.stream().map(OpenLeaf::getContent).toList(), cancellationCheck));
+            _ -> 0, order);
     SelectedSegment selected = selection.getSegments().getFirst();
     if (selected.getDocumentCount() == 0) {
       return;
@@ -116,7 +115,8 @@ final class MergeTask {
                 context.settings().getMinLinkedRecordCount(),
                 cancellationCheck)
             .getFirst();
-    changedDocuments.forEach(changed -> changed.drain(_ -> {}));
+    if (order instanceof ClusteredOrder clustered) { clustered.recordSegment(segment); }
+changedDocuments.forEach(changed -> changed.drain(_ -> {}));
     LeafColumns columns = selected.copyColumns(context.undoLog(), LATEST);
     OpenLeaf leaf =
         new OpenLeaf(

@@ -51,7 +51,7 @@ public record EngineSettings(
     return new EngineSettings(
         32_768,
         chunkBytes,
-        Duration.ofSeconds(3),
+        Duration.ofSeconds(20),
         heapBytes / 3,
         512,
         16,
@@ -89,10 +89,8 @@ public record EngineSettings(
    * moment.
    */
   public EngineSettings withMergeJitter(RandomGenerator random) {
-    return new EngineSettings(
-        (int) Math.ceil(chunkDocumentCount * random.nextDouble(1 - MERGE_JITTER, 1)),
-        chunkBytes,
-        minChunkAge,
+    double chunkFactor = random.nextDouble(1 - MERGE_JITTER, 1);
+return new EngineSettings((int) Math.ceil(chunkDocumentCount * chunkFactor), chunkBytes, Duration.ofMillis((long) ((double) minChunkAge.toMillis() * chunkFactor)),
         bufferLimitBytes,
         maxTailTokenCount,
         mergeFactor,

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.state;
 
+import java.util.function.LongSupplier;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.buffer.ChunkCapacity;
 import com.kavra.search.engine.column.LeafColumns;
@@ -26,13 +27,18 @@ public final class LeafSet {
   /** What a field takes for each document of a chunk, while its array doubles. */
   private static final int DENSE_FIELD_BYTES = 2 * Long.BYTES;
 
-  private static final int MAX_CHUNK_SCALE = 4;
+  /** The multiple of its limits that a chunk may reach while documents arrive fast. */
+private static final int BUSY_CHUNK_SCALE = 4;
+
+/** The multiple that it may reach behind a backlog of that size. */
+private static final int MAX_CHUNK_SCALE = 12;
 
   private static final Comparator<OpenLeaf> ORDER =
       Comparator.comparingInt(
           leaf -> leaf.isBuffered() ? 0 : -leaf.getContent().getDocumentCount());
 
   private final EngineContext context;
+private final LongSupplier nodeBacklogBytes;
   private final List<OpenLeaf> leaves = new ArrayList<>();
 
   private @Nullable OpenLeaf growingLeaf;
@@ -42,8 +48,8 @@ public final class LeafSet {
   private long frozenBytes;
   private long growingSinceNanos;
 
-  public LeafSet(EngineContext context) {
-    this.context = context;
+  /** {@code nodeBacklogBytes} sums {@link #getBacklogBytes} over the engines of the node. */
+public LeafSet(EngineContext context, LongSupplier nodeBacklogBytes) { this.context = context; this.nodeBacklogBytes = nodeBacklogBytes;
   }
 
   public List<OpenLeaf> getLeaves() {
@@ -107,9 +113,7 @@ public final class LeafSet {
       return false;
     }
     BufferChunk chunk = (BufferChunk) growingLeaf.getContent();
-    if (!isFull(chunk, 1)
-        || ((hasFrozenChunk() || isChunkYoung()) && !isFull(chunk, MAX_CHUNK_SCALE))) {
-      return false;
+    if (!isFull(chunk, 1) || !isFull(chunk, computeChunkScale())) { return false;
     }
     freezeChunk(growingLeaf);
     return true;
@@ -122,7 +126,7 @@ public final class LeafSet {
   public boolean freezeBeforeDocument(int fieldCount) {
     if (growingLeaf == null
         || (long) fieldCount * growingLeaf.getContent().getDocumentCount() * DENSE_FIELD_BYTES
-            <= MAX_CHUNK_SCALE * context.settings().chunkBytes()) {
+            <= BUSY_CHUNK_SCALE * context.settings().chunkBytes()) {
       return false;
     }
     freezeChunk(growingLeaf);
@@ -148,7 +152,19 @@ public final class LeafSet {
         || chunk.hasLongPostingsList();
   }
 
-  private boolean isChunkYoung() {
+  private int computeChunkScale() {
+if (hasFrozenChunk()) {
+return Math.clamp(frozenBytes / context.settings().chunkBytes(), BUSY_CHUNK_SCALE, MAX_CHUNK_SCALE);
+}
+return isChunkYoung() && !isNodeBacklogLarge() ? BUSY_CHUNK_SCALE : 1;
+}
+
+/** Returns whether the node's engines use over a quarter of their buffer limit. Thread-safe. */
+public boolean isNodeBacklogLarge() {
+return nodeBacklogBytes.getAsLong() > context.settings().bufferLimitBytes() / 4;
+}
+
+private boolean isChunkYoung() {
     return System.nanoTime() - growingSinceNanos < context.settings().minChunkAge().toNanos();
   }
 

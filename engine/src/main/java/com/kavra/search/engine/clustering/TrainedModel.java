@@ -1,0 +1,35 @@
+package com.kavra.search.engine.clustering;
+
+import com.kavra.search.engine.leaf.LeafContent;
+import java.util.List;
+import java.util.Arrays;
+import java.util.Map;
+import com.kavra.search.engine.permutation.InputRanges;
+import com.google.common.collect.MapMaker;
+
+/**
+ * A model that was trained on a merge of {@code documentCount} documents. Thread-safe.
+ *
+ * @param ranksBySegment the ranks in the segments that this model ordered, held by weak keys
+ */
+record TrainedModel(ClusterModel model, int fieldOrdinal, int documentCount, Map<LeafContent, RankRuns> ranksBySegment) {
+  TrainedModel(ClusterModel model, int fieldOrdinal, int documentCount) {
+    this(model, fieldOrdinal, documentCount, new MapMaker().weakKeys().makeMap());
+  }
+
+  /** Returns the rank of each address of a live document of {@code leaves}. */
+  int[] computeRanks(List<LeafContent> leaves, InputRanges ranges, Runnable cancellationCheck) {
+    int[] ranks = new int[ranges.getAddressCount()];
+    Arrays.fill(ranks, ClusterModel.LAST_RANK);
+    for (int index = 0; index < leaves.size(); index++) {
+      RankRuns knownRanks = ranksBySegment.get(leaves.get(index));
+      TextField field = MainTextField.findField(leaves.get(index), fieldOrdinal);
+      if (knownRanks != null) {
+        knownRanks.copyRanks(ranks, ranges.getStart(index));
+      } else if (field != null) {
+        model.computeRanks(field, ranks, ranges.getStart(index), cancellationCheck);
+      }
+    }
+    return ranks;
+  }
+}
