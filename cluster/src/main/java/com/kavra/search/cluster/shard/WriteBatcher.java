@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 final class WriteBatcher {
-  /** Enough for sending, syncing and applying full entries to overlap in a bulk load. */
-  private static final int MAX_FULL_ENTRIES_IN_FLIGHT = 6;
+  /** Enough for sending, syncing and applying entries to overlap. */
+private static final int MAX_ENTRIES_IN_FLIGHT = 8;
 
   private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
 
@@ -115,18 +115,16 @@ final class WriteBatcher {
       lastEntryNanos = writerExecutor.getMonotonicNanos();
       var _ =
           group
-              .append(entry.encode())
+              .appendOnExecutor(entry.encode())
               .whenComplete((result, failure) -> finishEntry(members, result, failure));
     }
   }
 
   private int getPipelineDepth() {
-    if (queuedBytes >= settings.maxEntryBytes()) {
-      return MAX_FULL_ENTRIES_IN_FLIGHT;
-    }
     if (queuedBytes >= settings.pipelineThresholdBytes()) {
-      return 2;
-    }
+// At a fixed depth, entries and their latency would grow with the rate.
+return (int) Math.min(MAX_ENTRIES_IN_FLIGHT, 1 + queuedBytes / settings.pipelineThresholdBytes());
+}
     return isPacing ? 0 : 1;
   }
 

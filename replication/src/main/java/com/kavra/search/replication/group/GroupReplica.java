@@ -37,7 +37,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
   /** After this many bytes, the replica publishes and lets other tasks run. */
-  private static final int MAX_APPLY_RUN_BYTES = 512 << 10;
+  private static final int MAX_APPLY_RUN_BYTES = 128 << 10;
 
   private final GroupContext context;
   private final ReplicatedLog log;
@@ -90,8 +90,14 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public CompletableFuture<R> append(byte[] command) {
-    return leadership.appendCommand(command);
-  }
+    return leadership.callLeader(leadership.createAppend(command)); }
+
+@Override
+public CompletableFuture<R> appendOnExecutor(byte[] command) {
+CompletableFuture<R> result = new CompletableFuture<>();
+leadership.startOperation(leadership.createAppend(command), result);
+return result;
+}
 
   @Override
   public boolean isThrottled() {

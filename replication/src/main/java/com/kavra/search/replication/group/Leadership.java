@@ -100,14 +100,10 @@ final class Leadership<R> {
     }
   }
 
-  /** Called on any thread. */
-  CompletableFuture<R> appendCommand(byte[] command) {
-    return callLeader(
-        current -> {
-          lagThrottle.recordAppend(command.length);
-          return current.append(command);
-        });
-  }
+  /** Returns the operation that appends {@code command}. Called on any thread. */
+Function<GroupLeader<R>, CompletableFuture<R>> createAppend(byte[] command) {
+return current -> { lagThrottle.recordAppend(command.length); return current.append(command); };
+}
 
   /**
    * Unlike {@code SerialExecutor.submit}, passes failures on without a wrapper. Called on any
@@ -162,7 +158,8 @@ final class Leadership<R> {
     followerProgress = tracker.getFollowerProgress();
   }
 
-  private <T> void startOperation(
+  /** Like {@link #callLeader}, on the executor. Always completes {@code result}. */
+<T> void startOperation(
       Function<GroupLeader<R>, CompletableFuture<T>> operation, CompletableFuture<T> result) {
     try {
       operation
