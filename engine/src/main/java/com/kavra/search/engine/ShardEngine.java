@@ -68,10 +68,14 @@ public interface ShardEngine extends AutoCloseable {
   CompletableFuture<Void> writeCheckpoint(Path directory, byte[] state);
 
   /** Returns whether the last checkpoint keeps much disk space in segments that were replaced. */
-  default boolean isCheckpointWasteful() { return false; }
+  default boolean isCheckpointWasteful() {
+    return false;
+  }
 
-/** Returns whether a checkpoint would store a write buffer that is due for a flush. */
-default boolean isCheckpointCostly() { return false; }
+  /** Returns whether a checkpoint would store a write buffer that is due for a flush. */
+  default boolean isCheckpointCostly() {
+    return false;
+  }
 
   /**
    * Like {@link #writeCheckpoint}, for each of some partitions. They share one pass over the data.

@@ -23,11 +23,12 @@ public interface ReplicatedGroup<R> {
    */
   CompletableFuture<R> append(byte[] command);
 
-/**
- * Like {@link #append}, but must be called on the group's executor. The command reaches the log
- * during the call, ahead of the executor's queued tasks, which may apply entries for milliseconds.
- */
-CompletableFuture<R> appendOnExecutor(byte[] command);
+  /**
+   * Like {@link #append}, but must be called on the group's executor. The command reaches the log
+   * during the call, ahead of the executor's queued tasks, which may apply entries for
+   * milliseconds.
+   */
+  CompletableFuture<R> appendOnExecutor(byte[] command);
 
   /**
    * Returns whether large appends should wait a moment, because a running voter would otherwise

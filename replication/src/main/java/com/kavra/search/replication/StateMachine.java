@@ -66,10 +66,14 @@ public interface StateMachine<R> {
   default void onTick(long nowNanos) {}
 
   /** Returns whether a new checkpoint would free much disk space, even with no new command. */
-  default boolean isCheckpointWasteful() { return false; }
+  default boolean isCheckpointWasteful() {
+    return false;
+  }
 
-/** Returns whether a checkpoint is likely to cost much less a few seconds later. */
-default boolean isCheckpointCostly() { return false; }
+  /** Returns whether a checkpoint is likely to cost much less a few seconds later. */
+  default boolean isCheckpointCostly() {
+    return false;
+  }
 
   /** Returns how much unindexed data this replica holds. Followers report it to the leader. */
   default long getBacklogBytes() {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteBatcher {
   /** Enough for sending, syncing and applying entries to overlap. */
-private static final int MAX_ENTRIES_IN_FLIGHT = 8;
+  private static final int MAX_ENTRIES_IN_FLIGHT = 8;
 
   private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
 
@@ -122,9 +122,10 @@ private static final int MAX_ENTRIES_IN_FLIGHT = 8;
 
   private int getPipelineDepth() {
     if (queuedBytes >= settings.pipelineThresholdBytes()) {
-// At a fixed depth, entries and their latency would grow with the rate.
-return (int) Math.min(MAX_ENTRIES_IN_FLIGHT, 1 + queuedBytes / settings.pipelineThresholdBytes());
-}
+      // At a fixed depth, entries and their latency would grow with the rate.
+      return (int)
+          Math.min(MAX_ENTRIES_IN_FLIGHT, 1 + queuedBytes / settings.pipelineThresholdBytes());
+    }
     return isPacing ? 0 : 1;
   }
 

@@ -102,11 +102,13 @@ public final class BufferField implements FieldLengths {
   }
 
   /** Loads the lists of a range of {@code termIds}, with the cache misses overlapped. */
-int touchLists(int[] termIds, int from, int to) { return lists.touchLists(termIds, from, to); }
+  int touchLists(int[] termIds, int from, int to) {
+    return lists.touchLists(termIds, from, to);
+  }
 
-/** Like {@link #touchLists}, for the bytes of the terms. */
-int touchTerms(int[] termIds, int from, int to) {
-int sum = 0;
+  /** Like {@link #touchLists}, for the bytes of the terms. */
+  int touchTerms(int[] termIds, int from, int to) {
+    int sum = 0;
     for (int i = from; i < to; i++) {
       sum += (int) terms.getSortPrefix(termIds[i]);
     }

@@ -29,9 +29,9 @@ final class BufferTermIterator implements TermIterator {
 
   private boolean isAfterExactSeek;
 
-// Indexes in sortedIds. Lists are prefetched only for a caller that reads consecutive ones.
-private int lastReadIndex = -1;
-private int prefetchedEnd;
+  // Indexes in sortedIds. Lists are prefetched only for a caller that reads consecutive ones.
+  private int lastReadIndex = -1;
+  private int prefetchedEnd;
 
   BufferTermIterator(BufferField field, int documentCount) {
     this.field = field;
@@ -77,11 +77,11 @@ private int prefetchedEnd;
 
   @Override
   public void readPostings(PostingsBuffer target) {
-if (!isAfterExactSeek && sortedIndex == lastReadIndex + 1 && sortedIndex >= prefetchedEnd) {
-prefetchedEnd = Math.min(sortedIds.length, sortedIndex + PREFETCH_DISTANCE);
-Prefetch.consume(field.touchLists(sortedIds, sortedIndex, prefetchedEnd));
-}
-lastReadIndex = sortedIndex;
+    if (!isAfterExactSeek && sortedIndex == lastReadIndex + 1 && sortedIndex >= prefetchedEnd) {
+      prefetchedEnd = Math.min(sortedIds.length, sortedIndex + PREFETCH_DISTANCE);
+      Prefetch.consume(field.touchLists(sortedIds, sortedIndex, prefetchedEnd));
+    }
+    lastReadIndex = sortedIndex;
     field.readOccurrences(termId, new PostingsLists.Cursor(), documentCount, entries);
     Occurrences.decodeEntries(entries, 0, target);
   }

@@ -58,34 +58,34 @@ final class PostingsLists {
   }
 
   /**
- * Loads the first slices of the lists of a range of {@code termIds}, one slice of every list at a
- * time, because the links within a list are dependent cache misses. The result has no meaning.
- */
-int touchLists(int[] termIds, int from, int to) {
-int[] entryCounts = new int[to - from];
-int[] addresses = new int[to - from];
-int listCount = readHeaders(termIds, from, to, 1, ENTRY_COUNT, entryCounts);
-VarHandle.acquireFence();
-var _ = readHeaders(termIds, from, to, 1, FIRST_ADDRESS, addresses);
-int sum = 0;
-for (int readCount = 0; listCount > 0 && readCount < MAX_SLICE_LENGTH; ) {
-sum += pool.touchAll(addresses, listCount);
-int sliceLength = getSliceLength(readCount);
-readCount += sliceLength;
-int longerCount = 0;
-for (int i = 0; i < listCount; i++) {
-int entryCount = entryCounts[i];
-addresses[longerCount] = addresses[i] + sliceLength;
-entryCounts[longerCount] = entryCount;
-longerCount += entryCount > readCount ? 1 : 0;
-}
-listCount = longerCount;
-for (int i = 0; i < listCount; i++) {
-addresses[i] = pool.get(addresses[i]);
-}
-}
-return sum;
-}
+   * Loads the first slices of the lists of a range of {@code termIds}, one slice of every list at a
+   * time, because the links within a list are dependent cache misses. The result has no meaning.
+   */
+  int touchLists(int[] termIds, int from, int to) {
+    int[] entryCounts = new int[to - from];
+    int[] addresses = new int[to - from];
+    int listCount = readHeaders(termIds, from, to, 1, ENTRY_COUNT, entryCounts);
+    VarHandle.acquireFence();
+    var _ = readHeaders(termIds, from, to, 1, FIRST_ADDRESS, addresses);
+    int sum = 0;
+    for (int readCount = 0; listCount > 0 && readCount < MAX_SLICE_LENGTH; ) {
+      sum += pool.touchAll(addresses, listCount);
+      int sliceLength = getSliceLength(readCount);
+      readCount += sliceLength;
+      int longerCount = 0;
+      for (int i = 0; i < listCount; i++) {
+        int entryCount = entryCounts[i];
+        addresses[longerCount] = addresses[i] + sliceLength;
+        entryCounts[longerCount] = entryCount;
+        longerCount += entryCount > readCount ? 1 : 0;
+      }
+      listCount = longerCount;
+      for (int i = 0; i < listCount; i++) {
+        addresses[i] = pool.get(addresses[i]);
+      }
+    }
+    return sum;
+  }
 
   void append(int termId, int entry) {
     int header = termId * HEADER_LENGTH;
@@ -141,14 +141,15 @@ return sum;
   }
 
   /** Copies one header field of a range of terms to {@code values}, and returns their number. */
-private int readHeaders(int[] termIds, int from, int to, int stride, int headerField, int[] values) {
-int[] current = headers;
-int count = 0;
-for (int i = from; i < to; i += stride) {
-int index = termIds[i] * HEADER_LENGTH + headerField;
-values[count++] = index < current.length ? current[index] : 0;
-}
-return count;
+  private int readHeaders(
+      int[] termIds, int from, int to, int stride, int headerField, int[] values) {
+    int[] current = headers;
+    int count = 0;
+    for (int i = from; i < to; i += stride) {
+      int index = termIds[i] * HEADER_LENGTH + headerField;
+      values[count++] = index < current.length ? current[index] : 0;
+    }
+    return count;
   }
 
   private int addSlice(int[] current, int header, int entryCount) {

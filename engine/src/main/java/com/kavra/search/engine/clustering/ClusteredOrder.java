@@ -1,15 +1,17 @@
 package com.kavra.search.engine.clustering;
 
-import com.kavra.search.engine.leaf.LeafContent;
-import java.util.List;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.function.IntToLongFunction;
-import com.kavra.search.engine.permutation.InputRanges;
-import com.kavra.search.engine.permutation.DocumentOrder;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.ints.IntComparator;
 import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.permutation.DocumentOrder;
+import com.kavra.search.engine.permutation.InputRanges;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
 /** The order of one merge's documents: by rank, then by tie key. Confined to the merge's thread. */
 public final class ClusteredOrder implements DocumentOrder {
   private final TrainedModel model;
@@ -25,14 +27,21 @@ public final class ClusteredOrder implements DocumentOrder {
 
   @Override
   public void sortAddresses(int[] addresses, int count, InputRanges ranges) {
-    sortedRanks = sortByRankAndTieKey(addresses, count, model.computeRanks(leaves, ranges, cancellationCheck),
-        address -> {
-          int index = ranges.findInputIndex(address);
-          return leaves.get(index).getIdHash(address - ranges.getStart(index));
-        });
+    sortedRanks =
+        sortByRankAndTieKey(
+            addresses,
+            count,
+            model.computeRanks(leaves, ranges, cancellationCheck),
+            address -> {
+              int index = ranges.findInputIndex(address);
+              return leaves.get(index).getIdHash(address - ranges.getStart(index));
+            });
   }
 
-  /** Keeps the ranks of the {@code segment} that has this order, so that its next merge need not classify it. */
+  /**
+   * Keeps the ranks of the {@code segment} that has this order, so that its next merge need not
+   * classify it.
+   */
   public void recordSegment(LeafContent segment) {
     model.ranksBySegment().put(segment, requireNonNull(sortedRanks));
   }
@@ -60,6 +69,6 @@ public final class ClusteredOrder implements DocumentOrder {
         runStart = i + 1;
       }
     }
-  return new RankRuns(count, document -> (int) (keys[document] >>> (Long.SIZE - prefixBits)));
-}
+    return new RankRuns(count, document -> (int) (keys[document] >>> (Long.SIZE - prefixBits)));
+  }
 }

@@ -3,14 +3,9 @@ package com.kavra.search.engine.clustering;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.permutation.DocumentOrder;
-import com.kavra.search.engine.permutation.InputRanges;
 import com.kavra.search.model.mapping.Mapping;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentClusterer {
   /** A model is replaced after this many documents, since the catalogue changes over time. */
   private static final long MAX_ORDERED_COUNT = 32_000_000;
-
-  
 
   @GuardedBy("this")
   private @Nullable TrainedModel current;
@@ -42,13 +35,17 @@ public final class DocumentClusterer {
       // Not CONCATENATED, which would leave the segment due for another merge.
       return (_, _, _) -> {};
     }
-    return new ClusteredOrder(findOrTrainModel(leaves, ordinal, cancellationCheck), leaves, cancellationCheck);
-}
+    return new ClusteredOrder(
+        findOrTrainModel(leaves, ordinal, cancellationCheck), leaves, cancellationCheck);
+  }
 
-private TrainedModel findOrTrainModel(List<LeafContent> leaves, int ordinal, Runnable cancellationCheck) {
-int documentCount = leaves.stream().mapToInt(LeafContent::getDocumentCount).sum();
-TrainedModel model = tryReuseModel(ordinal, documentCount);
-if (model != null) { return model; }
+  private TrainedModel findOrTrainModel(
+      List<LeafContent> leaves, int ordinal, Runnable cancellationCheck) {
+    int documentCount = leaves.stream().mapToInt(LeafContent::getDocumentCount).sum();
+    TrainedModel model = tryReuseModel(ordinal, documentCount);
+    if (model != null) {
+      return model;
+    }
     List<TextField> fields =
         leaves.stream()
             .map(leaf -> MainTextField.findField(leaf, ordinal))
@@ -71,5 +68,4 @@ if (model != null) { return model; }
     double minSizeRatio = orderedCount > MAX_ORDERED_COUNT ? 0.25 : 2;
     return documentCount >= minSizeRatio * current.documentCount() ? null : current;
   }
-
 }

@@ -1,8 +1,9 @@
 package com.kavra.search.engine.clustering;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+
 /** The ranks of a clustered segment's live documents, run-length encoded. Immutable. */
 final class RankRuns {
   private final IntArrayList ranks = new IntArrayList();

@@ -1,18 +1,22 @@
 package com.kavra.search.engine.clustering;
 
-import com.kavra.search.engine.leaf.LeafContent;
-import java.util.List;
-import java.util.Arrays;
-import java.util.Map;
-import com.kavra.search.engine.permutation.InputRanges;
 import com.google.common.collect.MapMaker;
+import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.permutation.InputRanges;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 
 /**
  * A model that was trained on a merge of {@code documentCount} documents. Thread-safe.
  *
  * @param ranksBySegment the ranks in the segments that this model ordered, held by weak keys
  */
-record TrainedModel(ClusterModel model, int fieldOrdinal, int documentCount, Map<LeafContent, RankRuns> ranksBySegment) {
+record TrainedModel(
+    ClusterModel model,
+    int fieldOrdinal,
+    int documentCount,
+    Map<LeafContent, RankRuns> ranksBySegment) {
   TrainedModel(ClusterModel model, int fieldOrdinal, int documentCount) {
     this(model, fieldOrdinal, documentCount, new MapMaker().weakKeys().makeMap());
   }

@@ -51,9 +51,7 @@ public final class CompactFrequencies implements TermFrequencies {
   public ImpactTiers getTiers(Bm25 bm25) {
     ImpactTiers current = tiers;
     if (current == null) {
-      current =
-          PostingsBuffer.copyFrequencies(this)
-              .buildTiers(lengths, bm25);
+      current = PostingsBuffer.copyFrequencies(this).buildTiers(lengths, bm25);
       tiers = current;
     }
     return current;

@@ -1,10 +1,11 @@
 package com.kavra.search.engine.postings;
 
-import org.apache.lucene.util.FixedBitSet;
 import com.kavra.search.engine.permutation.DocumentPermutation;
+import org.apache.lucene.util.FixedBitSet;
+
 /**
- * The {@link PostingKeys} of the documents of one merge input. The selected documents are also a bit
- * set, which stays in the processor's cache where the keys would not. Immutable.
+ * The {@link PostingKeys} of the documents of one merge input. The selected documents are also a
+ * bit set, which stays in the processor's cache where the keys would not. Immutable.
  */
 final class DocumentMap {
   private final int[] keys;

@@ -16,8 +16,10 @@ public interface FieldLengths {
   /** Returns the token count of {@code document}, or {@link #MISSING}. */
   int get(int document);
 
-/** Loads the token count of {@code document} into the cache. The result has no meaning. */
-default long touchLength(int document) { return 0; }
+  /** Loads the token count of {@code document} into the cache. The result has no meaning. */
+  default long touchLength(int document) {
+    return 0;
+  }
 
   /**
    * Sets {@code tokenCounts[i] = get(documents[i])} for i below {@code count}. The arrays may be

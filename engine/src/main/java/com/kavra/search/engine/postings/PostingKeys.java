@@ -1,15 +1,16 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.postings.file.PackedInts;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import com.kavra.search.engine.postings.file.PackedInts;
 import java.util.stream.IntStream;
+
 /**
  * Encodes a document's new number above a code of its length in one field. A merge then gets both
  * with one cache miss, and keys sort as the numbers do. Immutable.
  *
- * <p>If the number leaves too few bits for all lengths, a rare length is rounded down. Lengths serve
- * only for upper bounds of scores, which that keeps valid.
+ * <p>If the number leaves too few bits for all lengths, a rare length is rounded down. Lengths
+ * serve only for upper bounds of scores, which that keeps valid.
  */
 final class PostingKeys {
   private static final int NORM_COUNT = 1 << Byte.SIZE;
@@ -32,9 +33,15 @@ final class PostingKeys {
       normCounts[Bm25.encodeLength(Math.max(0, storedLength - 1))] += Math.min(storedLength, 1);
     }
     // Every length needs a code that is not above it.
-    normCounts[IntStream.range(0, NORM_COUNT).filter(norm -> normCounts[norm] > 0).findFirst().orElse(0)] = Integer.MAX_VALUE;
+    normCounts[
+            IntStream.range(0, NORM_COUNT)
+                .filter(norm -> normCounts[norm] > 0)
+                .findFirst()
+                .orElse(0)] =
+        Integer.MAX_VALUE;
     Arrays.setAll(normsByCode, norm -> norm);
-    IntArrays.stableSort(normsByCode, (first, second) -> Integer.compare(normCounts[second], normCounts[first]));
+    IntArrays.stableSort(
+        normsByCode, (first, second) -> Integer.compare(normCounts[second], normCounts[first]));
     Arrays.sort(normsByCode, 0, 1 << codeBits);
     for (int code = 0; code < 1 << codeBits; code++) {
       codesByNorm[normsByCode[code]] = code;
@@ -57,7 +64,10 @@ final class PostingKeys {
     return document << codeBits | codesByNorm[Bm25.encodeLength(Math.max(0, tokenCount))];
   }
 
-  /** Sets the first {@code count} of {@code norms} to the {@linkplain Bm25#encodeLength norms} of {@code keys}. */
+  /**
+   * Sets the first {@code count} of {@code norms} to the {@linkplain Bm25#encodeLength norms} of
+   * {@code keys}.
+   */
   void decodeNorms(int[] keys, int count, int[] norms) {
     int codeMask = (1 << codeBits) - 1;
     for (int i = 0; i < count; i++) {

@@ -3,7 +3,6 @@ package com.kavra.search.engine.postings;
 import com.kavra.search.engine.postings.file.IntSequence;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.scheduler.CurrentTask;
-import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
@@ -212,16 +211,20 @@ public final class PostingsBuffer {
   }
 
   /** Returns the tiers of the content, in a field that has {@code lengths}. */
-ImpactTiers buildTiers(FieldLengths lengths, Bm25 bm25) {
-float[] saturations = new float[size];
-for (int rank = 0; rank < size; rank++) {
-saturations[rank] = bm25.computeSaturation(1, Bm25.encodeLength(lengths.get(documents[rank])));
-}
-return buildTiers(saturations, bm25);
-}
+  ImpactTiers buildTiers(FieldLengths lengths, Bm25 bm25) {
+    float[] saturations = new float[size];
+    for (int rank = 0; rank < size; rank++) {
+      saturations[rank] =
+          bm25.computeSaturation(1, Bm25.encodeLength(lengths.get(documents[rank])));
+    }
+    return buildTiers(saturations, bm25);
+  }
 
-/** Returns the tiers, given by rank the {@code saturations} of one occurrence, which it overwrites. */
-ImpactTiers buildTiers(float[] saturations, Bm25 bm25) {
+  /**
+   * Returns the tiers, given by rank the {@code saturations} of one occurrence, which it
+   * overwrites.
+   */
+  ImpactTiers buildTiers(float[] saturations, Bm25 bm25) {
     for (int rank = 0, repeatRank = 0; repeatRank < repeatingCount; rank++) {
       if (documents[rank] == repeatingDocuments[repeatRank]) {
         saturations[rank] *= (float) getRepeatFrequency(repeatRank++);

@@ -4,9 +4,7 @@ import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.permutation.DocumentPermutation.OutputRange;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
@@ -23,9 +21,9 @@ public final class PostingsMerger {
   private final List<OutputRange> outputs;
   private final List<PostingsWriter> writers;
   private final Runnable cancellationCheck;
-  
-/** By rank, the norms of the current term's documents. */
-private int[] norms = {};
+
+  /** By rank, the norms of the current term's documents. */
+  private int[] norms = {};
 
   /**
    * Creates a merger.
@@ -45,8 +43,8 @@ private int[] norms = {};
   public void mergeField(int ordinal, List<FieldInput> inputs) throws IOException {
     boolean hasPositions = inputs.stream().anyMatch(input -> input.terms.hasPositions());
     int[] storedLengths = mergeLengths(inputs);
-boolean[] isStarted = startField(ordinal, storedLengths, hasPositions);
-mergeTerms(inputs, hasPositions, new PostingKeys(storedLengths.length, storedLengths));
+    boolean[] isStarted = startField(ordinal, storedLengths, hasPositions);
+    mergeTerms(inputs, hasPositions, new PostingKeys(storedLengths.length, storedLengths));
     for (int index = 0; index < writers.size(); index++) {
       if (isStarted[index]) {
         writers.get(index).finishField();
@@ -55,7 +53,8 @@ mergeTerms(inputs, hasPositions, new PostingKeys(storedLengths.length, storedLen
   }
 
   /** Returns whether each output has the field. */
-  private boolean[] startField(int ordinal, int[] allLengths, boolean hasPositions) throws IOException {
+  private boolean[] startField(int ordinal, int[] allLengths, boolean hasPositions)
+      throws IOException {
     boolean[] isStarted = new boolean[outputs.size()];
     for (int index = 0; index < outputs.size(); index++) {
       OutputRange output = outputs.get(index);
@@ -87,10 +86,17 @@ mergeTerms(inputs, hasPositions, new PostingKeys(storedLengths.length, storedLen
     return storedLengths;
   }
 
-  private void mergeTerms(List<FieldInput> inputs, boolean hasPositions, PostingKeys keys) throws IOException {
+  private void mergeTerms(List<FieldInput> inputs, boolean hasPositions, PostingKeys keys)
+      throws IOException {
     List<TermIterator> iterators =
         inputs.stream().map(input -> input.terms.openIterator()).toList();
-    List<DocumentMap> documentMaps = inputs.stream().map(input -> new DocumentMap(permutation.getNewNumbers(input.inputIndex), input.lengths, keys)).toList();
+    List<DocumentMap> documentMaps =
+        inputs.stream()
+            .map(
+                input ->
+                    new DocumentMap(
+                        permutation.getNewNumbers(input.inputIndex), input.lengths, keys))
+            .toList();
     MergedTermIterator merged = new MergedTermIterator(iterators);
     PostingsSorter sorter = new PostingsSorter(keys);
     PostingsBuffer buffer = new PostingsBuffer(hasPositions);
@@ -103,10 +109,10 @@ mergeTerms(inputs, hasPositions, new PostingKeys(storedLengths.length, storedLen
         appendTerm(inputs.get(index), iterators.get(index), documentMaps.get(index), buffer);
       }
       sorter.sortPostings(buffer);
-norms = ArrayUtil.growNoCopy(norms, buffer.size);
-keys.decodeNorms(buffer.documents, buffer.size, norms);
-keys.decodeDocuments(buffer.documents, buffer.size);
-keys.decodeDocuments(buffer.repeatingDocuments, buffer.repeatingCount);
+      norms = ArrayUtil.growNoCopy(norms, buffer.size);
+      keys.decodeNorms(buffer.documents, buffer.size, norms);
+      keys.decodeDocuments(buffer.documents, buffer.size);
+      keys.decodeDocuments(buffer.repeatingDocuments, buffer.repeatingCount);
       if (outputs.size() > 1) {
         splitTerm(term, buffer, slice);
       } else if (buffer.size > 0) {
@@ -114,8 +120,6 @@ keys.decodeDocuments(buffer.repeatingDocuments, buffer.repeatingCount);
       }
     }
   }
-
-  
 
   /** Appends the selected postings of the term on which {@code iterator} is positioned. */
   private static void appendTerm(
@@ -141,7 +145,7 @@ keys.decodeDocuments(buffer.repeatingDocuments, buffer.repeatingCount);
       if (postings.documents[rank] < output.getEnd()) {
         slice.clear();
         int firstRank = rank;
-rank = copyDocuments(postings, firstRank, output, slice);
+        rank = copyDocuments(postings, firstRank, output, slice);
         repeatRank = copyRepeats(postings, repeatRank, output, slice);
         writers.get(index).addTerm(term, slice, norms, firstRank);
       }

@@ -11,7 +11,7 @@ final class PostingsSorter {
   private static final int MAX_DIGIT_BITS = 11;
 
   private final int documentBits;
-private final int codeBits;
+  private final int codeBits;
   private final int[] bucketStarts = new int[1 << MAX_DIGIT_BITS];
   private int[] scratchKeys = {};
   private int[] scratchValues = {};
@@ -19,7 +19,10 @@ private final int codeBits;
   private int[] scratchStarts = {};
   private int[] scratchPositions = {};
 
-  PostingsSorter(PostingKeys keys) { documentBits = keys.getDocumentBits(); codeBits = keys.getCodeBits(); }
+  PostingsSorter(PostingKeys keys) {
+    documentBits = keys.getDocumentBits();
+    codeBits = keys.getCodeBits();
+  }
 
   void sortPostings(PostingsBuffer buffer) {
     sortPairs(buffer.documents, buffer.firstPositions, 0, buffer.size);
@@ -106,7 +109,7 @@ private final int codeBits;
     int digitBits = Math.ceilDiv(documentBits, passCount);
     for (int pass = 0; pass < passCount; pass++) {
       int shift = codeBits + pass * digitBits;
-if (pass % 2 == 0) {
+      if (pass % 2 == 0) {
         distribute(keys, values, scratchKeys, scratchValues, from, to, shift, digitBits);
       } else {
         distribute(scratchKeys, scratchValues, keys, values, from, to, shift, digitBits);

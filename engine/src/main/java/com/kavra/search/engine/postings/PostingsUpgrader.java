@@ -1,10 +1,10 @@
 package com.kavra.search.engine.postings;
 
-import java.util.Arrays;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.postings.file.PackedInts;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
@@ -106,16 +106,17 @@ final class PostingsUpgrader {
   private void copyField(OldField field, PostingsWriter writer) throws IOException {
     postings.seek(field.lengthsOffset);
     int[] storedLengths = readPacked(field.maxDocument, field.lengthBits);
-writer.startField(field.ordinal, storedLengths, field.hasPositions);
+    writer.startField(field.ordinal, storedLengths, field.hasPositions);
     for (terms.seek(field.recordsOffset); terms.getFilePointer() < field.recordsEnd; ) {
       byte[] term = new byte[readVarInt(terms)];
       terms.readBytes(term, 0, term.length);
       int size = readVarInt(terms);
       postings.seek(readVarLong(terms));
       PostingsBuffer buffer = readPostings(field, size);
-int[] norms = new int[size];
-Arrays.setAll(norms, rank -> Bm25.encodeLength(Math.max(0, storedLengths[buffer.documents[rank]] - 1)));
-writer.addTerm(new BytesRef(term), buffer, norms, 0);
+      int[] norms = new int[size];
+      Arrays.setAll(
+          norms, rank -> Bm25.encodeLength(Math.max(0, storedLengths[buffer.documents[rank]] - 1)));
+      writer.addTerm(new BytesRef(term), buffer, norms, 0);
     }
     writer.finishField();
   }

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.postings;
 
-import org.apache.lucene.util.ArrayUtil;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.postings.file.CheckedOutput;
@@ -11,8 +10,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,6 @@ public final class PostingsWriter implements Closeable {
       FieldLayout layout,
       long lengthsOffset,
       int lengthBits,
-      
       Bm25 bm25,
       TermDictionaryWriter dictionary,
       StoredPostings.Writer postings) {}
@@ -39,7 +37,7 @@ public final class PostingsWriter implements Closeable {
   private final CheckedOutput postings;
   private final List<StoredField.Description> descriptions = new ArrayList<>();
   private @Nullable OpenField openField;
-private float[] saturations = {};
+  private float[] saturations = {};
 
   private PostingsWriter(int maxDocument, CheckedOutput terms, CheckedOutput postings) {
     this.maxDocument = maxDocument;
@@ -96,12 +94,11 @@ private float[] saturations = {};
   void startField(int ordinal, int[] storedLengths, boolean hasPositions) throws IOException {
     int documentCount = 0;
     long tokenCount = 0;
-    
+
     for (int document = 0; document < maxDocument; document++) {
       int length = Math.max(0, storedLengths[document] - 1);
       documentCount += storedLengths[document] == 0 ? 0 : 1;
       tokenCount += length;
-      
     }
     long lengthsOffset = postings.getOffset();
     int lengthBits = PackedInts.computeBitWidth(storedLengths, 0, maxDocument);
@@ -115,14 +112,18 @@ private float[] saturations = {};
             layout,
             lengthsOffset,
             lengthBits,
-            
             bm25,
             new TermDictionaryWriter(terms),
             new StoredPostings.Writer(layout, postings));
   }
 
-  /** Adds the next term in byte order. {@code buffer} has documents, in ascending order, and {@code norms} from {@code normsOffset} on has a lower bound of the {@linkplain Bm25#encodeLength norm} of each. */
-void addTerm(BytesRef term, PostingsBuffer buffer, int[] norms, int normsOffset) throws IOException {
+  /**
+   * Adds the next term in byte order. {@code buffer} has documents, in ascending order, and {@code
+   * norms} from {@code normsOffset} on has a lower bound of the {@linkplain Bm25#encodeLength norm}
+   * of each.
+   */
+  void addTerm(BytesRef term, PostingsBuffer buffer, int[] norms, int normsOffset)
+      throws IOException {
     OpenField field = requireNonNull(openField);
 
     RecordWriter record = field.dictionary.startTerm(term);
@@ -153,12 +154,11 @@ void addTerm(BytesRef term, PostingsBuffer buffer, int[] norms, int normsOffset)
             field.dictionary.finishDictionary()));
   }
 
-
-private ImpactTiers buildTiers(PostingsBuffer buffer, int[] norms, int normsOffset, Bm25 bm25) {
-saturations = ArrayUtil.grow(saturations, buffer.size);
-for (int rank = 0; rank < buffer.size; rank++) {
-saturations[rank] = bm25.computeSaturation(1, norms[normsOffset + rank]);
-}
-return buffer.buildTiers(saturations, bm25);
-}
+  private ImpactTiers buildTiers(PostingsBuffer buffer, int[] norms, int normsOffset, Bm25 bm25) {
+    saturations = ArrayUtil.grow(saturations, buffer.size);
+    for (int rank = 0; rank < buffer.size; rank++) {
+      saturations[rank] = bm25.computeSaturation(1, norms[normsOffset + rank]);
+    }
+    return buffer.buildTiers(saturations, bm25);
+  }
 }

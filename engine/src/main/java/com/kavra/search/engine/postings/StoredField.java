@@ -85,10 +85,13 @@ public final class StoredField implements FieldTerms, FieldLengths {
 
   @Override
   public int get(int document) {
-    return lengths.get(document) - 1; }
+    return lengths.get(document) - 1;
+  }
 
-@Override
-public long touchLength(int document) { return lengths.touchValue(document); }
+  @Override
+  public long touchLength(int document) {
+    return lengths.touchValue(document);
+  }
 
   @Override
   public void gather(int[] documents, int count, int[] tokenCounts, Scratch scratch) {

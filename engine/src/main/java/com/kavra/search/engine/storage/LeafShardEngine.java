@@ -199,12 +199,13 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public boolean isCheckpointWasteful() {
-    return meter.isCheckpointWasteful(); }
+    return meter.isCheckpointWasteful();
+  }
 
-@Override
-public boolean isCheckpointCostly() {
-return getStatistics().bufferDocumentCount() > 2L * context.settings().chunkDocumentCount();
-}
+  @Override
+  public boolean isCheckpointCostly() {
+    return getStatistics().bufferDocumentCount() > 2L * context.settings().chunkDocumentCount();
+  }
 
   @Override
   public CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories) {

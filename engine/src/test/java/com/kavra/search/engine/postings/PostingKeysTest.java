@@ -1,18 +1,22 @@
 package com.kavra.search.engine.postings;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import java.util.Arrays;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.SplittableRandom;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 final class PostingKeysTest {
   @ParameterizedTest
   @ValueSource(ints = {1_000, 42_000_000, Integer.MAX_VALUE})
   void keyKeepsTheDocumentAndNeverRaisesTheNorm(int documentCount) {
     SplittableRandom random = new SplittableRandom(documentCount);
     int[] storedLengths = new int[1_000];
-    Arrays.setAll(storedLengths, i -> i % 10 == 0 ? 1 + random.nextInt(1 << random.nextInt(16)) : random.nextInt(60, 150));
+    Arrays.setAll(
+        storedLengths,
+        i -> i % 10 == 0 ? 1 + random.nextInt(1 << random.nextInt(16)) : random.nextInt(60, 150));
     PostingKeys postingKeys = new PostingKeys(documentCount, storedLengths);
     int[] documents = random.ints(storedLengths.length, 0, documentCount).toArray();
     int[] keys = new int[documents.length];

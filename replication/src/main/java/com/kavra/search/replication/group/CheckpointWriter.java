@@ -1,6 +1,5 @@
 package com.kavra.search.replication.group;
 
-import java.util.OptionalLong;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.ReplicationSettings;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,9 +37,9 @@ final class CheckpointWriter {
   private static final long IDLE_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** How long a due checkpoint waits for a moment at which it costs less. */
-private static final long MAX_DEFERRAL_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long MAX_DEFERRAL_NANOS = Duration.ofSeconds(30).toNanos();
 
-private static final int IDLE_THRESHOLD_DIVISOR = 64;
+  private static final int IDLE_THRESHOLD_DIVISOR = 64;
 
   /**
    * A copy starts from a recent checkpoint, because the log after it is sent to each peer
@@ -73,7 +73,7 @@ private static final int IDLE_THRESHOLD_DIVISOR = 64;
   private long bytesSinceMark;
   private long lastApplyNanos;
   private long nextAttemptNanos;
-private OptionalLong deferralStartNanos = OptionalLong.empty();
+  private OptionalLong deferralStartNanos = OptionalLong.empty();
   private boolean isClosed;
 
   CheckpointWriter(
@@ -106,7 +106,8 @@ private OptionalLong deferralStartNanos = OptionalLong.empty();
   /** Starts a checkpoint if the log has grown enough. Called after each run of entries. */
   void checkLogSize(long appliedIndex) {
     lastApplyNanos = context.getMonotonicNanos();
-    if (bytesSinceCheckpoint >= settings.checkpointLogBytes() || appliedIndex - durableCheckpoint.getIndex() >= settings.checkpointLogEntries()) {
+    if (bytesSinceCheckpoint >= settings.checkpointLogBytes()
+        || appliedIndex - durableCheckpoint.getIndex() >= settings.checkpointLogEntries()) {
       startBackgroundCheckpoint();
     }
   }
@@ -210,7 +211,11 @@ private OptionalLong deferralStartNanos = OptionalLong.empty();
   }
 
   private void startBackgroundCheckpoint() {
-    if (!lastOperation.isDone() || context.getMonotonicNanos() - nextAttemptNanos < 0 || tryDeferCheckpoint()) { return; }
+    if (!lastOperation.isDone()
+        || context.getMonotonicNanos() - nextAttemptNanos < 0
+        || tryDeferCheckpoint()) {
+      return;
+    }
     enqueueOperation(this::writeCheckpoint)
         .whenCompleteAsync(
             (_, failure) -> {
@@ -223,15 +228,19 @@ private OptionalLong deferralStartNanos = OptionalLong.empty();
   }
 
   /** Returns whether a due checkpoint waits, during which the log grows by at most half. */
-private boolean tryDeferCheckpoint() {
-long nowNanos = context.getMonotonicNanos();
-long startNanos = deferralStartNanos.orElse(nowNanos);
-boolean isDeferred = stateMachine.isCheckpointCostly() && nowNanos - startNanos < MAX_DEFERRAL_NANOS && bytesSinceCheckpoint - settings.checkpointLogBytes() < settings.checkpointLogBytes() / 2;
-deferralStartNanos = isDeferred ? OptionalLong.of(startNanos) : OptionalLong.empty();
-return isDeferred;
-}
+  private boolean tryDeferCheckpoint() {
+    long nowNanos = context.getMonotonicNanos();
+    long startNanos = deferralStartNanos.orElse(nowNanos);
+    boolean isDeferred =
+        stateMachine.isCheckpointCostly()
+            && nowNanos - startNanos < MAX_DEFERRAL_NANOS
+            && bytesSinceCheckpoint - settings.checkpointLogBytes()
+                < settings.checkpointLogBytes() / 2;
+    deferralStartNanos = isDeferred ? OptionalLong.of(startNanos) : OptionalLong.empty();
+    return isDeferred;
+  }
 
-private CompletableFuture<GroupCheckpoint> writeUnlessCovered(long minimumIndex) {
+  private CompletableFuture<GroupCheckpoint> writeUnlessCovered(long minimumIndex) {
     return durableCheckpoint.getIndex() >= minimumIndex
         ? CompletableFuture.completedFuture(durableCheckpoint)
         : writeCheckpoint();

@@ -90,14 +90,15 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public CompletableFuture<R> append(byte[] command) {
-    return leadership.callLeader(leadership.createAppend(command)); }
+    return leadership.callLeader(leadership.createAppend(command));
+  }
 
-@Override
-public CompletableFuture<R> appendOnExecutor(byte[] command) {
-CompletableFuture<R> result = new CompletableFuture<>();
-leadership.startOperation(leadership.createAppend(command), result);
-return result;
-}
+  @Override
+  public CompletableFuture<R> appendOnExecutor(byte[] command) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    leadership.startOperation(leadership.createAppend(command), result);
+    return result;
+  }
 
   @Override
   public boolean isThrottled() {

@@ -101,9 +101,12 @@ final class Leadership<R> {
   }
 
   /** Returns the operation that appends {@code command}. Called on any thread. */
-Function<GroupLeader<R>, CompletableFuture<R>> createAppend(byte[] command) {
-return current -> { lagThrottle.recordAppend(command.length); return current.append(command); };
-}
+  Function<GroupLeader<R>, CompletableFuture<R>> createAppend(byte[] command) {
+    return current -> {
+      lagThrottle.recordAppend(command.length);
+      return current.append(command);
+    };
+  }
 
   /**
    * Unlike {@code SerialExecutor.submit}, passes failures on without a wrapper. Called on any
@@ -159,7 +162,7 @@ return current -> { lagThrottle.recordAppend(command.length); return current.app
   }
 
   /** Like {@link #callLeader}, on the executor. Always completes {@code result}. */
-<T> void startOperation(
+  <T> void startOperation(
       Function<GroupLeader<R>, CompletableFuture<T>> operation, CompletableFuture<T> result) {
     try {
       operation

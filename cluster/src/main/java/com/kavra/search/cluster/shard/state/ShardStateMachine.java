@@ -216,10 +216,13 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
 
   @Override
   public boolean isCheckpointWasteful() {
-    return getEngine().isCheckpointWasteful(); }
+    return getEngine().isCheckpointWasteful();
+  }
 
-@Override
-public boolean isCheckpointCostly() { return getEngine().isCheckpointCostly(); }
+  @Override
+  public boolean isCheckpointCostly() {
+    return getEngine().isCheckpointCostly();
+  }
 
   @Override
   public FileSet pinCheckpoint() {

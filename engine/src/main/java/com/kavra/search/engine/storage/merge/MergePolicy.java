@@ -64,11 +64,11 @@ final class MergePolicy {
   }
 
   /** Returns whether a flush should order its documents, which spares a merge for that alone. */
-boolean shouldClusterFlush(long documentCount, Workload workload) {
-return workload == Workload.SERVING && documentCount >= settings.minClusteredDocumentCount();
-}
+  boolean shouldClusterFlush(long documentCount, Workload workload) {
+    return workload == Workload.SERVING && documentCount >= settings.minClusteredDocumentCount();
+  }
 
-/** Returns the first candidate and those that fit beside it, or none if the first does not. */
+  /** Returns the first candidate and those that fit beside it, or none if the first does not. */
   private static <T> List<Candidate<T>> selectAffordable(
       List<Candidate<T>> candidates, Cost limit) {
     List<Candidate<T>> selected = new ArrayList<>();

@@ -71,7 +71,7 @@ public final class MergeScheduler {
   private int mergeCount;
   private volatile int pendingMergeCount;
   private volatile long segmentCount;
-private volatile boolean isFlushUrgent;
+  private volatile boolean isFlushUrgent;
   private boolean isRetryPending;
   private long failureNanos;
 
@@ -101,9 +101,12 @@ private volatile boolean isFlushUrgent;
     isRetryPending = false;
     segmentCount = leaves.getLeaves().stream().filter(leaf -> !leaf.isBuffered()).count();
     isFlushUrgent = countRecentFrozenChunks() > (leaves.isNodeBacklogLarge() ? 0 : 1);
-for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
+    for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
       long documentCount = flush.stream().mapToLong(OpenLeaf::getCurrentCount).sum();
-start(flush, Cost.NONE, policy.shouldClusterFlush(documentCount, workloadDetector.getWorkload()));
+      start(
+          flush,
+          Cost.NONE,
+          policy.shouldClusterFlush(documentCount, workloadDetector.getWorkload()));
     }
     while (mergeCount < MAX_MERGE_COUNT && tryStartMerge()) {
       mergeCount++;
@@ -221,7 +224,7 @@ start(flush, Cost.NONE, policy.shouldClusterFlush(documentCount, workloadDetecto
                     ? clusterer.createOrder(contents, mapping, cancellationCheck)
                     : DocumentOrder.CONCATENATED,
             findSharedDictionary());
-    
+
     BooleanSupplier isUrgent =
         task.isFlush() ? () -> isFlushUrgent : () -> segmentCount >= MIN_URGENT_SEGMENT_COUNT;
     StartedTask started =
@@ -236,11 +239,12 @@ start(flush, Cost.NONE, policy.shouldClusterFlush(documentCount, workloadDetecto
   }
 
   /** Older chunks are a backlog that only shrinks, and its flushes can wait. */
-private long countRecentFrozenChunks() {
+  private long countRecentFrozenChunks() {
     long nowNanos = System.nanoTime();
     return leaves.getLeaves().stream()
         .filter(leaf -> leaf.isBuffered() && !leaves.isGrowing(leaf))
-        .filter(chunk -> nowNanos - chunk.getFrozenNanos() < RECENT_FREEZE_NANOS).count();
+        .filter(chunk -> nowNanos - chunk.getFrozenNanos() < RECENT_FREEZE_NANOS)
+        .count();
   }
 
   private void runInBackground(StartedTask started) {

@@ -1,8 +1,8 @@
 package com.kavra.search.engine.storage.merge;
 
-import com.kavra.search.engine.clustering.ClusteredOrder;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
+import com.kavra.search.engine.clustering.ClusteredOrder;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.permutation.DocumentOrder;
@@ -96,12 +96,16 @@ final class MergeTask {
             pacer.run();
           }
         };
-    DocumentOrder order = orderFactory.createOrder(inputLeaves.stream().map(OpenLeaf::getContent).toList(), cancellationCheck);
-DocumentSelection selection = new DocumentSelection(
+    DocumentOrder order =
+        orderFactory.createOrder(
+            inputLeaves.stream().map(OpenLeaf::getContent).toList(), cancellationCheck);
+    DocumentSelection selection =
+        new DocumentSelection(
             inputLeaves.stream().map(MergeTask::createInput).toList(),
             LATEST,
             /* outputCount= */ 1,
-            _ -> 0, order);
+            _ -> 0,
+            order);
     SelectedSegment selected = selection.getSegments().getFirst();
     if (selected.getDocumentCount() == 0) {
       return;
@@ -115,8 +119,10 @@ DocumentSelection selection = new DocumentSelection(
                 context.settings().getMinLinkedRecordCount(),
                 cancellationCheck)
             .getFirst();
-    if (order instanceof ClusteredOrder clustered) { clustered.recordSegment(segment); }
-changedDocuments.forEach(changed -> changed.drain(_ -> {}));
+    if (order instanceof ClusteredOrder clustered) {
+      clustered.recordSegment(segment);
+    }
+    changedDocuments.forEach(changed -> changed.drain(_ -> {}));
     LeafColumns columns = selected.copyColumns(context.undoLog(), LATEST);
     OpenLeaf leaf =
         new OpenLeaf(

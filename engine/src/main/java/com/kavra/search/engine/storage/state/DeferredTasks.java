@@ -18,6 +18,7 @@ final class DeferredTasks {
 
   private final Executor helperExecutor;
   private final int tasksPerWakeUp;
+  private final @Nullable DeferredTasks nextStage;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isHelperScheduled = new AtomicBoolean();
   private volatile boolean isHelperEnabled;
@@ -26,8 +27,12 @@ final class DeferredTasks {
   /** The tasks submitted since the queue was last known to be empty. */
   private int submittedCount;
 
-  /** Creates a queue in which {@code tasksPerWakeUp} tasks are worth waking a thread for. */
-  DeferredTasks(Executor helperExecutor, int tasksPerWakeUp) {
+  /**
+   * Creates a queue in which {@code tasksPerWakeUp} tasks are worth waking a thread for. When it is
+   * empty, that thread runs the tasks of {@code nextStage}.
+   */
+  DeferredTasks(Executor helperExecutor, int tasksPerWakeUp, @Nullable DeferredTasks nextStage) {
+    this.nextStage = nextStage;
     this.helperExecutor = helperExecutor;
     this.tasksPerWakeUp = tasksPerWakeUp;
   }
@@ -61,7 +66,12 @@ final class DeferredTasks {
   }
 
   private void runAsHelper() {
-    runTasks();
+    do {
+      runTasks();
+      if (nextStage != null && !nextStage.isHelperScheduled.getAndSet(true)) {
+        nextStage.runAsHelper();
+      }
+    } while (!tasks.isEmpty());
     isHelperScheduled.set(false);
   }
 

@@ -90,7 +90,10 @@ public record EngineSettings(
    */
   public EngineSettings withMergeJitter(RandomGenerator random) {
     double chunkFactor = random.nextDouble(1 - MERGE_JITTER, 1);
-return new EngineSettings((int) Math.ceil(chunkDocumentCount * chunkFactor), chunkBytes, Duration.ofMillis((long) ((double) minChunkAge.toMillis() * chunkFactor)),
+    return new EngineSettings(
+        (int) Math.ceil(chunkDocumentCount * chunkFactor),
+        chunkBytes,
+        Duration.ofMillis((long) ((double) minChunkAge.toMillis() * chunkFactor)),
         bufferLimitBytes,
         maxTailTokenCount,
         mergeFactor,

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.storage.state;
 
-import java.util.function.LongSupplier;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.buffer.ChunkCapacity;
 import com.kavra.search.engine.column.LeafColumns;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,17 +28,17 @@ public final class LeafSet {
   private static final int DENSE_FIELD_BYTES = 2 * Long.BYTES;
 
   /** The multiple of its limits that a chunk may reach while documents arrive fast. */
-private static final int BUSY_CHUNK_SCALE = 4;
+  private static final int BUSY_CHUNK_SCALE = 4;
 
-/** The multiple that it may reach behind a backlog of that size. */
-private static final int MAX_CHUNK_SCALE = 12;
+  /** The multiple that it may reach behind a backlog of that size. */
+  private static final int MAX_CHUNK_SCALE = 12;
 
   private static final Comparator<OpenLeaf> ORDER =
       Comparator.comparingInt(
           leaf -> leaf.isBuffered() ? 0 : -leaf.getContent().getDocumentCount());
 
   private final EngineContext context;
-private final LongSupplier nodeBacklogBytes;
+  private final LongSupplier nodeBacklogBytes;
   private final List<OpenLeaf> leaves = new ArrayList<>();
 
   private @Nullable OpenLeaf growingLeaf;
@@ -49,7 +49,9 @@ private final LongSupplier nodeBacklogBytes;
   private long growingSinceNanos;
 
   /** {@code nodeBacklogBytes} sums {@link #getBacklogBytes} over the engines of the node. */
-public LeafSet(EngineContext context, LongSupplier nodeBacklogBytes) { this.context = context; this.nodeBacklogBytes = nodeBacklogBytes;
+  public LeafSet(EngineContext context, LongSupplier nodeBacklogBytes) {
+    this.context = context;
+    this.nodeBacklogBytes = nodeBacklogBytes;
   }
 
   public List<OpenLeaf> getLeaves() {
@@ -113,7 +115,8 @@ public LeafSet(EngineContext context, LongSupplier nodeBacklogBytes) { this.cont
       return false;
     }
     BufferChunk chunk = (BufferChunk) growingLeaf.getContent();
-    if (!isFull(chunk, 1) || !isFull(chunk, computeChunkScale())) { return false;
+    if (!isFull(chunk, 1) || !isFull(chunk, computeChunkScale())) {
+      return false;
     }
     freezeChunk(growingLeaf);
     return true;
@@ -153,18 +156,19 @@ public LeafSet(EngineContext context, LongSupplier nodeBacklogBytes) { this.cont
   }
 
   private int computeChunkScale() {
-if (hasFrozenChunk()) {
-return Math.clamp(frozenBytes / context.settings().chunkBytes(), BUSY_CHUNK_SCALE, MAX_CHUNK_SCALE);
-}
-return isChunkYoung() && !isNodeBacklogLarge() ? BUSY_CHUNK_SCALE : 1;
-}
+    if (hasFrozenChunk()) {
+      return Math.clamp(
+          frozenBytes / context.settings().chunkBytes(), BUSY_CHUNK_SCALE, MAX_CHUNK_SCALE);
+    }
+    return isChunkYoung() && !isNodeBacklogLarge() ? BUSY_CHUNK_SCALE : 1;
+  }
 
-/** Returns whether the node's engines use over a quarter of their buffer limit. Thread-safe. */
-public boolean isNodeBacklogLarge() {
-return nodeBacklogBytes.getAsLong() > context.settings().bufferLimitBytes() / 4;
-}
+  /** Returns whether the node's engines use over a quarter of their buffer limit. Thread-safe. */
+  public boolean isNodeBacklogLarge() {
+    return nodeBacklogBytes.getAsLong() > context.settings().bufferLimitBytes() / 4;
+  }
 
-private boolean isChunkYoung() {
+  private boolean isChunkYoung() {
     return System.nanoTime() - growingSinceNanos < context.settings().minChunkAge().toNanos();
   }
 

@@ -1,8 +1,8 @@
 package com.kavra.search.engine.storage.state;
 
-import com.kavra.search.engine.io.Prefetch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.model.mapping.Mapping;
@@ -87,12 +87,12 @@ public final class PartitionTotals {
   }
 
   private void addTokenCounts(LeafContent content, int document, int sign, FieldTotals totals) {
-long sum = 0;
-for (int fieldOrdinal : content.getInvertedFields()) {
-FieldLengths lengths = content.getFieldLengths(fieldOrdinal);
-sum += lengths == null ? 0 : lengths.touchLength(document);
-}
-Prefetch.consume(sum);
+    long sum = 0;
+    for (int fieldOrdinal : content.getInvertedFields()) {
+      FieldLengths lengths = content.getFieldLengths(fieldOrdinal);
+      sum += lengths == null ? 0 : lengths.touchLength(document);
+    }
+    Prefetch.consume(sum);
     for (int fieldOrdinal : content.getInvertedFields()) {
       FieldLengths lengths = content.getFieldLengths(fieldOrdinal);
       int tokenCount = lengths == null ? 0 : lengths.get(document);

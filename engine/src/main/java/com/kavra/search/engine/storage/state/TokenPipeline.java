@@ -6,15 +6,17 @@ import java.util.concurrent.Executor;
 
 /**
  * The part of applying a write that no outcome depends on. One stage gives tokens their term ids
- * and counts them, and a second appends them to their postings. In a large log entry each stage has
- * a helper thread while the writer continues; in a small one the writer runs both itself.
+ * and counts them, and a second appends them to their postings. In a large log entry helper threads
+ * run them while the writer continues; in a small one the writer runs both itself.
  *
  * <p>Confined to the writer thread, which calls {@link #finishTasks} before it publishes or reads
  * what the stages change. See journal/storage-speed.md.
  */
 public final class TokenPipeline {
-  // Each is a few hundred microseconds of work.
-  private static final int TERM_TASKS_PER_WAKE_UP = 48;
+  /** About a hundred microseconds of work. */
+  private static final int TERM_TASKS_PER_WAKE_UP = 24;
+
+  /** Reached only if the term stage's helper has no time for these tasks, as in a bulk load. */
   private static final int POSTINGS_TASKS_PER_WAKE_UP = 24;
 
   /** Bounds the heap of the tokens that wait for the stages, at about 8 MB. */
@@ -28,8 +30,8 @@ public final class TokenPipeline {
   private long pendingIndexingBytes;
 
   public TokenPipeline(Executor helperExecutor) {
-    termStage = new DeferredTasks(helperExecutor, TERM_TASKS_PER_WAKE_UP);
-    postingsStage = new DeferredTasks(helperExecutor, POSTINGS_TASKS_PER_WAKE_UP);
+    postingsStage = new DeferredTasks(helperExecutor, POSTINGS_TASKS_PER_WAKE_UP, null);
+    termStage = new DeferredTasks(helperExecutor, TERM_TASKS_PER_WAKE_UP, postingsStage);
   }
 
   /** Lets helper threads run the stages until the next {@link #finishTasks}. */
