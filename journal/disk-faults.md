@@ -79,3 +79,12 @@ machine. Each run failed in another way, and the code was changed before the nex
 | 3 | No wrong answer in 31 faults, but health stayed yellow for over 2 minutes. | A draining shard's lost voter was not replaced while its partitions moved away. It now is. |
 
 A fourth run (dde17534) passed: 40 faults, 379,000 writes and 51,000 reads.
+
+## An error is not damage
+
+Until a target's next checkpoint, a downloaded export is its only copy of a moved partition. A download that failed to load with any
+I/O error was deleted as damaged. But loading creates links, and after an upgrade converts files, so a full disk at a restart deleted intact data.
+With one copy, or equally full disks, that lost the partition. Reading the code found it; the simulation's engine loads without writing.
+
+Now the files' checksums decide. An intact download that does not load fails the opening of the replica, which is retried. A damaged one is deleted only
+while its source still offers it. `ioErrorAtARestartKeepsTheOnlyFilesOfAMovedPartition` failed before.

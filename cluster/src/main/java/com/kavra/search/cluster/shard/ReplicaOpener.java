@@ -51,8 +51,7 @@ record ReplicaOpener(
     return ShardStateMachine.openForRestore(directory, engineFactory, writerExecutor, fileExecutor)
         .thenCompose(
             machine ->
-                closeOnFailure(
-                    machine,
+                machine.closeOnFailure(
                     replication
                         .restoreCheckpoint(
                             ShardService.toGroupId(shardId),
@@ -72,15 +71,10 @@ record ReplicaOpener(
             foundingVoters,
             state.groupState());
     ShardStateMachine machine = state.machine();
-    return closeOnFailure(machine, replication.openGroup(config, machine, writerExecutor))
+    return machine
+        .closeOnFailure(replication.openGroup(config, machine, writerExecutor))
         .thenApplyAsync(
             group -> new ShardReplica(shardId, directory, machine, group, writerExecutor, settings),
             writerExecutor);
-  }
-
-  private <T> CompletableFuture<T> closeOnFailure(
-      ShardStateMachine machine, CompletableFuture<T> step) {
-    return step.exceptionallyComposeAsync(
-        failure -> machine.close().thenCompose(_ -> failedFuture(failure)), writerExecutor);
   }
 }

@@ -1,14 +1,18 @@
 package com.kavra.search.cluster.shard.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.base.Throwables;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
+import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.replication.files.DurableFiles;
-import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * apply that record. Confined to the writer thread once it is opened.
  */
 public final class ImportStore {
-  /** A complete download could not be loaded, and was deleted. */
+  /** A file of a complete download is missing, unreadable or fails its checksum. */
   public static final class DamagedExportException extends RuntimeException {
     DamagedExportException(ExportId export, Throwable cause) {
       super("export " + export + " is damaged: " + cause, cause);
@@ -43,6 +47,7 @@ public final class ImportStore {
   private static final Logger LOG = LoggerFactory.getLogger(ImportStore.class);
 
   private final Path directory;
+  private final EngineFactory engineFactory;
   private final Executor writerExecutor;
   private final Executor fileExecutor;
   private final Set<ExportId> completeExports = new LinkedHashSet<>();
@@ -51,8 +56,14 @@ public final class ImportStore {
   private ShardEngine engine;
 
   /** Lists {@code directory}. Blocks. */
-  ImportStore(Path directory, ShardEngine engine, Executor writerExecutor, Executor fileExecutor) {
+  ImportStore(
+      Path directory,
+      EngineFactory engineFactory,
+      ShardEngine engine,
+      Executor writerExecutor,
+      Executor fileExecutor) {
     this.directory = directory;
+    this.engineFactory = engineFactory;
     this.engine = engine;
     this.writerExecutor = writerExecutor;
     this.fileExecutor = fileExecutor;
@@ -77,7 +88,7 @@ public final class ImportStore {
   public CompletableFuture<Void> stageExport(
       ExportId export, Function<Path, CompletableFuture<Void>> downloader) {
     if (completeExports.contains(export)) {
-      return prepareExport(export);
+      return prepareOrDeleteExport(export);
     }
     partialExports.add(export);
     return downloader
@@ -93,7 +104,7 @@ public final class ImportStore {
             _ -> {
               partialExports.remove(export);
               completeExports.add(export);
-              return prepareExport(export);
+              return prepareOrDeleteExport(export);
             },
             writerExecutor);
   }
@@ -110,22 +121,26 @@ public final class ImportStore {
   }
 
   /**
-   * Loads every complete download into {@code newEngine}. Completes on the writer thread and never
-   * fails.
+   * Loads every complete download into {@code newEngine}. Completes on the writer thread, and fails
+   * if an intact one cannot be loaded. It deletes none: the source may have dropped the partition,
+   * and a file that is unreadable now may be readable at the next start.
    */
   CompletableFuture<Void> prepareAll(ShardEngine newEngine) {
     discardPreparedImports(_ -> true);
     engine = newEngine;
     CompletableFuture<?>[] preparations =
         List.copyOf(completeExports).stream()
-            .map(this::prepareExport)
+            .map(export -> prepareExport(export).exceptionally(this::ignoreDamage))
             .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(preparations)
-        .exceptionally(
-            failure -> {
-              LOG.warn("Cannot load a downloaded partition in {}", directory, failure);
-              return null;
-            });
+    return CompletableFuture.allOf(preparations);
+  }
+
+  private @Nullable Void ignoreDamage(Throwable failure) {
+    if (!isDamage(failure)) {
+      throw new CompletionException(KavraException.unwrap(failure));
+    }
+    LOG.warn("Cannot load a downloaded partition in {}", directory, failure);
+    return null;
   }
 
   /** Frees the loaded exports that {@code filter} accepts. Their files stay. */
@@ -149,29 +164,57 @@ public final class ImportStore {
         .forEach(this::deletePartialExport);
   }
 
+  /** Deletes damaged files, so that the next request downloads them again. */
+  private CompletableFuture<Void> prepareOrDeleteExport(ExportId export) {
+    return prepareExport(export)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && isDamage(failure)) {
+                deleteCompleteExport(export);
+              }
+            });
+  }
+
   private CompletableFuture<Void> prepareExport(ExportId export) {
     ShardEngine preparingEngine = engine;
     return preparingEngine
         .prepareImport(getPath(export))
+        .exceptionallyComposeAsync(
+            failure -> failedFuture(classifyFailure(export, KavraException.unwrap(failure))),
+            fileExecutor)
         .handleAsync(
             (prepared, failure) -> {
               boolean isCurrent =
                   preparingEngine.equals(engine) && completeExports.contains(export);
-              if (failure != null) {
-                Throwable cause = KavraException.unwrap(failure);
-                if (isCurrent && cause instanceof UncheckedIOException) {
-                  deleteCompleteExport(export);
-                  throw new DamagedExportException(export, cause);
-                }
-                throw new CompletionException(cause);
+              if (failure != null && isCurrent) {
+                throw new CompletionException(KavraException.unwrap(failure));
               }
-              if (!isCurrent || preparedImports.putIfAbsent(export, prepared) != null) {
+              if (failure == null
+                  && (!isCurrent || preparedImports.putIfAbsent(export, prepared) != null)) {
                 prepared.discard();
               }
               return prepared;
             },
             writerExecutor)
         .thenAccept(_ -> {});
+  }
+
+  /** Loading also writes, so a full disk fails it although the download is intact. Blocks. */
+  private Throwable classifyFailure(ExportId export, Throwable cause) {
+    try {
+      for (String fileName : ShardDirectory.listNames(getPath(export))) {
+        engineFactory.verifyCheckpointFile(getPath(export), fileName);
+      }
+    } catch (IOException e) {
+      return new DamagedExportException(export, e);
+    }
+    return Throwables.getRootCause(cause) instanceof NoSuchFileException
+        ? new DamagedExportException(export, cause)
+        : cause;
+  }
+
+  private static boolean isDamage(Throwable failure) {
+    return KavraException.unwrap(failure) instanceof DamagedExportException;
   }
 
   private void deleteCompleteExport(ExportId export) {

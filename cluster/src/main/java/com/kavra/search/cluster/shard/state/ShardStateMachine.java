@@ -85,7 +85,11 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     content = openContent(checkpoint, state.metadata());
     imports =
         new ImportStore(
-            directory.getImportsDirectory(), content.engine(), writerExecutor, fileExecutor);
+            directory.getImportsDirectory(),
+            engineFactory,
+            content.engine(),
+            writerExecutor,
+            fileExecutor);
   }
 
   /**
@@ -100,7 +104,8 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return createInBackground(
             directory, engineFactory, writerExecutor, fileExecutor, /* recoversCheckpoint= */ true)
         .thenComposeAsync(
-            machine -> machine.reloadImports().thenApply(_ -> machine), writerExecutor);
+            machine -> machine.closeOnFailure(machine.reloadImports()).thenApply(_ -> machine),
+            writerExecutor);
   }
 
   /** Starts empty, so that {@link #installCheckpoint} can replace a damaged checkpoint. */
@@ -279,6 +284,13 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
           getEngine().close();
           return null;
         },
+        writerExecutor);
+  }
+
+  /** Returns the outcome of {@code step}, after closing this state machine if that is a failure. */
+  public <T> CompletableFuture<T> closeOnFailure(CompletableFuture<T> step) {
+    return step.exceptionallyComposeAsync(
+        failure -> close().thenCompose(_ -> CompletableFuture.failedFuture(failure)),
         writerExecutor);
   }
 

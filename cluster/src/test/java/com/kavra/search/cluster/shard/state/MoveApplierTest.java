@@ -23,6 +23,7 @@ import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.replication.CheckpointRequiredException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -210,6 +211,17 @@ final class MoveApplierTest {
     assertThat(decodeResult(source.applyBatch(batch, false)))
         .isInstanceOf(ItemResult.Redirected.class);
     assertThat(source.getDocument(PARTITION, "a").version()).isEqualTo(1);
+  }
+
+  @Test
+  void ioErrorAtARestartKeepsTheOnlyFilesOfAMovedPartition() {
+    movePartition(MOVE, source, target);
+
+    CompletableFuture<ShardStateMachine> opening = target.openWithFailingDisk();
+    target.restart();
+
+    assertThat(target.getDocument(PARTITION, "a")).isNotNull();
+    assertThat(opening).isCompletedExceptionally();
   }
 
   @Test

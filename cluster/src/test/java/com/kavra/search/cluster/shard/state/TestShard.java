@@ -34,6 +34,10 @@ import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.replication.files.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -215,11 +219,30 @@ final class TestShard implements AutoCloseable {
     return result;
   }
 
+  /** Opens the replica with an engine that cannot create files, and returns the outcome. */
+  CompletableFuture<ShardStateMachine> openWithFailingDisk() {
+    close();
+    CompletableFuture<ShardStateMachine> opening = startOpening();
+    tasks.remove().run();
+    DurableFiles.deleteRecursivelyUnchecked(directory.getEnginesDirectory());
+    try {
+      Files.createFile(directory.getEnginesDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    awaitResult(opening.handle((_, _) -> true));
+    return opening;
+  }
+
   private ShardStateMachine openStateMachine() {
+    return awaitResult(startOpening());
+  }
+
+  private CompletableFuture<ShardStateMachine> startOpening() {
     EngineFactory engineFactory =
         new LeafEngineFactory(
             Runnable::run, tasks::add, tasks::add, EngineSettings.createDefault());
-    return awaitResult(ShardStateMachine.open(directory, engineFactory, tasks::add, tasks::add));
+    return ShardStateMachine.open(directory, engineFactory, tasks::add, tasks::add);
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {
