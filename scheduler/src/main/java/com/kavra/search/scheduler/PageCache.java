@@ -7,11 +7,13 @@ import java.nio.file.Path;
 
 /**
  * Keeps sequential passes over files, such as copies, from evicting the searched pages from the
- * kernel's page cache. It has no effect outside Linux. See journal/partition-export.md.
+ * kernel's page cache. It has no effect outside Linux. See journal/file-copies.md.
  */
 public final class PageCache {
   /** A sequential pass releases its pages in ranges of this size. */
   public static final int RELEASE_INTERVAL_BYTES = 8 << 20;
+
+  private static final int MIN_RELEASED_FILE_BYTES = 1 << 20;
 
   /** Above the share of free memory at which the kernel starts to evict. */
   private static final double MIN_FREE_SHARE = 0.08;
@@ -21,17 +23,29 @@ public final class PageCache {
 
   private PageCache() {}
 
+  /** Returns whether reading a file into memory would soon evict other pages. */
+  public static boolean isMemoryScarce() {
+    return (double) SYSTEM.getFreeMemorySize()
+        < MIN_FREE_SHARE * (double) SYSTEM.getTotalMemorySize();
+  }
+
+  /** Returns whether {@code position} ends an interval of a file that is worth releasing. */
+  public static boolean isIntervalEnd(long position, long fileBytes) {
+    return position >= MIN_RELEASED_FILE_BYTES
+        && (position % RELEASE_INTERVAL_BYTES == 0 || position == fileBytes);
+  }
+
   /**
-   * Reports that a pass over {@code file} has reached {@code position}. At the end of each
-   * interval, and unless memory is plentiful, this evicts the interval's pages that are neither
-   * dirty nor mapped. Searches map what they read. Does nothing if {@code file} is gone. Blocks.
+   * If memory is scarce, evicts those pages of the interval that ends at {@code position} that are
+   * neither dirty nor mapped. Searches map what they read. Does nothing if {@code file} is gone.
+   * Blocks.
    */
-  public static void releaseBefore(Path file, long position) {
-    if (position > 0
-        && position % RELEASE_INTERVAL_BYTES == 0
-        && (double) SYSTEM.getFreeMemorySize()
-            < MIN_FREE_SHARE * (double) SYSTEM.getTotalMemorySize()) {
-      releaseRange(file, position - RELEASE_INTERVAL_BYTES, RELEASE_INTERVAL_BYTES);
+  public static void releaseInterval(Path file, long position) {
+    if (isMemoryScarce()) {
+      releaseRange(
+          file,
+          (position - 1) / RELEASE_INTERVAL_BYTES * RELEASE_INTERVAL_BYTES,
+          RELEASE_INTERVAL_BYTES);
     }
   }
 

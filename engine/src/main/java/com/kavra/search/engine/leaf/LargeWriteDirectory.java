@@ -112,7 +112,7 @@ final class LargeWriteDirectory extends MMapDirectory {
     private void syncInterval() throws IOException {
       channel.force(/* metaData= */ false);
       if (!isSearched) {
-        PageCache.releaseBefore(path, channel.position());
+        PageCache.releaseInterval(path, channel.position());
       }
     }
 

@@ -3,6 +3,7 @@ package com.kavra.search.engine.leaf;
 import com.kavra.search.scheduler.PageCache;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -30,6 +31,24 @@ final class SequentialInput extends BufferedIndexInput {
     this.channel = FileChannel.open(path);
   }
 
+  /** Reads the file into the page cache. Returns false if it stops because memory is scarce. */
+  boolean tryLoadPages() throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    do {
+      if (channel.position() % PageCache.RELEASE_INTERVAL_BYTES == 0
+          && PageCache.isMemoryScarce()) {
+        return false;
+      }
+    } while (channel.read(buffer.clear()) >= 0);
+    return true;
+  }
+
+  boolean isResident() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, arena).isLoaded();
+    }
+  }
+
   @Override
   protected void readInternal(ByteBuffer target) throws IOException {
     while (target.hasRemaining()) {
@@ -37,8 +56,8 @@ final class SequentialInput extends BufferedIndexInput {
         throw new EOFException("read past the end of " + path);
       }
     }
-    if (!keepsPages) {
-      PageCache.releaseBefore(path, channel.position());
+    if (!keepsPages && PageCache.isIntervalEnd(channel.position(), sizeBytes)) {
+      PageCache.releaseInterval(path, channel.position());
     }
   }
 

@@ -105,6 +105,19 @@ public final class WorkingDirectory {
     }
   }
 
+  /** Reads {@code files} into memory. Returns false if it stops because memory is scarce. */
+  public boolean tryLoadFiles(LeafFiles files) throws IOException {
+    for (String fileName : files.getFileNames()) {
+      try (SequentialInput input =
+          new SequentialInput(path.resolve(fileName), /* keepsPages= */ true)) {
+        if (!input.isResident() && !input.tryLoadPages()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   /** Returns the size of each of {@code files} by its identity, which its hard links share. */
   public Map<Object, Long> readFileSizes(LeafFiles files) throws IOException {
     Map<Object, Long> sizes = new HashMap<>();

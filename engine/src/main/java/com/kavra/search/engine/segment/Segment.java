@@ -132,6 +132,15 @@ public final class Segment implements LeafContent, IdHashIndex {
     postings.prefaultPages();
   }
 
+  /** Reads the files into memory and maps their pages. Returns false if they do not fit. Blocks. */
+  public boolean tryLoadPages() throws IOException {
+    if (!workingDirectory.tryLoadFiles(files)) {
+      return false;
+    }
+    prefaultPages();
+    return true;
+  }
+
   /** Returns the size of each file by its identity, which hard links to one file share. */
   public Map<Object, Long> getFileSizes() {
     return fileSizes;

@@ -17,6 +17,7 @@ import com.kavra.search.engine.storage.checkpoint.CheckpointWriter;
 import com.kavra.search.engine.storage.checkpoint.ExportWriter;
 import com.kavra.search.engine.storage.checkpoint.SnapshotWriter;
 import com.kavra.search.engine.storage.merge.MergeScheduler;
+import com.kavra.search.engine.storage.merge.SegmentPreloader;
 import com.kavra.search.engine.storage.merge.SegmentVerifier;
 import com.kavra.search.engine.storage.state.CurrentDocument;
 import com.kavra.search.engine.storage.state.EngineContext;
@@ -61,6 +62,7 @@ final class LeafShardEngine implements ShardEngine {
   private final MergeScheduler mergeScheduler;
   private final ResourceMeter meter;
   private final SegmentVerifier verifier;
+  private final SegmentPreloader preloader;
 
   /** The snapshots that may still be open, oldest first. */
   private final Deque<OpenVersion> openVersions = new ArrayDeque<>();
@@ -82,6 +84,7 @@ final class LeafShardEngine implements ShardEngine {
             context, leaves, totals, schema, content.textChangeCount(), this::onLayoutChange);
     meter = new ResourceMeter(context, leaves, nodeBacklogBytes);
     verifier = new SegmentVerifier(context, leaves);
+    preloader = new SegmentPreloader(context, leaves);
     mergeScheduler =
         new MergeScheduler(
             context,
@@ -168,6 +171,7 @@ final class LeafShardEngine implements ShardEngine {
   public void runPeriodicChecks(long nowNanos) {
     verifier.checkUndamaged();
     verifier.startDueVerification(nowNanos);
+    preloader.startDueLoads(nowNanos);
     mergeScheduler.recordSample(nowNanos, store.getTextChangeCount());
     onLayoutChange();
   }

@@ -14,24 +14,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The local side of a copy. Methods block, and may run concurrently for different chunks. */
 final class DownloadDirectory {
-  /** Dirty data is flushed this often, so that the final fsync does not stall the logs' fsyncs. */
-  private static final long SYNC_INTERVAL_BYTES = PageCache.RELEASE_INTERVAL_BYTES;
 
   /** Leaves space for the logs, which grow during a copy. */
   private static final double REQUIRED_SPACE_FACTOR = 1.1;
 
-  /** Other nodes read what was just written, so this much of a file stays cached. */
-  private static final long CACHED_TAIL_BYTES = 8 * SYNC_INTERVAL_BYTES;
+  /** Other nodes read what was just written, so this many intervals stay in the page cache. */
+  private static final int CACHED_INTERVAL_COUNT = 8;
 
   private final Path directory;
   private final RelayedFiles relayedFiles;
+  private final Map<String, Long> sizesByFileName = new ConcurrentHashMap<>();
+  private final Queue<FileRange> cachedIntervalEnds = new ConcurrentLinkedQueue<>();
 
   DownloadDirectory(Path directory, RelayedFiles relayedFiles) {
     this.directory = directory.toAbsolutePath().normalize();
@@ -51,6 +55,7 @@ final class DownloadDirectory {
       for (FileInfo file : files) {
         Path path = resolveFile(file.name());
         expectedPaths.add(path);
+        sizesByFileName.put(file.name(), file.sizeBytes());
         Files.createDirectories(Objects.requireNonNull(path.getParent()));
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
           channel.truncate(file.sizeBytes());
@@ -89,9 +94,11 @@ final class DownloadDirectory {
     try (FileChannel channel = FileChannel.open(path, WRITE)) {
       DurableFiles.writeFully(channel, ByteBuffer.wrap(content), range.offset());
       relayedFiles.recordStoredChunk(range, checksum);
-      if (range.getEnd() % SYNC_INTERVAL_BYTES == 0) {
+      if (PageCache.isIntervalEnd(
+          range.getEnd(), Objects.requireNonNull(sizesByFileName.get(range.fileName())))) {
+        // One fsync at the end would stall the fsyncs of the logs.
         channel.force(false);
-        PageCache.releaseBefore(path, range.getEnd() - CACHED_TAIL_BYTES);
+        releaseOldestInterval(range);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -112,6 +119,15 @@ final class DownloadDirectory {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void releaseOldestInterval(FileRange newest) {
+    cachedIntervalEnds.add(newest);
+    FileRange oldest =
+        cachedIntervalEnds.size() > CACHED_INTERVAL_COUNT ? cachedIntervalEnds.poll() : null;
+    if (oldest != null) {
+      PageCache.releaseInterval(resolveFile(oldest.fileName()), oldest.getEnd());
     }
   }
 

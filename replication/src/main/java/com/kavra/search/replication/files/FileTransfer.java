@@ -144,7 +144,9 @@ public final class FileTransfer {
     Path path = files.directory().resolve(range.fileName());
     try (FileChannel channel = FileChannel.open(path)) {
       byte[] content = DurableFiles.readFully(channel, range.offset(), range.length());
-      PageCache.releaseBefore(path, range.getEnd());
+      if (PageCache.isIntervalEnd(range.getEnd(), channel.size())) {
+        PageCache.releaseInterval(path, range.getEnd());
+      }
       return Chunk.create(content).omitKnownContent(request);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
