@@ -176,7 +176,7 @@ final class LocalReplicas implements ReplicaHost {
         status.term(),
         isElectedButNotReady ? null : status.leader(),
         status.isRecovered() && status.failure() == null,
-        report.isStalled() || !warmUpState.isWarm(),
+        report.isStalled() || !warmUpState.hasFullCapacity(),
         report.appliedIndex(),
         report.documentCount(),
         partitionsByGeneration.values().stream()

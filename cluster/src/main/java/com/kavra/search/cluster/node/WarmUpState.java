@@ -27,6 +27,7 @@ public final class WarmUpState {
   private final ShardService shardService;
   private final SearchService searchService;
   private volatile boolean isWarm = true;
+  private volatile boolean isCompiling;
 
   WarmUpState(
       NodeEnvironment environment,
@@ -42,6 +43,15 @@ public final class WarmUpState {
   /** Returns false from the start of a warm-up until the node takes its full share of the reads. */
   public boolean isWarm() {
     return isWarm;
+  }
+
+  /** Returns whether the node could also take over the reads of a peer that stops. */
+  public boolean hasFullCapacity() {
+    return isWarm && !isCompiling;
+  }
+
+  public void setCompiling(boolean isStillCompiling) {
+    isCompiling = isStillCompiling;
   }
 
   public void beginWarmUp() {

@@ -32,10 +32,11 @@ import org.slf4j.LoggerFactory;
  */
 final class NodeWarmUp implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
-  private static final Duration MAX_STARTUP_DELAY = Duration.ofSeconds(60);
+  private static final Duration MAX_STARTUP_DELAY = Duration.ofSeconds(75);
   private static final Duration REPLICA_TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration REPLICA_POLL_INTERVAL = Duration.ofMillis(100);
-  private static final Duration MAX_SEARCH_DURATION = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_SEARCH_DURATION = Duration.ofSeconds(45);
+  private static final Duration MAX_COMPILATION_WAIT = Duration.ofSeconds(90);
   private static final int SAMPLE_SIZE = 512;
   private static final int CONNECTION_COUNT = 8;
 
@@ -45,8 +46,10 @@ final class NodeWarmUp implements Closeable {
   /** The warm-up runs as many searches as a peer serves beyond that rate in this time. */
   private static final int SECONDS_OF_PEER_LOAD = 15;
 
+  /** From this rate of a peer on, the warm-up ends when the compiler is idle, not after a count. */
+  private static final int BUSY_SEARCHES_PER_SECOND = 1000;
+
   private static final int MIN_SEARCH_COUNT = 100;
-  private static final int MAX_SEARCH_COUNT = 40_000;
   private static final double MIN_SEARCHES_PER_SECOND = 300;
   private static final double MAX_SEARCHES_PER_SECOND = 2500;
 
@@ -96,24 +99,48 @@ final class NodeWarmUp implements Closeable {
 
   private void startWarmUp() {
     state.beginWarmUp();
-    executor.execute(
-        () -> {
-          Duration searchDuration = Duration.ZERO;
-          try {
-            boolean isHttpOpen = firstCompletion.getCount() == 0;
-            if (isHttpOpen || !state.fetchPeerSample(1).join().searches().isEmpty()) {
-              waitForReplicas();
-              searchDuration = runSearches();
-            }
-          } catch (IOException | ExecutionException e) {
-            LOGGER.info("The warm-up ended early: {}", e.toString());
-          } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-          } finally {
-            state.finishWarmUp(searchDuration.dividedBy(2));
-            firstCompletion.countDown();
-          }
-        });
+    executor.execute(this::runWarmUp);
+  }
+
+  private void runWarmUp() {
+    Duration searchDuration = Duration.ZERO;
+    boolean isClusterBusy = false;
+    try {
+      boolean isHttpOpen = firstCompletion.getCount() == 0;
+      if (isHttpOpen || !state.fetchPeerSample(1).join().searches().isEmpty()) {
+        waitForReplicas();
+        isClusterBusy =
+            state.fetchPeerSample(SAMPLE_SIZE).get().searchesPerSecond()
+                >= BUSY_SEARCHES_PER_SECOND;
+        searchDuration = runSearches(isClusterBusy);
+      }
+    } catch (IOException | ExecutionException e) {
+      LOGGER.info("The warm-up ended early: {}", e.toString());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      state.setCompiling(isClusterBusy);
+      state.finishWarmUp(searchDuration.dividedBy(3));
+      firstCompletion.countDown();
+    }
+    if (isClusterBusy) {
+      waitForCompiler();
+    }
+  }
+
+  /** Clients reach code that the warm-up cannot, such as the write endpoints. */
+  private void waitForCompiler() {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    CompilerActivity compiler = new CompilerActivity();
+    try {
+      while (!compiler.pollIdleWindow()
+          && stopwatch.elapsed().compareTo(MAX_COMPILATION_WAIT) < 0) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    state.setCompiling(false);
   }
 
   private void waitForReplicas() throws InterruptedException {
@@ -121,15 +148,17 @@ final class NodeWarmUp implements Closeable {
     while (!state.areReplicasServing()
         && !node.getIdentityLoss().isDone()
         && stopwatch.elapsed().compareTo(REPLICA_TIMEOUT) < 0) {
-      Thread.sleep(REPLICA_POLL_INTERVAL);
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 
   /**
    * Returns how long the searches took. Each sample is new, so that few are answered from a cache.
    */
-  private Duration runSearches() throws IOException, ExecutionException, InterruptedException {
+  private Duration runSearches(boolean isClusterBusy)
+      throws IOException, ExecutionException, InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
+    CompilerActivity compiler = new CompilerActivity();
     int searchCount = 0;
     try (WarmUpClient client = new WarmUpClient(router, scheduler)) {
       while (!node.getIdentityLoss().isDone()
@@ -139,7 +168,9 @@ final class NodeWarmUp implements Closeable {
         sendSample(client, sample);
         searchCount += sample.searches().size();
         double excessRate = sample.searchesPerSecond() - COLD_SEARCHES_PER_SECOND;
-        if (searchCount >= Math.min(MAX_SEARCH_COUNT, SECONDS_OF_PEER_LOAD * excessRate)) {
+        if (isClusterBusy && excessRate > 0
+            ? compiler.pollIdleWindow()
+            : searchCount >= SECONDS_OF_PEER_LOAD * excessRate) {
           break;
         }
       }
