@@ -32,7 +32,27 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
 
   private Map<ShardId, Long> requiredAppliedIndexes = Map.of();
 
+  /**
+   * For each node that has missed a poll and not caught up since, the indexes that it must reach.
+   */
+  private final Map<NodeId, Map<ShardId, Long>> catchUpIndexesByNode = new HashMap<>();
+
+  /**
+   * Forgets the reports of a node. It is degraded until it is at most one poll behind the others.
+   */
+  void recordMissedPoll(NodeId nodeId) {
+    removeReports(nodeId);
+    catchUpIndexesByNode.put(nodeId, Map.of());
+  }
+
   void putReports(NodeId nodeId, List<ReplicaReport> reports, List<GroupId> unusableReplicas) {
+    boolean isFirstReport = !reportsByNode.containsKey(nodeId);
+    catchUpIndexesByNode.computeIfPresent(
+        nodeId,
+        (_, indexes) ->
+            isFirstReport || !reports.stream().allMatch(report -> hasReached(report, indexes))
+                ? computeHighestAppliedIndexes()
+                : null);
     unusableReplicasByNode.put(nodeId, unusableReplicas);
     reportsByNode.put(
         nodeId,
@@ -40,6 +60,7 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
   }
 
   void removeReports(NodeId nodeId) {
+    catchUpIndexesByNode.remove(nodeId);
     reportsByNode.remove(nodeId);
     unusableReplicasByNode.remove(nodeId);
   }
@@ -47,11 +68,17 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
   /** From now on, a replica lags if it lacks what some replica had applied at the previous call. */
   void advanceLagWindow() {
     requiredAppliedIndexes = recentAppliedIndexes;
-    recentAppliedIndexes =
-        reportsByNode.values().stream()
-            .flatMap(reports -> reports.values().stream())
-            .collect(
-                Collectors.toMap(ReplicaReport::shardId, ReplicaReport::appliedIndex, Math::max));
+    recentAppliedIndexes = computeHighestAppliedIndexes();
+  }
+
+  private static boolean hasReached(ReplicaReport report, Map<ShardId, Long> indexes) {
+    return report.appliedIndex() >= indexes.getOrDefault(report.shardId(), 0L);
+  }
+
+  private Map<ShardId, Long> computeHighestAppliedIndexes() {
+    return reportsByNode.values().stream()
+        .flatMap(reports -> reports.values().stream())
+        .collect(Collectors.toMap(ReplicaReport::shardId, ReplicaReport::appliedIndex, Math::max));
   }
 
   /** Returns the leader of {@code shard} that some host reported for the highest term, if any. */
@@ -75,9 +102,7 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
   @Override
   public boolean isActive(NodeId nodeId, ShardId shardId) {
     ReplicaReport report = findReport(nodeId, shardId);
-    return report != null
-        && report.serving()
-        && report.appliedIndex() >= requiredAppliedIndexes.getOrDefault(shardId, 0L);
+    return report != null && report.serving() && hasReached(report, requiredAppliedIndexes);
   }
 
   List<NodeId> getActiveVoters(ShardInfo shard) {
@@ -107,8 +132,13 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
 
   boolean hasDegradedReplica(ShardInfo shard) {
     return shard.getServingReplicas().stream()
-        .map(host -> findReport(host, shard.id()))
-        .anyMatch(report -> report != null && report.degraded());
+        .anyMatch(
+            host -> {
+              ReplicaReport report = findReport(host, shard.id());
+              return report != null
+                  && (report.degraded()
+                      || !hasReached(report, catchUpIndexesByNode.getOrDefault(host, Map.of())));
+            });
   }
 
   /** Returns whether the node holds a replica that must be deleted and copied again. */

@@ -87,7 +87,7 @@ final class NodePoller {
       responsive = report != null;
       if (report == null) {
         mapVersion = UNKNOWN_VERSION;
-        context.reports().removeReports(id);
+        context.reports().recordMissedPoll(id);
         return false;
       }
       mapVersion = report.mapVersion();
