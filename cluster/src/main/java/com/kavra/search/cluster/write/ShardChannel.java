@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.write;
 
+import java.util.Iterator;
 import com.kavra.search.cluster.shard.LeaderDirectory;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.LeaderRoute;
@@ -51,12 +52,14 @@ final class ShardChannel {
 
   private static final long NO_SESSION = -1;
 
-  private final ShardId shardId;
+  private record QueuedGroup(WriteGroup group, long startNanos) {}
+
+private final ShardId shardId;
   private final ChannelContext context;
   private final SerialExecutor executor;
   private final LeaderDirectory leaderDirectory;
   private final Listener listener;
-  private final Deque<WriteGroup> queue = new ArrayDeque<>();
+  private final Deque<QueuedGroup> queue = new ArrayDeque<>();
   private final SortedMap<Long, OutstandingBatch> outstanding = new TreeMap<>();
   private final ShardLocation location;
   private long sessionId = NO_SESSION;
@@ -94,7 +97,7 @@ final class ShardChannel {
   }
 
   void addGroup(WriteGroup group) {
-    queue.add(group);
+    queue.add(new QueuedGroup(group, executor.getMonotonicNanos()));
     scheduleTick();
     if (!isFlushScheduled) {
       // Deferred, so that the groups which the current task adds leave in one batch.
@@ -125,15 +128,15 @@ final class ShardChannel {
   }
 
   private OutstandingBatch createBatch() {
-    long schemaEpoch = queue.element().getIndex().schema().epoch();
+    long schemaEpoch = queue.element().group().getIndex().schema().epoch();
     List<WriteGroup> groups = new ArrayList<>();
     int batchBytes = 0;
-    while (!queue.isEmpty() && queue.element().getIndex().schema().epoch() == schemaEpoch) {
-      int groupBytes = queue.element().computeEncodedBytes();
+    while (!queue.isEmpty() && queue.element().group().getIndex().schema().epoch() == schemaEpoch) {
+      int groupBytes = queue.element().group().computeEncodedBytes();
       if (!groups.isEmpty() && batchBytes + groupBytes > MAX_BATCH_BYTES) {
         break;
       }
-      groups.add(queue.remove());
+      groups.add(queue.remove().group());
       batchBytes += groupBytes;
     }
     long sequenceNumber = nextSequenceNumber++;
@@ -253,8 +256,7 @@ final class ShardChannel {
             .thenAcceptAsync(
                 leader -> {
                   if (leader.isPresent()) {
-                    resendBatches();
-                    flushQueue();
+                    BacklogPacer pacer = new BacklogPacer(executor.getMonotonicNanos()); resendBatches(pacer); delayQueuedGroups(pacer); flushQueue();
                   } else {
                     var _ = context.mapSource().refreshMap();
                   }
@@ -263,14 +265,27 @@ final class ShardChannel {
   }
 
   /** Repeats the batches whose last attempt failed, or went to a node that no longer leads. */
-  private void resendBatches() {
+  private void resendBatches(BacklogPacer pacer) {
     Leader leader = leaderDirectory.findCachedLeader(shardId);
     for (OutstandingBatch batch : outstanding.values()) {
       if (leader != null && !leader.route().equals(batch.awaitedRoute)) {
-        sendAttempt(batch, leader.route());
-      }
-    }
+        scheduleAttempt(batch, leader.route(), pacer.computeNextDelay(batch.groups, batch.lastAttemptNanos)); } } }
+
+/** A later call for the same batch, or its outcome, cancels the attempt. */
+private void scheduleAttempt(OutstandingBatch batch, LeaderRoute route, Duration delay) {
+  int attemptNumber = ++batch.lastAttemptNumber;
+  batch.awaitedRoute = route;
+  batch.lastAttemptNanos = executor.getMonotonicNanos() + delay.toNanos();
+  executor.schedule(delay, () -> { if (attemptNumber == batch.lastAttemptNumber && outstanding.containsKey(batch.batch.sequenceNumber())) { sendAttempt(batch, route); } });
+}
+
+private void delayQueuedGroups(BacklogPacer pacer) {
+  for (Iterator<QueuedGroup> iterator = queue.iterator(); iterator.hasNext(); ) {
+    QueuedGroup queued = iterator.next();
+    Duration delay = pacer.computeNextDelay(List.of(queued.group()), queued.startNanos());
+    if (delay.isPositive()) { iterator.remove(); executor.schedule(delay, () -> addGroup(queued.group())); }
   }
+}
 
   private void scheduleTick() {
     if (!isTickScheduled && !(queue.isEmpty() && outstanding.isEmpty())) {
@@ -321,8 +336,7 @@ final class ShardChannel {
   }
 
   private List<WriteGroup> removeQueuedGroups(Predicate<WriteGroup> filter) {
-    List<WriteGroup> removed = queue.stream().filter(filter).toList();
-    queue.removeIf(filter);
+    List<WriteGroup> removed = queue.stream().map(QueuedGroup::group).filter(filter).toList(); queue.removeIf(queued -> filter.test(queued.group()));
     return removed;
   }
 
