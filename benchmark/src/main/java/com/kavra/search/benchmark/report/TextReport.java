@@ -162,7 +162,7 @@ public final class TextReport {
   private static void appendFaults(List<FaultResult> faults, List<String> lines) {
     lines.add("\n## Faults\n");
     lines.add(
-        "| Fault | Simple p99 in the next window, ms | Failed searches | Longest write, ms | Failed writes |");
+        "| Fault | Simple p99 of the worst window, ms | Failed searches | Longest write, ms | Failed writes |");
     lines.add("|---|---|---|---|---|");
     for (FaultResult result : faults) {
       lines.add(

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param totalHits null if the request does not track it
  * @param maxScore NaN if there are no hits or the search does not track it
  * @param aggregatedHits the fetched hits of the {@code top_hits} aggregations
+ * @param trace empty unless the request asks for a profile
  */
 public record SearchResponse(
     int shardCount,

@@ -9,7 +9,7 @@ import java.util.Map;
 /**
  * Where the coordinator of one search spent its time.
  *
- * @param phaseNanos the duration of each phase that the search entered
+ * @param phaseNanos the duration of each phase
  * @param subRequestCount all messages to replicas, including hedges and follow-ups
  * @param repeatedRequestCount the times that a node's shards were searched again
  * @param queries the answered query sub-requests, slowest first; only that one without {@code

@@ -19,12 +19,19 @@ final class BacklogPacer {
     this.nowNanos = nowNanos;
   }
 
-  /** Returns the delay of {@code groups}, which have waited since {@code startNanos}. Call it from the oldest on. */
+  /**
+   * Returns the delay of {@code groups}, which have waited since {@code startNanos}. Call it from
+   * the oldest on.
+   */
   Duration computeNextDelay(Iterable<WriteGroup> groups, long startNanos) {
     if (writeCount == 0) {
       oldestStartNanos = startNanos;
     }
-    long delayNanos = Math.clamp(startNanos - oldestStartNanos, 0, Math.min(writeCount * NANOS_PER_WRITE, MAX_DELAY_NANOS));
+    long delayNanos =
+        Math.clamp(
+            startNanos - oldestStartNanos,
+            0,
+            Math.min(writeCount * NANOS_PER_WRITE, MAX_DELAY_NANOS));
     for (WriteGroup group : groups) {
       writeCount += group.writes().size();
       if (group.bulk().isExpired(nowNanos + 2 * MAX_DELAY_NANOS)) {

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.write;
 
-import java.util.Iterator;
 import com.kavra.search.cluster.shard.LeaderDirectory;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.LeaderRoute;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -54,7 +54,7 @@ final class ShardChannel {
 
   private record QueuedGroup(WriteGroup group, long startNanos) {}
 
-private final ShardId shardId;
+  private final ShardId shardId;
   private final ChannelContext context;
   private final SerialExecutor executor;
   private final LeaderDirectory leaderDirectory;
@@ -256,7 +256,10 @@ private final ShardId shardId;
             .thenAcceptAsync(
                 leader -> {
                   if (leader.isPresent()) {
-                    BacklogPacer pacer = new BacklogPacer(executor.getMonotonicNanos()); resendBatches(pacer); delayQueuedGroups(pacer); flushQueue();
+                    BacklogPacer pacer = new BacklogPacer(executor.getMonotonicNanos());
+                    resendBatches(pacer);
+                    delayQueuedGroups(pacer);
+                    flushQueue();
                   } else {
                     var _ = context.mapSource().refreshMap();
                   }
@@ -269,23 +272,37 @@ private final ShardId shardId;
     Leader leader = leaderDirectory.findCachedLeader(shardId);
     for (OutstandingBatch batch : outstanding.values()) {
       if (leader != null && !leader.route().equals(batch.awaitedRoute)) {
-        scheduleAttempt(batch, leader.route(), pacer.computeNextDelay(batch.groups, batch.lastAttemptNanos)); } } }
-
-/** A later call for the same batch, or its outcome, cancels the attempt. */
-private void scheduleAttempt(OutstandingBatch batch, LeaderRoute route, Duration delay) {
-  int attemptNumber = ++batch.lastAttemptNumber;
-  batch.awaitedRoute = route;
-  batch.lastAttemptNanos = executor.getMonotonicNanos() + delay.toNanos();
-  executor.schedule(delay, () -> { if (attemptNumber == batch.lastAttemptNumber && outstanding.containsKey(batch.batch.sequenceNumber())) { sendAttempt(batch, route); } });
-}
-
-private void delayQueuedGroups(BacklogPacer pacer) {
-  for (Iterator<QueuedGroup> iterator = queue.iterator(); iterator.hasNext(); ) {
-    QueuedGroup queued = iterator.next();
-    Duration delay = pacer.computeNextDelay(List.of(queued.group()), queued.startNanos());
-    if (delay.isPositive()) { iterator.remove(); executor.schedule(delay, () -> addGroup(queued.group())); }
+        scheduleAttempt(
+            batch, leader.route(), pacer.computeNextDelay(batch.groups, batch.lastAttemptNanos));
+      }
+    }
   }
-}
+
+  /** A later call for the same batch, or its outcome, cancels the attempt. */
+  private void scheduleAttempt(OutstandingBatch batch, LeaderRoute route, Duration delay) {
+    int attemptNumber = ++batch.lastAttemptNumber;
+    batch.awaitedRoute = route;
+    batch.lastAttemptNanos = executor.getMonotonicNanos() + delay.toNanos();
+    executor.schedule(
+        delay,
+        () -> {
+          if (attemptNumber == batch.lastAttemptNumber
+              && outstanding.containsKey(batch.batch.sequenceNumber())) {
+            sendAttempt(batch, route);
+          }
+        });
+  }
+
+  private void delayQueuedGroups(BacklogPacer pacer) {
+    for (Iterator<QueuedGroup> iterator = queue.iterator(); iterator.hasNext(); ) {
+      QueuedGroup queued = iterator.next();
+      Duration delay = pacer.computeNextDelay(List.of(queued.group()), queued.startNanos());
+      if (delay.isPositive()) {
+        iterator.remove();
+        executor.schedule(delay, () -> addGroup(queued.group()));
+      }
+    }
+  }
 
   private void scheduleTick() {
     if (!isTickScheduled && !(queue.isEmpty() && outstanding.isEmpty())) {
@@ -336,7 +353,8 @@ private void delayQueuedGroups(BacklogPacer pacer) {
   }
 
   private List<WriteGroup> removeQueuedGroups(Predicate<WriteGroup> filter) {
-    List<WriteGroup> removed = queue.stream().map(QueuedGroup::group).filter(filter).toList(); queue.removeIf(queued -> filter.test(queued.group()));
+    List<WriteGroup> removed = queue.stream().map(QueuedGroup::group).filter(filter).toList();
+    queue.removeIf(queued -> filter.test(queued.group()));
     return removed;
   }
 

@@ -147,7 +147,8 @@ public final class BinaryWriter {
     size = 0;
   }
 
-  private void reserveBytes(int byteCount) {
+  /** Grows the array, so that {@code byteCount} more bytes fit without another copy. */
+  public void reserveBytes(int byteCount) {
     if (byteCount > buffer.length - size) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
     }

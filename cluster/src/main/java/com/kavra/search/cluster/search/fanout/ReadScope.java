@@ -267,7 +267,13 @@ public final class ReadScope implements Executor {
   }
 
   synchronized List<SubRequest> getRequestsInFlight() {
-    return requests.stream().filter(SubRequest::isInFlight).toList();
+    List<SubRequest> inFlight = new ArrayList<>();
+    for (int i = roundStartIndex; i < requests.size(); i++) {
+      if (requests.get(i).isInFlight()) {
+        inFlight.add(requests.get(i));
+      }
+    }
+    return inFlight;
   }
 
   private void sendRelease(SubRequest request) {

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.SearchTrace.Phase;
@@ -105,7 +106,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   /** Completes when the search may fan out. A search that starts again keeps its permit. */
   private CompletableFuture<Void> admitSearch(ReadScope scope, List<SearchedIndex> indices) {
     if (searchClass == SearchClass.EXPENSIVE
-        || indices.stream().noneMatch(SearchedIndex::isExpensive)) {
+        || !Iterables.any(indices, SearchedIndex::isExpensive)) {
       return completedFuture(null);
     }
     trace.enterPhase(Phase.ADMISSION);

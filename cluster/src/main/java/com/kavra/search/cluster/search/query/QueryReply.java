@@ -18,9 +18,14 @@ record QueryReply(
     List<ShardProgress> shards,
     int firstDocumentIndex,
     List<FetchedDocument> documents) {
+  private static final int MAX_RESERVED_BYTES = 1 << 20;
+
   static final Codec<List<FetchedDocument>> DOCUMENTS_CODEC =
       Codec.of(
-          (writer, documents) -> writer.writeList(documents, FetchedDocument.CODEC::write),
+          (writer, documents) -> {
+            writer.reserveBytes((int) Math.min(sumMemoryBytes(documents), MAX_RESERVED_BYTES));
+            writer.writeList(documents, FetchedDocument.CODEC::write);
+          },
           reader -> reader.readList(FetchedDocument.CODEC::read));
 
   static final Codec<QueryReply> CODEC =

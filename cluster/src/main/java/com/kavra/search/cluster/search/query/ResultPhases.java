@@ -224,6 +224,8 @@ final class ResultPhases {
         hits,
         aggregations,
         aggregatedHits,
-        context.trace().createTrace(context.scope().getRequestCount()));
+        context.search().isProfiled()
+            ? context.trace().createTrace(context.scope().getRequestCount())
+            : SearchTrace.EMPTY);
   }
 }

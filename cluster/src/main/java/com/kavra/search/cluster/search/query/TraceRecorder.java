@@ -1,12 +1,12 @@
 package com.kavra.search.cluster.search.query;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
 
 /** Builds the {@link SearchTrace} of one search. Thread-safe, because a timeout reads it. */
@@ -14,11 +14,12 @@ final class TraceRecorder {
   private static final Comparator<SearchTrace.NodeQuery> SLOWEST_FIRST =
       Comparator.comparingLong(SearchTrace.NodeQuery::roundTripNanos).reversed();
 
+  private static final SearchTrace.Phase[] PHASES = SearchTrace.Phase.values();
+
   private final SerialExecutor clock;
   private final boolean keepsAllReplies;
   private final List<NodeReply<?>> replies = new ArrayList<>(1);
-  private final EnumMap<SearchTrace.Phase, Long> phaseNanos =
-      new EnumMap<>(SearchTrace.Phase.class);
+  private final long[] phaseNanos = new long[PHASES.length];
   private SearchTrace.Phase phase = SearchTrace.Phase.RESOLVE;
   private long phaseStartNanos;
   private int repeatedRequestCount;
@@ -31,7 +32,7 @@ final class TraceRecorder {
 
   synchronized void enterPhase(SearchTrace.Phase nextPhase) {
     long nowNanos = clock.getMonotonicNanos();
-    phaseNanos.merge(phase, nowNanos - phaseStartNanos, Long::sum);
+    phaseNanos[phase.ordinal()] += nowNanos - phaseStartNanos;
     phase = nextPhase;
     phaseStartNanos = nowNanos;
   }
@@ -61,6 +62,9 @@ final class TraceRecorder {
     }
     queries.sort(SLOWEST_FIRST);
     return new SearchTrace(
-        new EnumMap<>(phaseNanos), subRequestCount, repeatedRequestCount, queries);
+        Maps.toMap(List.of(PHASES), key -> phaseNanos[key.ordinal()]),
+        subRequestCount,
+        repeatedRequestCount,
+        queries);
   }
 }
