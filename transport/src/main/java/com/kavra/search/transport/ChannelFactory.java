@@ -43,27 +43,20 @@ final class ChannelFactory implements AutoCloseable {
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
   private final EventLoopGroup eventLoops;
-  private final PollingPolicy pollingPolicy;
 
-  ChannelFactory(@Nullable TlsFiles tlsFiles, PollingPolicy pollingPolicy) throws IOException {
-    this.pollingPolicy = pollingPolicy;
+  ChannelFactory(@Nullable TlsFiles tlsFiles) throws IOException {
     serverTls = tlsFiles == null ? null : tlsFiles.createServerContext();
     clientTls = tlsFiles == null ? null : tlsFiles.createClientContext();
     int coreCount = Runtime.getRuntime().availableProcessors();
     eventLoops =
-        new PollingEventLoopGroup(
+        PollingEventLoop.createGroup(
             Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS),
             new DefaultThreadFactory("transport", /* daemon= */ true),
-            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-            pollingPolicy);
+            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  PollingPolicy getPollingPolicy() {
-    return pollingPolicy;
-  }
-
-  EventLoop selectEventLoop() {
-    return eventLoops.next();
+  PollingEventLoop selectEventLoop() {
+    return (PollingEventLoop) eventLoops.next();
   }
 
   void listen(InetSocketAddress address, Function<Channel, ChannelHandler> handlerFactory)

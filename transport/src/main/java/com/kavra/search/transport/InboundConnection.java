@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +29,7 @@ final class InboundConnection extends FrameDecoder {
   private record Response(BinaryWriter frame) implements SendQueue.Item {}
 
   private final Channel channel;
+  private final PollingEventLoop eventLoop;
   private final Handshake localHandshake;
   private final HandlerRegistry handlers;
   private final Consumer<Handshake> peerListener;
@@ -40,11 +42,11 @@ final class InboundConnection extends FrameDecoder {
       HandlerRegistry handlers,
       Consumer<Handshake> peerListener) {
     this.channel = channel;
+    this.eventLoop = (PollingEventLoop) channel.eventLoop();
     this.localHandshake = localHandshake;
     this.handlers = handlers;
     this.peerListener = peerListener;
-    this.sendQueue =
-        new SendQueue<>(channel.eventLoop(), /* batchesByTimer= */ true, this::writeResponses);
+    this.sendQueue = new SendQueue<>(eventLoop, this::writeResponses);
   }
 
   @Override
@@ -73,11 +75,28 @@ final class InboundConnection extends FrameDecoder {
           Frames.encodeFailure(requestId, new TransportException(Reason.UNREACHABLE, message)));
       return;
     }
-    entry
-        .handleRequest(sender, entry.type().requestCodec().read(reader))
-        .thenApply(value -> Frames.encodeResponse(requestId, entry.type().responseCodec(), value))
-        .exceptionally(failure -> Frames.encodeFailure(requestId, entry.translateFailure(failure)))
-        .thenAccept(this::sendResponse);
+    CompletableFuture<Object> response =
+        entry.handleRequest(sender, entry.type().requestCodec().read(reader));
+    if (!response.isDone() && entry.type().lane() == Lane.INTERACTIVE) {
+      eventLoop.recordSubRequest();
+    }
+    response.whenComplete(
+        (value, failure) -> sendResponse(encodeOutcome(requestId, entry, value, failure)));
+  }
+
+  private static BinaryWriter encodeOutcome(
+      long requestId,
+      RequestEntry<Object, Object> entry,
+      Object value,
+      @Nullable Throwable failure) {
+    if (failure != null) {
+      return Frames.encodeFailure(requestId, entry.translateFailure(failure));
+    }
+    try {
+      return Frames.encodeResponse(requestId, entry.type().responseCodec(), value);
+    } catch (RuntimeException | Error e) {
+      return Frames.encodeFailure(requestId, entry.translateFailure(e));
+    }
   }
 
   @Override

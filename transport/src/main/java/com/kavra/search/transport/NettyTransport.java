@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transport} over TCP, with one lazily opened connection for each peer and lane. */
@@ -57,21 +56,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
       InetSocketAddress advertisedAddress,
       @Nullable TlsFiles tlsFiles)
       throws IOException {
-    return start(localNode, bindAddress, advertisedAddress, tlsFiles, () -> 0);
-  }
-
-  /** Starts listening, for handlers whose work waits {@code queueDelayNanos} for a thread. */
-  public static NettyTransport start(
-      NodeId localNode,
-      InetSocketAddress bindAddress,
-      InetSocketAddress advertisedAddress,
-      @Nullable TlsFiles tlsFiles,
-      LongSupplier queueDelayNanos)
-      throws IOException {
     Handshake handshake = new Handshake(localNode, advertisedAddress);
-    NettyTransport transport =
-        new NettyTransport(
-            new ChannelFactory(tlsFiles, new PollingPolicy(queueDelayNanos)), handshake);
+    NettyTransport transport = new NettyTransport(new ChannelFactory(tlsFiles), handshake);
     try {
       transport.channelFactory.listen(
           bindAddress,

@@ -9,7 +9,6 @@ import com.kavra.search.transport.Frames.Handshake;
 import com.kavra.search.transport.TransportException.Reason;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.net.InetSocketAddress;
@@ -42,9 +41,7 @@ final class OutboundConnection {
   private record Call<R>(
       long requestId,
       String typeName,
-      Lane lane,
       Codec<R> responseCodec,
-      long startNanos,
       long deadlineNanos,
       CompletableFuture<R> response) {
 
@@ -62,7 +59,7 @@ final class OutboundConnection {
   }
 
   private final ChannelFactory channelFactory;
-  private final EventLoop eventLoop;
+  private final PollingEventLoop eventLoop;
   private final Handshake localHandshake;
   private final InetSocketAddress address;
   private final @Nullable NodeId expectedNode;
@@ -90,21 +87,19 @@ final class OutboundConnection {
     this.localHandshake = localHandshake;
     this.address = address;
     this.expectedNode = expectedNode;
-    this.sendQueue = new SendQueue<>(eventLoop, /* batchesByTimer= */ false, this::acceptMessages);
+    this.sendQueue = new SendQueue<>(eventLoop, this::acceptMessages);
   }
 
   <Q, R> CompletableFuture<R> send(MessageType<Q, R> type, Q request, Duration timeout) {
     long requestId = lastRequestId.incrementAndGet();
     BinaryWriter frame = Frames.encodeRequest(requestId, type.name(), type.requestCodec(), request);
-    long startNanos = System.nanoTime();
+
     Call<R> call =
         new Call<>(
             requestId,
             type.name(),
-            type.lane(),
             type.responseCodec(),
-            startNanos,
-            startNanos + timeout.toNanos(),
+            System.nanoTime() + timeout.toNanos(),
             new CompletableFuture<>());
     if (!sendQueue.offer(new Message(frame, call))) {
       failCall(call, Reason.QUEUE_FULL, "no space for %d bytes".formatted(frame.getSize()));
@@ -266,9 +261,6 @@ final class OutboundConnection {
     void onFrame(BinaryReader reader) {
       Call<?> call = writtenCalls.remove(reader.readVarLong());
       if (call != null) {
-        if (call.lane() == Lane.INTERACTIVE) {
-          channelFactory.getPollingPolicy().recordCallTime(System.nanoTime() - call.startNanos());
-        }
         call.complete(reader);
       }
     }

@@ -3,13 +3,11 @@ package com.kavra.search.transport;
 import com.kavra.search.model.codec.BinaryWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -17,11 +15,6 @@ import java.util.function.Consumer;
 /**
  * Hands one connection's outgoing frames from any thread to its event loop, so that everything
  * queued between two runs of the loop leaves in one system call.
- *
- * <p>A loop that keeps up would still send each frame of a busy connection alone, and that system
- * call costs more than a small search. So while frames follow each other closely, a queue of
- * responses is drained by a timer instead. A connection that is not busy never waits. See
- * journal/transport.md.
  *
  * <p>Bounded (I12): a frame counts against the limit from {@link #offer} until the kernel has taken
  * it or it is discarded.
@@ -32,32 +25,24 @@ final class SendQueue<T extends SendQueue.Item> {
   /** Charged for each frame besides its bytes, so that the number of frames is bounded too. */
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
-  /** Two drains this close together start the timer. */
-  private static final long BUSY_GAP_NANOS = 100_000;
-
-  private static final long TIMER_INTERVAL_NANOS = 250_000;
-
-  /** The timer stops when it finds fewer frames than this, because waiting then gains little. */
-  private static final int MIN_TIMED_BATCH_SIZE = 3;
-
   /** Something that holds a frame's body. */
   interface Item {
     BinaryWriter frame();
   }
 
-  private final EventLoop eventLoop;
-  private final boolean batchesByTimer;
+  private final PollingEventLoop eventLoop;
+
   private final Consumer<List<T>> batchConsumer;
   private final Queue<T> items = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** Confined to the event loop. */
-  private long lastDrainNanos = System.nanoTime() - BUSY_GAP_NANOS;
+  private long lastDrainPollCount = -1;
 
   /** {@code batchConsumer} runs on the loop, and must write or discard each item, then or later. */
-  SendQueue(EventLoop eventLoop, boolean batchesByTimer, Consumer<List<T>> batchConsumer) {
-    this.batchesByTimer = batchesByTimer;
+  SendQueue(PollingEventLoop eventLoop, Consumer<List<T>> batchConsumer) {
+
     this.eventLoop = eventLoop;
     this.batchConsumer = batchConsumer;
   }
@@ -115,28 +100,21 @@ final class SendQueue<T extends SendQueue.Item> {
 
   private void scheduleDrain() {
     if (!isDrainScheduled.getAndSet(true)) {
-      eventLoop.execute(() -> drain(/* isTimed= */ false));
+      eventLoop.execute(this::drain);
     }
   }
 
-  private void drain(boolean isTimed) {
+  private void drain() {
+    // Workers finish one at a time, and each of their replies would get a system call.
+    if (lastDrainPollCount == eventLoop.getPollCount() && !eventLoop.isShuttingDown()) {
+      eventLoop.executeAfterNextPoll(this::drain);
+      return;
+    }
+    lastDrainPollCount = eventLoop.getPollCount();
+    isDrainScheduled.set(false);
     List<T> batch = new ArrayList<>();
     for (T item = items.poll(); item != null; item = items.poll()) {
       batch.add(item);
-    }
-    long nowNanos = System.nanoTime();
-    boolean isBusy =
-        isTimed ? batch.size() >= MIN_TIMED_BATCH_SIZE : nowNanos - lastDrainNanos < BUSY_GAP_NANOS;
-    lastDrainNanos = nowNanos;
-    if (batchesByTimer && isBusy && !eventLoop.isShuttingDown()) {
-      eventLoop.schedule(
-          () -> drain(/* isTimed= */ true), TIMER_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
-    } else {
-      isDrainScheduled.set(false);
-      // A frame that was offered since the poll found the flag still set.
-      if (!items.isEmpty()) {
-        scheduleDrain();
-      }
     }
     if (!batch.isEmpty()) {
       batchConsumer.accept(batch);

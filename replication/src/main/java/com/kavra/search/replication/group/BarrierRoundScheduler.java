@@ -29,11 +29,6 @@ final class BarrierRoundScheduler {
   private static final int MEDIAN_STEP_DIVISOR = 32;
   private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
 
-  /**
-   * Waiting a fraction of a slow round trip adds little to it, and shares a round among more reads.
-   */
-  private static final int MAX_ROUNDS_PER_ANSWER_TIME = 2;
-
   private static final long MIN_ANSWER_NANOS = 250_000;
 
   /** A request for one peer's applied index, on behalf of one round. */
@@ -85,11 +80,12 @@ final class BarrierRoundScheduler {
     startRounds();
   }
 
+  /** Slow answers, as from peers that poll, space the rounds by nearly a round trip. */
   private long computeIntervalNanos() {
     long intervalNanos =
         Math.max(
             INTERVAL_MULTIPLE_OF_QUEUE_DELAY * readQueueDelayNanos.getAsLong(),
-            medianAnswerNanos / MAX_ROUNDS_PER_ANSWER_TIME);
+            medianAnswerNanos - MIN_ANSWER_NANOS / 2);
     return Math.min(intervalNanos, maxIntervalNanos);
   }
 

@@ -82,8 +82,7 @@ final class NodeInstance implements Closeable {
             directory.getNodeId(),
             new InetSocketAddress(config.bindHost(), node.transportPort()),
             InetSocketAddress.createUnresolved(node.host(), node.transportPort()),
-            config.security().findTlsFiles(),
-            scheduler::estimateQueueDelayNanos);
+            config.security().findTlsFiles());
     closer.register(sockets::close);
     FencedTransport transport = new FencedTransport(sockets);
 

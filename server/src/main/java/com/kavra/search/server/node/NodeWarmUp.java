@@ -51,7 +51,9 @@ final class NodeWarmUp implements Closeable {
 
   private static final int MIN_SEARCH_COUNT = 100;
   private static final double MIN_SEARCHES_PER_SECOND = 300;
-  private static final double MAX_SEARCHES_PER_SECOND = 2500;
+
+  /** Leaves the compiler, which has a lower priority than searches, about half of the CPU. */
+  private static final double MAX_SEARCHES_PER_CORE_SECOND = 350;
 
   private final ClusterNode node;
   private final WarmUpState state;
@@ -185,7 +187,9 @@ final class NodeWarmUp implements Closeable {
     RateLimiter limiter =
         RateLimiter.create(
             Math.clamp(
-                sample.searchesPerSecond() / 2, MIN_SEARCHES_PER_SECOND, MAX_SEARCHES_PER_SECOND));
+                sample.searchesPerSecond() / 2,
+                MIN_SEARCHES_PER_SECOND,
+                MAX_SEARCHES_PER_CORE_SECOND * scheduler.getWorkerCount()));
     Queue<SearchSample.Search> pending = new ConcurrentLinkedQueue<>(sample.searches());
     Callable<Boolean> sender =
         () -> {
