@@ -1,5 +1,8 @@
 package com.kavra.search.simulation.scenario;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.Health;
@@ -39,8 +42,21 @@ final class FailoverScenarioTest {
     assertOtherNodesWritePromptly();
   }
 
-  @Test
-  void writesAreRelayedAndHealthIsNotRedWhileLinksToTheLeaderAreCut() {
+  @Test void writesThatWaitedForAnElectionAreSpreadOut() {
+ SimulatedNode coordinator = scenario.getFollower(scenario.source);
+ scenario.indexDocument(coordinator, scenario.getExistingId());
+ leader.getProcess().pause();
+ List<CompletableFuture<WriteOutcome>> writes = new ArrayList<>();
+ for (int i = 0; i < 300; i++) { writes.add(scenario.workload.indexDocument(coordinator, scenario.getExistingId())); scenario.simulator.runFor(Duration.ofMillis(2)); }
+
+ scenario.simulator.waitFor(writes.getFirst());
+ scenario.simulator.runFor(Duration.ofMillis(30));
+ assertThat(writes.getLast()).isNotDone();
+ scenario.simulator.runFor(Duration.ofMillis(200));
+ assertThat(writes).allSatisfy(write -> assertThat(write.getNow(null)).isInstanceOf(WriteOutcome.Success.class));
+}
+
+@Test void writesAreRelayedAndHealthIsNotRedWhileLinksToTheLeaderAreCut() {
     cluster.getNodes().stream()
         .filter(node -> node.findReplica(scenario.source) == null)
         .limit(2)
