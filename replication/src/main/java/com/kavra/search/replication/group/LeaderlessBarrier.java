@@ -32,6 +32,9 @@ final class LeaderlessBarrier implements ReadBarrier {
   /** A replica that has been behind a peer for this long, applying nothing, names that peer. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofMillis(20).toNanos();
 
+  /** Readers that accumulate on a replica this far behind a peer fail, and use another replica. */
+  private static final int MAX_LAG_ENTRY_COUNT = 32;
+
   private static final CompletableFuture<Void> PASSED = CompletableFuture.completedFuture(null);
 
   private final GroupId groupId;
@@ -164,12 +167,16 @@ final class LeaderlessBarrier implements ReadBarrier {
     boolean hasDeferredRound;
     synchronized (this) {
       long appliedIndex = publishedState.get().appliedIndex();
+      boolean isUnderLoad = rounds.size() > 1;
       for (Iterator<BarrierRound> iterator = rounds.iterator(); iterator.hasNext(); ) {
         BarrierRound round = iterator.next();
         long ageNanos = nowNanos - round.getStartNanos();
         NodeId peerAhead = round.findPeerAhead(appliedIndex);
         if (ageNanos >= TIMEOUT.toNanos()
-            || (peerAhead != null && isStalled(appliedIndex, nowNanos))) {
+            || (peerAhead != null
+                && (isStalled(appliedIndex, nowNanos)
+                    || (isUnderLoad
+                        && round.getAnswer(peerAhead) - appliedIndex > MAX_LAG_ENTRY_COUNT)))) {
           iterator.remove();
           actions.add(() -> round.getFuture().completeExceptionally(createFailure(peerAhead)));
         } else if (ageNanos >= hedgeDelayNanos) {

@@ -124,6 +124,23 @@ final class GroupReplicaTest {
   }
 
   @Test
+  void failsConcurrentBarriersEarlyWhenItIsFarBehind() {
+    group.network.cutBothWays(leader.getHost(), follower.getHost());
+    for (int value = 0; value < 40; value++) {
+      simulator.waitFor(leader.append(value));
+    }
+    group.network.heal();
+    group.network.dropMessageTypes("raft.message"::equals);
+
+    CompletableFuture<Void> first = follower.getGroup().awaitReadBarrier();
+    CompletableFuture<Void> second = follower.getGroup().awaitReadBarrier();
+    simulator.runFor(Duration.ofMillis(10));
+
+    assertThat(first).isCompletedExceptionally();
+    assertThat(second).isCompletedExceptionally();
+  }
+
+  @Test
   void failsABarrierWithoutAMajority() {
     group.isolate(follower);
     assertThat(getFailure(follower.getGroup().awaitReadBarrier()))

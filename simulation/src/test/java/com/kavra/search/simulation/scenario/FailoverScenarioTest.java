@@ -1,8 +1,5 @@
 package com.kavra.search.simulation.scenario;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.Health;
@@ -10,6 +7,9 @@ import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,21 +42,28 @@ final class FailoverScenarioTest {
     assertOtherNodesWritePromptly();
   }
 
-  @Test void writesThatWaitedForAnElectionAreSpreadOut() {
- SimulatedNode coordinator = scenario.getFollower(scenario.source);
- scenario.indexDocument(coordinator, scenario.getExistingId());
- leader.getProcess().pause();
- List<CompletableFuture<WriteOutcome>> writes = new ArrayList<>();
- for (int i = 0; i < 300; i++) { writes.add(scenario.workload.indexDocument(coordinator, scenario.getExistingId())); scenario.simulator.runFor(Duration.ofMillis(2)); }
+  @Test
+  void writesThatWaitedForAnElectionAreSpreadOut() {
+    SimulatedNode coordinator = scenario.getFollower(scenario.source);
+    scenario.indexDocument(coordinator, scenario.getExistingId());
+    leader.getProcess().pause();
+    List<CompletableFuture<WriteOutcome>> writes = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      writes.add(scenario.workload.indexDocument(coordinator, scenario.getExistingId()));
+      scenario.simulator.runFor(Duration.ofMillis(2));
+    }
 
- scenario.simulator.waitFor(writes.getFirst());
- scenario.simulator.runFor(Duration.ofMillis(30));
- assertThat(writes.getLast()).isNotDone();
- scenario.simulator.runFor(Duration.ofMillis(200));
- assertThat(writes).allSatisfy(write -> assertThat(write.getNow(null)).isInstanceOf(WriteOutcome.Success.class));
-}
+    scenario.simulator.waitFor(writes.getFirst());
+    scenario.simulator.runFor(Duration.ofMillis(30));
+    assertThat(writes.getLast()).isNotDone();
+    scenario.simulator.runFor(Duration.ofMillis(200));
+    assertThat(writes)
+        .allSatisfy(
+            write -> assertThat(write.getNow(null)).isInstanceOf(WriteOutcome.Success.class));
+  }
 
-@Test void writesAreRelayedAndHealthIsNotRedWhileLinksToTheLeaderAreCut() {
+  @Test
+  void writesAreRelayedAndHealthIsNotRedWhileLinksToTheLeaderAreCut() {
     cluster.getNodes().stream()
         .filter(node -> node.findReplica(scenario.source) == null)
         .limit(2)

@@ -1,10 +1,10 @@
 package com.kavra.search.simulation.scenario;
 
-import com.kavra.search.model.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
@@ -76,27 +76,44 @@ final class HealthScenarioTest {
         .allMatch(replica -> replica.getGroup().getAppliedIndex() >= appliedIndex);
   }
 
-  @ParameterizedTest(name = "seed {0}") @ValueSource(longs = {1, 2, 3})
-void resumedNodeIsYellowUntilItHasCaughtUp(long seed) {
- Scenario scenario = new Scenario(seed);
- SimulatedNode leader = scenario.getLeader(scenario.source);
- NodeId controller = scenario.simulator.waitFor(scenario.getAdmin().fetchStatus()).controller();
- SimulatedNode follower = scenario.cluster.getNodes().stream().filter(node -> node.findReplica(scenario.source) != null && !node.equals(leader) && !node.getId().equals(controller)).findFirst().orElseThrow();
- var entries = scenario.cluster.getNetwork().holdMessages(message -> message.typeName().startsWith("raft.") && message.toHost().equals(follower.getMachine().getHost()));
- follower.getProcess().pause();
- scenario.indexDocument(leader, scenario.getExistingId()); scenario.simulator.runFor(Duration.ofSeconds(4));
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void resumedNodeIsYellowUntilItHasCaughtUp(long seed) {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode leader = scenario.getLeader(scenario.source);
+    NodeId controller = scenario.simulator.waitFor(scenario.getAdmin().fetchStatus()).controller();
+    SimulatedNode follower =
+        scenario.cluster.getNodes().stream()
+            .filter(
+                node ->
+                    node.findReplica(scenario.source) != null
+                        && !node.equals(leader)
+                        && !node.getId().equals(controller))
+            .findFirst()
+            .orElseThrow();
+    var entries =
+        scenario
+            .cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.typeName().startsWith("raft.")
+                        && message.toHost().equals(follower.getMachine().getHost()));
+    follower.getProcess().pause();
+    scenario.indexDocument(leader, scenario.getExistingId());
+    scenario.simulator.runFor(Duration.ofSeconds(4));
 
- follower.getProcess().resume();
- scenario.simulator.runFor(Duration.ofSeconds(2));
+    follower.getProcess().resume();
+    scenario.simulator.runFor(Duration.ofSeconds(2));
 
- assertThat(fetchSourceStatus(scenario).activeReplicas()).contains(follower.getId());
- assertThat(fetchSourceStatus(scenario).health()).isEqualTo(Health.YELLOW);
- entries.release();
- scenario.simulator.runFor(Duration.ofSeconds(2));
- assertThat(fetchSourceStatus(scenario).health()).isEqualTo(Health.GREEN);
-}
+    assertThat(fetchSourceStatus(scenario).activeReplicas()).contains(follower.getId());
+    assertThat(fetchSourceStatus(scenario).health()).isEqualTo(Health.YELLOW);
+    entries.release();
+    scenario.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(fetchSourceStatus(scenario).health()).isEqualTo(Health.GREEN);
+  }
 
-private static ClusterStatus.ShardStatus fetchSourceStatus(Scenario scenario) {
+  private static ClusterStatus.ShardStatus fetchSourceStatus(Scenario scenario) {
     return scenario.simulator.waitFor(scenario.getAdmin().fetchStatus()).shards().stream()
         .filter(shard -> shard.id().equals(scenario.source))
         .findFirst()
