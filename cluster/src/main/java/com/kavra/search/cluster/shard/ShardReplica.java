@@ -171,9 +171,7 @@ public final class ShardReplica implements ReadableReplica {
   }
 
   CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch) {
-    CompletableFuture<LeaderReply<BatchResult>> reply = new CompletableFuture<>();
-    writerExecutor.execute(() -> writeBatcher.addBatch(batch, reply));
-    return reply;
+    return writeBatcher.submitBatch(batch);
   }
 
   /** Appends a command of another node, if this replica is in a position to. */
