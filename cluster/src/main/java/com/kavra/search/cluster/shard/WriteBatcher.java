@@ -1,8 +1,5 @@
 package com.kavra.search.cluster.shard;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.shard.protocol.BatchResult;
@@ -20,6 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,19 +29,20 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry has a fixed cost of one to two milliseconds of CPU over all replicas, so batches wait
  * while one is in flight and then leave together. When writes overlap, small entries are also kept
  * a minimum interval apart. An idle shard, or one with a single sequential client, adds no delay.
- * Entries overlap only when they are large enough to be worth their cost. Confined to the writer thread, except for {@link #submitBatch}.
+ * Entries overlap only when they are large enough to be worth their cost. Confined to the writer
+ * thread, except for {@link #submitBatch}.
  */
 final class WriteBatcher {
   /** Enough for sending, syncing and applying entries to overlap. */
   private static final int MAX_ENTRIES_IN_FLIGHT = 8;
 
   /**
- * With more coordinators than this in an entry, the minimum interval grows in proportion, up to
- * twice. In a wide cluster each has a few writes for every shard, so entries are small.
- */
-private static final int SESSIONS_PER_INTERVAL = 6;
+   * With more coordinators than this in an entry, the minimum interval grows in proportion, up to
+   * twice. In a wide cluster each has a few writes for every shard, so entries are small.
+   */
+  private static final int SESSIONS_PER_INTERVAL = 6;
 
-private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
+  private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
 
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -51,8 +52,8 @@ private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
   private final ShardSettings settings;
   private final Queue<QueuedBatch> queue = new ArrayDeque<>();
   private final Queue<QueuedBatch> arrivals = new ConcurrentLinkedQueue<>();
-private final AtomicLong arrivedBytes = new AtomicLong();
-private BooleanSupplier throttle = () -> false;
+  private final AtomicLong arrivedBytes = new AtomicLong();
+  private BooleanSupplier throttle = () -> false;
   private long queuedBytes;
   private final AtomicInteger entriesInFlight = new AtomicInteger();
   private long lastEntryNanos;
@@ -73,38 +74,41 @@ private BooleanSupplier throttle = () -> false;
   }
 
   /** Queues {@code batch} for the next entry, or refuses it. The future never fails. */
-CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch) {
-CompletableFuture<LeaderReply<BatchResult>> reply = new CompletableFuture<>();
-arrivals.add(new QueuedBatch(batch, reply));
-// The end of an entry or of a pause takes the arrivals, so small ones need not wake the thread.
-if (arrivedBytes.addAndGet(batch.getSizeBytes()) >= settings.pipelineThresholdBytes() / 2
-|| (entriesInFlight.get() == 0 && !isPacing) || isClosed) {
-writerExecutor.execute(this::appendEntries);
-}
-return reply;
-}
+  CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch) {
+    CompletableFuture<LeaderReply<BatchResult>> reply = new CompletableFuture<>();
+    arrivals.add(new QueuedBatch(batch, reply));
+    // The end of an entry or of a pause takes the arrivals, so small ones need not wake the thread.
+    if (arrivedBytes.addAndGet(batch.getSizeBytes()) >= settings.pipelineThresholdBytes() / 2
+        || (entriesInFlight.get() == 0 && !isPacing)
+        || isClosed) {
+      writerExecutor.execute(this::appendEntries);
+    }
+    return reply;
+  }
 
-void setThrottle(BooleanSupplier throttle) { this.throttle = throttle; }
+  void setThrottle(BooleanSupplier throttle) {
+    this.throttle = throttle;
+  }
 
-/** Refuses the queued batches and all later ones. */
-void close() {
-isClosed = true;
-arrivals.addAll(queue);
-queue.clear();
-queuedBytes = 0;
-admitArrivals();
-}
+  /** Refuses the queued batches and all later ones. */
+  void close() {
+    isClosed = true;
+    arrivals.addAll(queue);
+    queue.clear();
+    queuedBytes = 0;
+    admitArrivals();
+  }
 
-private void admitArrivals() {
-arrivedBytes.set(0);
-for (QueuedBatch arrival = arrivals.poll(); arrival != null; arrival = arrivals.poll()) {
-admitBatch(arrival);
-}
-}
+  private void admitArrivals() {
+    arrivedBytes.set(0);
+    for (QueuedBatch arrival = arrivals.poll(); arrival != null; arrival = arrivals.poll()) {
+      admitBatch(arrival);
+    }
+  }
 
-private void admitBatch(QueuedBatch arrival) {
-WriteBatch batch = arrival.batch();
-CompletableFuture<LeaderReply<BatchResult>> reply = arrival.reply();
+  private void admitBatch(QueuedBatch arrival) {
+    WriteBatch batch = arrival.batch();
+    CompletableFuture<LeaderReply<BatchResult>> reply = arrival.reply();
     if (isClosed || !group.getStatus().isLeader()) {
       reply.complete(
           new LeaderReply.Failed<>(LeaderReply.Reason.NOT_LEADER, "the replica is not the leader"));
@@ -120,12 +124,12 @@ CompletableFuture<LeaderReply<BatchResult>> reply = arrival.reply();
           new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, ShardEntry.Writes.BUFFER_FULL_MESSAGE));
     } else {
       queue.add(arrival);
-queuedBytes += batch.getSizeBytes();
-}
-}
+      queuedBytes += batch.getSizeBytes();
+    }
+  }
 
-private void appendEntries() {
-admitArrivals();
+  private void appendEntries() {
+    admitArrivals();
     while (!queue.isEmpty() && entriesInFlight.get() < getPipelineDepth()) {
       if (group.isThrottled() || throttle.getAsBoolean()) {
         pauseAppends(THROTTLE_CHECK_INTERVAL);
@@ -159,11 +163,13 @@ admitArrivals();
 
   /** Continues at once, or at the end of the minimum interval if writes overlap. */
   private void scheduleNextEntry(List<QueuedBatch> finishedBatches) {
-boolean doWritesOverlap = finishedBatches.size() > 1 || !queue.isEmpty() || !arrivals.isEmpty();
-long sessionCount = finishedBatches.stream().mapToLong(queued -> queued.batch().sessionId()).distinct().count();
-long minNanos = settings.minEntryInterval().toNanos();
-long intervalNanos = Math.clamp(minNanos * sessionCount / SESSIONS_PER_INTERVAL, minNanos, 2 * minNanos);
-long remainingNanos = lastEntryNanos + intervalNanos - writerExecutor.getMonotonicNanos();
+    boolean doWritesOverlap = finishedBatches.size() > 1 || !queue.isEmpty() || !arrivals.isEmpty();
+    long sessionCount =
+        finishedBatches.stream().mapToLong(queued -> queued.batch().sessionId()).distinct().count();
+    long minNanos = settings.minEntryInterval().toNanos();
+    long intervalNanos =
+        Math.clamp(minNanos * sessionCount / SESSIONS_PER_INTERVAL, minNanos, 2 * minNanos);
+    long remainingNanos = lastEntryNanos + intervalNanos - writerExecutor.getMonotonicNanos();
     if (doWritesOverlap && remainingNanos > 0) {
       pauseAppends(Duration.ofNanos(remainingNanos));
     }
@@ -199,7 +205,7 @@ long remainingNanos = lastEntryNanos + intervalNanos - writerExecutor.getMonoton
   private void finishEntry(
       List<QueuedBatch> members, @Nullable EntryResult result, @Nullable Throwable failure) {
     entriesInFlight.decrementAndGet();
-scheduleNextEntry(members);
+    scheduleNextEntry(members);
     for (int i = 0; i < members.size(); i++) {
       members
           .get(i)

@@ -69,15 +69,16 @@ public record WritePreparer(
   }
 
   /**
-   * Visits the newest leaf first, which spares reading the dead documents of an id in older ones.
+   * Visits the newest leaf, which has the ids that change most; then the largest; then the others
+   * from the newest on, which spares reading the dead documents of an id in older ones.
    */
   private void locateWrites(PreparedWrite[] writes) {
     PreparedWrite[] pending = writes.clone();
     long[] idHashes = new long[writes.length];
     Arrays.setAll(idHashes, i -> writes[i].key.hash());
     int pendingCount = writes.length;
-    for (int leafIndex = leaves.size() - 1; leafIndex >= 0 && pendingCount > 0; leafIndex--) {
-      OpenLeaf leaf = leaves.get(leafIndex);
+    for (int step = 0; step < leaves.size() && pendingCount > 0; step++) {
+      OpenLeaf leaf = step == 1 ? leaves.getFirst() : leaves.get(leaves.size() - Math.max(1, step));
       int[] candidates = new int[pendingCount];
       leaf.getContent().guessDocuments(idHashes, candidates);
       touchCandidates(leaf, candidates);
