@@ -1,5 +1,6 @@
 package com.kavra.search.acceptance.limits;
 
+import static org.assertj.core.api.Assertions.linesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -64,6 +65,7 @@ final class LimitedCluster implements AutoCloseable {
           .pollDelay(Duration.ZERO)
           .atMost(RECOVERY_TIMEOUT)
           .untilAsserted(() -> assertBudgetsEmpty(node.getClient()));
+      assertThat(linesOf(node.getLogFile())).filteredOn(line -> line.contains("without checking its deadline")).isEmpty();
     }
   }
 

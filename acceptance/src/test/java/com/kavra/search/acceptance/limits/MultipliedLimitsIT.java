@@ -1,5 +1,9 @@
 package com.kavra.search.acceptance.limits;
 
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -25,14 +29,19 @@ class MultipliedLimitsIT {
   private static final int ROUND_COUNT = Integer.getInteger("limits.rounds", 5);
   private static final int READS_PER_ROUND = 4;
 
-  @Test
-  void noNodeExitsAndEveryBudgetReturnsToZero(
+  static Stream<Function<Random, RequestGenerator>> listGenerators() {
+    return Stream.of(CoreRequestGenerator::new, ShopRequestGenerator::new);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listGenerators")
+  void noNodeExitsAndEveryBudgetReturnsToZero(Function<Random, RequestGenerator> generatorFactory,
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     Random random = new Random(SEED);
-    RequestGenerator generator = new RequestGenerator(random);
+    RequestGenerator generator = generatorFactory.apply(random);
     Set<Integer> statuses = new HashSet<>();
     try (LimitedCluster cluster = new LimitedCluster(directory)) {
-      cluster.getClient().put("/data", RequestGenerator.INDEX_DEFINITION).requireSuccess();
+      cluster.getClient().put("/data", generator.generateIndexDefinition()).requireSuccess();
       for (int round = 0; round < ROUND_COUNT; round++) {
         statuses.addAll(sendCopies(cluster, generator.generateWrite(), random.nextInt(1, 3)));
         for (int read = 0; read < READS_PER_ROUND; read++) {
