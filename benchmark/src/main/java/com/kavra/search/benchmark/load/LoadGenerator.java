@@ -104,6 +104,7 @@ public final class LoadGenerator implements AutoCloseable {
             seconds,
             recorder.summarizeTraffic(),
             recorder.summarizeWindows(runNanos),
+            recorder.summarizeSurge(plan.surge()),
             new RunResult.GeneratorUsage(
                 shares.stream().mapToDouble(RunShare::cpuCores).sum(),
                 shares.stream().mapToInt(RunShare::threadCount).sum(),

@@ -96,12 +96,19 @@ final class Recorder {
         series.values().stream().mapToInt(each -> each.windows.size()).max().orElse(0);
     int windowCount = Math.min(recordedCount, getWindowIndex(runNanos - 1) + 1);
     return IntStream.iterate(0, first -> first + span <= windowCount, first -> first + span)
-        .mapToObj(
-            first ->
-                new RunResult.Window(
-                    first * windowNanos / 1e9,
-                    mapClasses(each -> getSeries(each).sumWindows(first, span).summarizeTraffic())))
+        .mapToObj(first -> mergeWindows(first, span))
         .toList();
+  }
+
+  synchronized RunResult.Window summarizeSurge(TrafficPlan.Surge surge) {
+    int firstIndex = getWindowIndex(surge.start().toNanos());
+    return mergeWindows(firstIndex, getWindowIndex(surge.end().toNanos()) - firstIndex);
+  }
+
+  private RunResult.Window mergeWindows(int firstIndex, int count) {
+    return new RunResult.Window(
+        firstIndex * windowNanos / 1e9,
+        mapClasses(each -> getSeries(each).sumWindows(firstIndex, count).summarizeTraffic()));
   }
 
   synchronized Snapshot createSnapshot() {

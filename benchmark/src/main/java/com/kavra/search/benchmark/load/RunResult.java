@@ -9,6 +9,7 @@ import org.HdrHistogram.Histogram;
 /**
  * The measurements of one run.
  *
+ * @param surge the interval of the plan's surge, which is empty if it has none
  * @param missedLimits why the rate was not sustained; empty if it was
  */
 public record RunResult(
@@ -18,6 +19,7 @@ public record RunResult(
     double seconds,
     Map<RequestClass, Traffic> traffic,
     List<Window> windows,
+    Window surge,
     GeneratorUsage generator,
     ServerUsage server,
     Completions completions,
@@ -96,6 +98,6 @@ public record RunResult(
 
   RunResult withMissedLimits(List<String> limits) {
     return new RunResult(
-        variant, purpose, rate, seconds, traffic, windows, generator, server, completions, limits);
+        variant, purpose, rate, seconds, traffic, windows, surge, generator, server, completions, limits);
   }
 }
