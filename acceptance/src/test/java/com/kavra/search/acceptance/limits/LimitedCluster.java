@@ -1,7 +1,7 @@
 package com.kavra.search.acceptance.limits;
 
-import static org.assertj.core.api.Assertions.linesOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.linesOf;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.TestCluster;
@@ -65,7 +65,9 @@ final class LimitedCluster implements AutoCloseable {
           .pollDelay(Duration.ZERO)
           .atMost(RECOVERY_TIMEOUT)
           .untilAsserted(() -> assertBudgetsEmpty(node.getClient()));
-      assertThat(linesOf(node.getLogFile())).filteredOn(line -> line.contains("without checking its deadline")).isEmpty();
+      assertThat(linesOf(node.getLogFile()))
+          .filteredOn(line -> line.contains("without checking its deadline"))
+          .isEmpty();
     }
   }
 

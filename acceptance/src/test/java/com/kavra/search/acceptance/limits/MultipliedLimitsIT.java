@@ -1,9 +1,5 @@
 package com.kavra.search.acceptance.limits;
 
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -15,10 +11,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Sends generated requests that multiply the documented limits to nodes with small heaps (I12).
@@ -35,8 +34,10 @@ class MultipliedLimitsIT {
 
   @ParameterizedTest
   @MethodSource("listGenerators")
-  void noNodeExitsAndEveryBudgetReturnsToZero(Function<Random, RequestGenerator> generatorFactory,
-      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+  void noNodeExitsAndEveryBudgetReturnsToZero(
+      Function<Random, RequestGenerator> generatorFactory,
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws IOException {
     Random random = new Random(SEED);
     RequestGenerator generator = generatorFactory.apply(random);
     Set<Integer> statuses = new HashSet<>();

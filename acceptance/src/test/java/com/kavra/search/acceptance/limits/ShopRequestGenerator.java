@@ -71,7 +71,9 @@ final class ShopRequestGenerator extends RequestGenerator {
       case 0 ->
           new Request(
               "/data/_analyze",
-              formatJson("{'text': '%s', %s", generateText(drawCount(60_000)), generateAnalyzer().substring(1)));
+              formatJson(
+                  "{'text': '%s', %s",
+                  generateText(drawCount(60_000)), generateAnalyzer().substring(1)));
       case 1 ->
           new Request(
               choose("/data/_explain/0", "/data/_count"),
@@ -90,7 +92,12 @@ final class ShopRequestGenerator extends RequestGenerator {
             joinCopies(
                 drawCount(4),
                 ",",
-                choose("'grams'", "'copy'", "'shingles'", "'keyword_repeat'", "'word_delimiter_graph'")),
+                choose(
+                    "'grams'",
+                    "'copy'",
+                    "'shingles'",
+                    "'keyword_repeat'",
+                    "'word_delimiter_graph'")),
             choose("'unique'", "'fingerprint'", "'flatten_graph'", "'truncate'", "'lowercase'"));
   }
 
@@ -100,7 +107,9 @@ final class ShopRequestGenerator extends RequestGenerator {
     search.append(choose("", "", ", 'explain': true", ", 'sort': 'date', 'track_scores': true"));
     if (random.nextInt(2) == 0) {
       String aggregations = generateAggregations(256, drawCount(7));
-      search.append(", 'aggs': ").append(choose(aggregations, "{'g': {'global': {}, 'aggs': " + aggregations + "}}"));
+      search
+          .append(", 'aggs': ")
+          .append(choose(aggregations, "{'g': {'global': {}, 'aggs': " + aggregations + "}}"));
     }
     if (random.nextInt(3) == 0) {
       search.append(", 'highlight': ").append(generateHighlight());
@@ -125,7 +134,9 @@ final class ShopRequestGenerator extends RequestGenerator {
               .formatted(
                   generateQuery(count),
                   joinCopies(
-                      Math.min(count, 128), ",", "{'gauss': {'date': {'origin': 'now', 'scale': '1#d'}}}"));
+                      Math.min(count, 128),
+                      ",",
+                      "{'gauss': {'date': {'origin': 'now', 'scale': '1#d'}}}"));
       case 3 -> "{'rank_feature': {'field': 'rank'}}";
       case 4, 5 ->
           "{'%s': {'%s': '%s'}}"
@@ -135,8 +146,12 @@ final class ShopRequestGenerator extends RequestGenerator {
                   generateText(4 * drawCount(count)));
       case 6 ->
           "{'multi_match': {'query': '%s', 'type': '%s', 'lenient': true}}"
-              .formatted(generateText(4 * drawCount(count)), choose("cross_fields", "phrase", "bool_prefix"));
-      case 7 -> "{'prefix': {'%s': {'value': 'W#', 'case_insensitive': true}}}".formatted(chooseTextField());
+              .formatted(
+                  generateText(4 * drawCount(count)),
+                  choose("cross_fields", "phrase", "bool_prefix"));
+      case 7 ->
+          "{'prefix': {'%s': {'value': 'W#', 'case_insensitive': true}}}"
+              .formatted(chooseTextField());
       default -> "{'match_all': {}}";
     };
   }
@@ -147,12 +162,17 @@ final class ShopRequestGenerator extends RequestGenerator {
         switch (random.nextInt(depth == 1 ? 5 : 3)) {
           case 0 ->
               "'date_histogram': {'field': 'date', 'calendar_interval': '%s', 'time_zone': 'Europe/Berlin', 'format': '%s'}"
-                  .formatted(choose("hour", "day", "month", "year"), "yyyy-MM-dd ".repeat(drawCount(23)));
+                  .formatted(
+                      choose("hour", "day", "month", "year"), "yyyy-MM-dd ".repeat(drawCount(23)));
           case 1 ->
               "'filters': {'other_bucket': true, 'filters': [%s]}"
                   .formatted(joinCopies(drawCount(256 / siblingCount), ",", generateQuery(1)));
-          case 2 -> "'terms': {'field': 'tag', 'min_doc_count': 0, 'size': %d}".formatted(drawCount(65_535));
-          case 3 -> "'top_hits': {'size': %d, 'highlight': %s}".formatted(drawCount(100), generateHighlight());
+          case 2 ->
+              "'terms': {'field': 'tag', 'min_doc_count': 0, 'size': %d}"
+                  .formatted(drawCount(65_535));
+          case 3 ->
+              "'top_hits': {'size': %d, 'highlight': %s}"
+                  .formatted(drawCount(100), generateHighlight());
           default -> "'cardinality': {'field': 'date'}";
         };
     if (depth > 1) {

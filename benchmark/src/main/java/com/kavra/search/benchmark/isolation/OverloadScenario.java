@@ -74,7 +74,10 @@ final class OverloadScenario {
     if (requestClass == RequestClass.SIMPLE_SEARCH) {
       criteria.add(
           Criterion.requireAtMost(
-              name, "p99 of the overload, ms", phase.run().surge().getLatency(requestClass).p99(), MAX_ACCEPTED_SEARCH_P99_MILLIS));
+              name,
+              "p99 of the overload, ms",
+              phase.run().surge().getLatency(requestClass).p99(),
+              MAX_ACCEPTED_SEARCH_P99_MILLIS));
     }
     long otherErrorCount = total.getErrorCount() - total.errors().getOrDefault("429", 0L);
     criteria.add(

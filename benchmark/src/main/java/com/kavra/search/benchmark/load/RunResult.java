@@ -98,6 +98,16 @@ public record RunResult(
 
   RunResult withMissedLimits(List<String> limits) {
     return new RunResult(
-        variant, purpose, rate, seconds, traffic, windows, surge, generator, server, completions, limits);
+        variant,
+        purpose,
+        rate,
+        seconds,
+        traffic,
+        windows,
+        surge,
+        generator,
+        server,
+        completions,
+        limits);
   }
 }

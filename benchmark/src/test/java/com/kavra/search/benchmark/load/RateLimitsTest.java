@@ -80,7 +80,7 @@ class RateLimitsTest {
             5,
             recorder.summarizeTraffic(),
             recorder.summarizeWindows(Duration.ofSeconds(5).toNanos()),
- recorder.summarizeSurge(TrafficPlan.Surge.NONE),
+            recorder.summarizeSurge(TrafficPlan.Surge.NONE),
             new RunResult.GeneratorUsage(0, 1, recorder.summarizeSendLag()),
             new ServerUsage(1, 0, 0, 0, 0, 0, List.of(), List.of()),
             new RunResult.Completions(0, 0),

@@ -125,7 +125,9 @@ final class Exchange {
       }
       return head.endpoint()
           .handler()
-          .handle(new RestRequest(head, bytes, cancellation, memoryAccount, offloader));
+          .handle(
+              new RestRequest(
+                  head, bytes, cancellation, memoryAccount, server.scheduler(), offloader));
     } catch (RuntimeException | StackOverflowError e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -3,6 +3,7 @@ package com.kavra.search.server.http;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.TimeValues;
 import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -14,10 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A routed and authorized request. A getter fails with a 400 that names a malformed parameter. */
 public final class RestRequest {
+  private static final long CONTENDED_QUEUE_DELAY_NANOS = Duration.ofMillis(4).toNanos();
+
   private final RequestHead head;
   private final byte[] body;
   private final Cancellation cancellation;
   private final MemoryAccount memoryAccount;
+  private final Scheduler scheduler;
 
   /** Null unless the request is a read that is too large for an I/O thread. */
   private final @Nullable ReadOffloader offloader;
@@ -27,7 +31,9 @@ public final class RestRequest {
       byte[] body,
       Cancellation cancellation,
       MemoryAccount memoryAccount,
+      Scheduler scheduler,
       @Nullable ReadOffloader offloader) {
+    this.scheduler = scheduler;
     this.offloader = offloader;
     this.head = head;
     this.body = body;
@@ -132,6 +138,11 @@ public final class RestRequest {
     return offloader == null || offloader.isInStep()
         ? starter.get()
         : offloader.submitStep(starter).thenCompose(Function.identity());
+  }
+
+  /** Returns whether concurrent parts of this request would delay the searches of other clients. */
+  public boolean areWorkersContended() {
+    return scheduler.estimateQueueDelayNanos() > CONTENDED_QUEUE_DELAY_NANOS;
   }
 
   /** Cancels {@code future} if the client disconnects before it has the response. */

@@ -47,6 +47,7 @@ final class MultiSearch {
   private final BiFunction<IndexSelector, ParsedSearch, CompletableFuture<SearchResponse>> searcher;
   private final AtomicLong resultBytes = new AtomicLong();
   private final ResponseFormat format;
+  private final RestRequest request;
   private final ClusterMap map;
   private final List<Item> items;
   private final int concurrency;
@@ -55,6 +56,7 @@ final class MultiSearch {
       RestRequest request,
       ClusterMap map,
       BiFunction<IndexSelector, ParsedSearch, CompletableFuture<SearchResponse>> searcher) {
+    this.request = request;
     this.map = map;
     this.searcher = searcher;
     this.format = ResponseFormat.read(request);
@@ -67,15 +69,23 @@ final class MultiSearch {
         (int) Math.min(requested == null ? DEFAULT_CONCURRENCY : requested, DEFAULT_CONCURRENCY);
   }
 
-  /** Starts each search when the one {@code concurrency} positions before it has ended. */
+  /**
+   * Starts each search when the one {@code concurrency} positions before it has ended. While the
+   * workers are contended it also waits for the previous one, so the request counts as one client.
+   */
   CompletableFuture<RestResponse> start() {
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
-    for (int index = 0; index < items.size(); index++) {
-      Item item = items.get(index);
-      outcomes.add(
-          index < concurrency
-              ? runSearch(item)
-              : outcomes.get(index - concurrency).thenCompose(_ -> runSearch(item)));
+    for (Item item : items) {
+      if (outcomes.size() < concurrency) {
+        outcomes.add(runSearch(item));
+      } else {
+        CompletableFuture<Outcome> earlier = outcomes.get(outcomes.size() - concurrency);
+        CompletableFuture<Outcome> previous = outcomes.getLast();
+        outcomes.add(
+            earlier
+                .thenCompose(_ -> request.areWorkersContended() ? previous : earlier)
+                .thenCompose(_ -> runSearch(item)));
+      }
     }
     return CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))
         .thenApply(_ -> render(outcomes.stream().map(CompletableFuture::resultNow).toList()));
