@@ -143,3 +143,43 @@ date_histogram aggregation, all documents:
 terms aggregation, include pattern:
   size: 0
   aggs: {a: {terms: {field: supplier, include: ".*$PREFIX.*"}}}
+query_string:
+  query: {query_string: {query: '$WORD OR "usb cable" -supplier:HP', fields: [title, short_description]}}
+regexp: {query: {regexp: {title: "$PREFIX.*s"}}}
+docvalue_fields: {query: *match, sort: [id], _source: false, docvalue_fields: [supplier, price]}
+extended_stats aggregation: {query: *match, size: 0, aggs: {a: {extended_stats: {field: price}}}}
+term suggester: {query: *match, suggest: {s: {text: $TYPO, term: {field: title}}}}
+phrase suggester: {query: *match, suggest: {s: {text: $TYPO cable, phrase: {field: title}}}}
+# These search VariantIndex.
+nested filter:
+  query:
+    bool:
+      must: *match
+      filter: &offer
+        nested:
+          path: variants
+          query: &red {bool: {filter: [{term: {variants.color: red}}, {range: {variants.price: {lt: $PRICE}}}]}}
+nested filter, all documents: {query: *offer, track_total_hits: true}
+nested term, one variant: {query: {nested: {path: variants, query: {terms: {variants.sku: [3920564-0-0, $WORD]}}}}}
+nested match, scored:
+  query: {bool: {must: [*match, {nested: {path: variants, query: {match: {variants.condition: like new}}}}]}}
+nested match, all documents: {query: {nested: {path: variants, query: {match: {variants.condition: like new}}}}}
+nested, inner_hits:
+  query: {bool: {must: *match, filter: {nested: {path: variants, query: *red, inner_hits: {sort: [variants.price]}}}}}
+  sort: [id]
+nested sort:
+  query: *match
+  sort: &cheapest [{variants.price: {nested: {path: variants, filter: {range: {variants.stock: {gt: 0}}}}}}, id]
+nested sort, all documents: {sort: *cheapest}
+nested aggregation:
+  query: *match
+  size: 0
+  aggs:
+    a:
+      nested: {path: variants}
+      aggs:
+        b: {terms: {field: variants.color}, aggs: {c: {reverse_nested: {}}}}
+        d: {min: {field: variants.price}}
+nested aggregation, all documents:
+  size: 0
+  aggs: {a: {nested: {path: variants}, aggs: {b: {terms: {field: variants.color}}}}}

@@ -12,11 +12,13 @@ adapted:
 excluded:
   - reason: Other field types
     cases:
+      - "suggest/*completion*: *"
+      - "suggest/30_context: *"
+      - "suggest/40_typed_keys: *"
       - "msearch/20_typed_keys: *"
       - "search.aggregation/10_histogram: date_histogram"
       - "search.aggregation/10_histogram: date_histogram on range*"
       - "search.aggregation/10_histogram: *pre-epoch*"
-      - "search.aggregation/200_top_hits_metric: *"
       - "search.aggregation/360_date_histogram: *"
       - "search/110_field_collapsing: *field alias"
       - "*flat_object*"
@@ -25,7 +27,6 @@ excluded:
       - "*nsigned Long*"
       - "*match_only_text*"
       - "*geo_point*"
-      - "*_nested*: *"
       - "*date_nanos*"
       - "*half float*"
       - "index/115_constant_keyword: *"
@@ -45,7 +46,6 @@ excluded:
       - "*auto_date_histogram*"
       - "search.aggregation/40_range: Filter query w/ aggregation test"
       - "search.aggregation/80_typed_keys: *pipeline aggregation"
-      - "*extended_stats*"
       - "*percentile*"
       - "search.aggregation/230_composite: *"
       - "search.aggregation/250_moving_fn: *"
@@ -57,34 +57,29 @@ excluded:
       - "search.aggregation/320_missing: *"
       - "search.aggregation/340_geo_distance: *"
       - "search.aggregation/370_multi_terms: *"
-      - "search.aggregation/400_inner_hits: *"
       - "search.aggregation/40_range: IP *"
       - "search.aggregation/40_range: Date *"
       - "search.aggregation/70_adjacency_matrix: *"
       - "search.aggregation/90_sig_text: *"
-  - reason: Other queries, and the `q` parameter
+  - reason: Other queries
     cases:
-      - "search/190_index_prefix_search: *"
-      - "search/200_index_phrase_search: *"
-      - "*query_string*"
+      - "search/190_index_prefix_search: *span_multi"
       - "search/230_interval_query: *"
       - "search/250_distance_feature: *"
-      - "search/30_limits: Regexp length limit"
-      - "search/50_multi_match: Query string*"
       - "search/150_rewrite_on_coordinator: *"
       - "search.aggregation/50_filter: *terms lookup*"
-  - reason: "Other search features: two-level collapse, sliced scroll, profiles of clauses, named queries, index boosts, and stored, doc value or script fields"
+  - reason: "Other search features: two-level collapse, sliced scroll, profiles of clauses, named queries, index boosts, `fields`, and stored or script fields"
     cases:
+      - "*get/20_stored_fields: *"
+      - "search/10_source_filtering: fields in body*"
+      - "search.inner_hits/20_highlighting: *stored fields*"
       - "indices.analyze/10_analyze: Detail response*"
       - "indices.analyze/10_analyze: Custom filter*"
       - "scroll/12_slices: *"
       - "search/110_field_collapsing: *and fields"
       - "search/115_multiple_field_collapsing: *"
-      - "*stored_fields*"
-      - "*docvalue_fields*"
       - "*profiler*"
       - "get/70_source_filtering: *"
-      - "search/10_source_filtering: fields in body*"
       - "search/30_limits: *_fields size limit"
       - "search/330_fetch_fields: *"
       - "search/350_matched_queries: *"
@@ -97,10 +92,10 @@ excluded:
       - "search/200_ignore_malformed: *"
       - "search/320_disallow_queries: *"
       - "search.aggregation/240_max_buckets: *"
-  - reason: "Other options of supported sorts and aggregations: `mode` other than min and max, `value_type`, `format`, partitions, ordering by a filter, metadata fields"
+  - reason: "Other options of supported features: `value_type`, `format`, `fuzzy_rewrite`, partitions, metadata fields"
     cases:
-      - "search/260_sort_double: *"
-      - "search/260_sort_long: *"
+      - "search/10_source_filtering: docvalue_fields with explicit format"
+      - "search/310_match_bool_prefix: fuzziness"
       - "search/160_exists_query: *_routing field"
       - "search/330_distributed_sort: *"
       - "search.aggregation/10_histogram: Format test"
@@ -130,6 +125,9 @@ excluded:
       - "search.aggregation/50_filter: *cached"
   - reason: The request is refused as expected, but the case matches OpenSearch's wording, which suggests a spelling or an unsupported feature, or comes from its JSON library
     cases:
+      - "search.aggregation/160_extended_stats_metric: Bad sigma test"
+      - "search/30_limits: Regexp length limit"
+      - "search/50_multi_match: Query string with null*"
       - "search/30_limits: *with scroll"
       - "search/30_limits: Rescore*"
       - "search/310_match_bool_prefix: *cutoff_frequency*"
@@ -138,9 +136,12 @@ excluded:
       - "search/30_limits: Request with size exceeding max integer value"
       - "search.aggregation/20_terms: No field or script"
       - "update/90_error: *"
-  - reason: The case expects a scroll to hold a snapshot, or sets a low `max_expansions`
+  - reason: The case expects a scroll to hold a snapshot
     cases:
       - "scroll/10_basic*: Basic scroll*"
       - "scroll/10_basic: Scroll with new response format"
       - "scroll/11_clear: *"
-      - "search/310_match_bool_prefix: fuzziness"
+  - reason: The case expects equal hits in the order of arrival, or a sum to overflow
+    cases:
+      - "search.aggregation/200_top_hits_metric: *sequence numbers"
+      - "search/260_sort_long: *"

@@ -16,7 +16,9 @@ record ApiTarget(RestClient client, Optional<TestCluster> cluster) implements Au
     String url = System.getProperty("disposable.cluster.url");
     if (url != null) {
       var target = new ApiTarget(RestClient.create(url), Optional.empty());
-      target.deleteAllIndices();
+      if (!Boolean.getBoolean("reuse")) {
+        target.deleteAllIndices();
+      }
       return target;
     }
     TestCluster cluster = TestCluster.start(directory, nodeCount);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -116,11 +117,11 @@ class CatalogueIT {
   }
 
   /**
-   * The two indices have the same ids, whose hits tie. Between pages, hits are rewritten and
-   * partitions move.
+   * The two indices have the same ids, whose hits tie. Between pages, listings move to both ends of
+   * the order, and partitions move.
    */
   @ParameterizedTest
-  @CsvSource({"unsorted, []", "sorted, \"seller\""})
+  @CsvSource({"unsorted, []", "sorted, \"seller\"", "scored, \"_score\""})
   void scrollReturnsEachListingOnceThroughAnyNode(String prefix, String sort) {
     createListings(prefix + "-a");
     createListings(prefix + "-b");
@@ -136,7 +137,13 @@ class CatalogueIT {
       StringBuilder bulk = new StringBuilder();
       for (JsonNode hit : page.at("/hits/hits")) {
         seen.add(((ObjectNode) hit).retain("_index", "_id").toString());
-        bulk.append("{'update': %s}\n{'doc': {'title': 'seen'}}\n".formatted(seen.getLast()));
+        bulk.append(
+            "{'update': %s}\n{'doc': {'title': 'seen', 'seller': 9}}\n".formatted(seen.getLast()));
+      }
+      for (int id : random.ints(50, 0, LISTING_COUNT).toArray()) {
+        bulk.append(
+            "{'update': {'_index': '%s-b', '_id': '%d'}}\n{'doc': {'seller': -1}}\n"
+                .formatted(prefix, id));
       }
       post(0, "/_bulk", bulk.toString()).requireSuccess();
       moveCount += cluster.tryStartRandomMove(prefix + "-a", random) ? 1 : 0;
@@ -147,6 +154,89 @@ class CatalogueIT {
 
     assertThat(Set.copyOf(seen)).hasSize(2 * LISTING_COUNT).hasSameSizeAs(seen);
     assertThat(moveCount).isPositive();
+  }
+
+  @Test
+  void sortedScrollSkipsDeletedListingsAndFitsTheWindow() {
+    createListings("thinned");
+    String search = "{'size': 100, 'sort': {'seller': 'desc'}}";
+    JsonNode first = post(0, "/thinned/_search?scroll=1m", search).requireSuccess();
+    post(0, "/thinned/_delete_by_query", "{'query': {'term': {'seller': 1}}}").requireSuccess();
+    JsonNode second =
+        post(1, "/_search/scroll", "{'scroll_id': " + first.get("_scroll_id") + "}")
+            .requireSuccess();
+    put("/thinned/_settings", "{'max_result_window': 1000}").requireSuccess();
+
+    assertThat(first.findValuesAsString("seller")).hasSize(100).containsOnly("1");
+    assertThat(second.findValuesAsString("seller")).hasSize(100).containsOnly("0");
+    assertThat(post(0, "/thinned/_search?scroll=1m", search).body())
+        .contains("must fit index.max_result_window");
+  }
+
+  /**
+   * A seller change that is acknowledged must survive, whenever the deletion matched the listing.
+   */
+  @Test
+  void deleteByQuerySparesListingsThatStoppedMatching() {
+    createListings("contested");
+    CompletableFuture<RestResponse> deletion =
+        CompletableFuture.supplyAsync(
+            () ->
+                post(
+                    0,
+                    "/contested/_delete_by_query?conflicts=proceed&scroll_size=100",
+                    "{'query': {'term': {'seller': 1}}}"));
+    int rescuedCount = 0;
+    for (int id = 1; id < LISTING_COUNT && !deletion.isDone(); id += 2) {
+      rescuedCount +=
+          post(1, "/contested/_update/" + id, "{'doc': {'seller': 2}}").isSuccess() ? 1 : 0;
+    }
+
+    assertThat(deletion.join().requireSuccess().get("deleted").asInt())
+        .isEqualTo(LISTING_COUNT / 2 - rescuedCount);
+    assertThat(countMatches("contested", "{'term': {'seller': 2}}")).isEqualTo(rescuedCount);
+    assertThat(countMatches("contested", "{'term': {'seller': 1}}")).isZero();
+  }
+
+  @Test
+  void mappingHidesPartsOfTheSourceThatUpdatesKeep() {
+    put("/hidden", "{'mappings': {'_source': {'includes': ['sku']}}}").requireSuccess();
+    put("/hidden/_doc/1", "{'sku': 'a', 'title': 'sofa'}").requireSuccess();
+    post(0, "/hidden/_update/1", "{'doc': {'sku': 'b'}}").requireSuccess();
+
+    assertThat(
+            post(1, "/hidden/_search?q=title:sofa", "{}")
+                .requireSuccess()
+                .at("/hits/hits/0/_source"))
+        .isEqualTo(cluster.getClient(1).get("/hidden/_source/1").requireSuccess())
+        .hasToString("{\"sku\":\"b\"}");
+  }
+
+  @Test
+  void phraseSuggestionPrefersWordsThatOccurTogether() {
+    put(
+            "/spelling",
+            """
+        {'settings': {'number_of_shards': 2, 'analysis.analyzer.default': {'tokenizer': 'standard', 'filter': ['shingle']}}}""")
+        .requireSuccess();
+    for (String title : List.of("oak table", "usb cable", "hdmi cable", "long cable")) {
+      post(0, "/spelling/_doc", "{'title': '" + title + "'}").requireSuccess();
+    }
+    String search =
+        """
+        {'suggest': {'s': {'text': '%s', 'phrase': {'field': 'title', 'highlight': {'pre_tag': '[', 'post_tag': ']'},
+          'direct_generator': [{'field': 'title', 'prefix_length': 0}]}}}}""";
+
+    assertThat(
+            post(1, "/spelling/_search", search.formatted("oak xable"))
+                .requireSuccess()
+                .findValuesAsString("highlighted"))
+        .containsExactly("oak [table]", "oak [cable]");
+    assertThat(
+            post(1, "/spelling/_search", search.formatted("xable"))
+                .requireSuccess()
+                .findValuesAsString("highlighted"))
+        .containsExactly("[cable]", "[table]");
   }
 
   private static void createListings(String index) {

@@ -50,18 +50,19 @@ class DifferentialIT {
 
   private static final List<String> texts = new ArrayList<>();
   private static ApiTarget target;
-  private static ResultComparison comparison;
+  private static RestClient openSearch;
 
   @BeforeAll
   static void importProducts(@TempDir Path directory) throws IOException {
     Path dataDirectory = IcecatIndex.requireDataDirectory();
     texts.addAll(IcecatSearches.readRatedTexts(dataDirectory));
     texts.addAll(IcecatSearches.readShopperTexts(dataDirectory));
-    RestClient openSearch = IcecatIndex.requireOpenSearch();
+    openSearch = IcecatIndex.requireOpenSearch();
     target = ApiTarget.open(directory, 6);
-    IcecatIndex.importProducts(openSearch);
-    IcecatIndex.importProducts(target.client());
-    comparison = new ResultComparison(target.client(), openSearch, IcecatIndex.NAME);
+    for (RestClient client : List.of(openSearch, target.client())) {
+      IcecatIndex.importProducts(client);
+      VariantIndex.loadProducts(client, 1);
+    }
   }
 
   @AfterAll
@@ -73,7 +74,7 @@ class DifferentialIT {
 
   @TestFactory
   Stream<DynamicTest> hitSetsCountsAndAggregationsAreEqual() throws IOException {
-    return compareEachFeature(_ -> comparison::findResultDifference);
+    return compareEachFeature(feature -> createComparison(feature)::findResultDifference);
   }
 
   @TestFactory
@@ -81,9 +82,14 @@ class DifferentialIT {
     return compareEachFeature(
             feature ->
                 body ->
-                    comparison.findScoreDifference(
-                        body, SCORE_TOLERANCES.getOrDefault(feature, ROUNDING_TOLERANCE)))
+                    createComparison(feature)
+                        .findScoreDifference(
+                            body, SCORE_TOLERANCES.getOrDefault(feature, ROUNDING_TOLERANCE)))
         .filter(test -> !DIFFERENTLY_SCORED.contains(test.getDisplayName()));
+  }
+
+  private static ResultComparison createComparison(String feature) {
+    return new ResultComparison(target.client(), openSearch, VariantIndex.selectIndex(feature));
   }
 
   private static Stream<DynamicTest> compareEachFeature(

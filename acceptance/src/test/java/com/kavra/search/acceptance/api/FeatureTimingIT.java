@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.math.Quantiles;
 import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,9 +16,11 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -27,13 +31,15 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Times each query, aggregation and endpoint on one node of each system, one request at a time, and
  * prints a Markdown table. {@code -Dcopies} multiplies the products, and {@code -Dfeatures} is a
- * regular expression that selects rows.
+ * regular expression that selects rows. {@code -Dreuse=true} keeps the indices of an earlier run,
+ * and {@code -Dbaseline.url} adds a column for another build that has them.
  */
 @Tag("long")
 class FeatureTimingIT {
   private static final int MAX_WARMUP_ROUND_COUNT = 20;
   private static final long WARMUP_NANOS = 700_000_000;
-  private static final int ROUND_COUNT = 3;
+  private static final int ROUND_COUNT = 5;
+  private static final int REQUESTS_PER_TURN = 16;
   private static final int ADMIN_REQUEST_COUNT = 5;
   private static final String INDEX = "/" + IcecatIndex.NAME;
   private static final String ID = "3920564";
@@ -52,44 +58,88 @@ class FeatureTimingIT {
         .keySet()
         .removeIf(name -> !name.matches(System.getProperty("features", ".*")));
     try (ApiTarget target = ApiTarget.open(directory, 1)) {
-      for (RestClient client : List.of(openSearch, target.client())) {
-        IcecatIndex.importProducts(client);
-        IcecatIndex.addCopies(client, Integer.getInteger("copies", 10));
+      if (!Boolean.getBoolean("reuse")) {
+        loadIndices(target.client(), openSearch);
       }
-      openSearch.post(INDEX + "/_forcemerge?max_num_segments=1", "").requireSuccess();
-      openSearch.post(INDEX + "/_refresh", "").requireSuccess();
-
       assertThat(listSlowerFeatures(target.client(), openSearch)).isEmpty();
     }
   }
 
+  private static void loadIndices(RestClient kavra, RestClient openSearch) throws IOException {
+    int copyCount = Integer.getInteger("copies", 10);
+    for (RestClient client : List.of(kavra, openSearch)) {
+      IcecatIndex.importProducts(client);
+      IcecatIndex.addCopies(client, copyCount);
+      VariantIndex.loadProducts(client, copyCount);
+    }
+    String indices = INDEX + "," + VariantIndex.NAME;
+    openSearch.post(indices + "/_forcemerge?max_num_segments=1", "").requireSuccess();
+    openSearch.post(indices + "/_refresh", "").requireSuccess();
+  }
+
   private List<String> listSlowerFeatures(RestClient kavra, RestClient openSearch) {
-    requestsByFeature
-        .values()
-        .forEach(
-            requests -> List.of(kavra, openSearch).forEach(client -> warmUp(client, requests)));
-    List<String> slowerFeatures = new ArrayList<>();
-    System.out.println(
-        "| Feature | Kavra Search, µs | OpenSearch, µs | Ratio |\n|---|---|---|---|");
+    Optional<RestClient> baseline =
+        Optional.ofNullable(System.getProperty("baseline.url")).map(RestClient::create);
+    Map<String, List<RestClient>> clientsByFeature = new HashMap<>();
     requestsByFeature.forEach(
         (feature, requests) -> {
-          long[] ours = new long[ROUND_COUNT];
-          long[] theirs = new long[ROUND_COUNT];
-          for (int round = 0; round < ROUND_COUNT; round++) {
-            ours[round] = measureMeanMicros(kavra, requests);
-            theirs[round] = measureMeanMicros(openSearch, requests);
+          List<RestClient> clients = Lists.newArrayList(kavra, openSearch);
+          baseline.filter(client -> acceptsRequests(client, requests)).ifPresent(clients::add);
+          clients.forEach(client -> warmUp(client, requests));
+          clientsByFeature.put(feature, clients);
+        });
+    List<String> slowerFeatures = new ArrayList<>();
+    System.out.println(
+        "| Feature | Kavra Search, µs | OpenSearch, µs | Ratio |"
+            + (baseline.isPresent() ? " Baseline, µs | Ratio |" : ""));
+    requestsByFeature.forEach(
+        (feature, requests) -> {
+          double[] micros = measureLatencies(clientsByFeature.get(feature), requests);
+          System.out.printf("| %s | %.0f |", feature, micros[0]);
+          for (int i = 1; i < micros.length; i++) {
+            System.out.printf(" %.0f | %.2f |", micros[i], micros[i] / micros[0]);
           }
-          Arrays.sort(ours);
-          Arrays.sort(theirs);
-          double ratio = (double) theirs[ROUND_COUNT / 2] / (double) ours[ROUND_COUNT / 2];
-          System.out.printf(
-              "| %s | %s | %s | %.1f |%n",
-              feature, formatRounds(ours), formatRounds(theirs), ratio);
-          if (ratio < 1) {
+          System.out.println();
+          if (micros[0] > micros[1]) {
             slowerFeatures.add(feature);
           }
         });
     return slowerFeatures;
+  }
+
+  /**
+   * Returns, for each client, the mean over the requests of each one's median latency in
+   * microseconds. The clients take turns every few requests, since the speed of a shared machine
+   * changes within a round.
+   */
+  private static double[] measureLatencies(List<RestClient> clients, List<Request> requests) {
+    long[][][] micros = new long[clients.size()][requests.size()][ROUND_COUNT];
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      for (int start = 0; start < requests.size(); start += REQUESTS_PER_TURN) {
+        for (int client = 0; client < micros.length; client++) {
+          for (int i = start; i < Math.min(requests.size(), start + REQUESTS_PER_TURN); i++) {
+            micros[client][i][round] = measureMicros(clients.get(client), List.of(requests.get(i)));
+          }
+        }
+      }
+    }
+    return Arrays.stream(micros)
+        .mapToDouble(
+            byRequest ->
+                Arrays.stream(byRequest)
+                    .mapToDouble(Quantiles.median()::compute)
+                    .average()
+                    .orElseThrow())
+        .toArray();
+  }
+
+  private static boolean acceptsRequests(RestClient client, List<Request> requests) {
+    try {
+      measureMicros(client, requests);
+      return true;
+    } catch (UncheckedIOException _) {
+      return false;
+    }
   }
 
   /** OpenSearch's request cache is off, as it is in effect on an index that keeps changing. */
@@ -102,7 +152,9 @@ class FeatureTimingIT {
                 list.size(),
                 i ->
                     new Request(
-                        "POST", INDEX + "/_search?request_cache=false", list.get(i).toString())));
+                        "POST",
+                        "/" + VariantIndex.selectIndex(feature) + "/_search?request_cache=false",
+                        list.get(i).toString())));
     List<ObjectNode> matches = bodies.get("match");
     addFeature(
         "_count",
@@ -234,16 +286,16 @@ class FeatureTimingIT {
     for (int round = 0;
         round < MAX_WARMUP_ROUND_COUNT && System.nanoTime() - startNanos < WARMUP_NANOS;
         round++) {
-      measureMeanMicros(client, requests);
+      measureMicros(client, requests);
     }
   }
 
-  private static long measureMeanMicros(RestClient client, List<Request> requests) {
+  private static long measureMicros(RestClient client, List<Request> requests) {
     long startNanos = System.nanoTime();
     for (Request request : requests) {
       send(client.baseUrl(), request);
     }
-    return (System.nanoTime() - startNanos) / 1000 / requests.size();
+    return (System.nanoTime() - startNanos) / 1000;
   }
 
   /**
@@ -266,10 +318,5 @@ class FeatureTimingIT {
     } catch (IOException e) {
       throw new UncheckedIOException(request + " failed", e);
     }
-  }
-
-  private static String formatRounds(long[] sortedMicros) {
-    return "%d (%d to %d)"
-        .formatted(sortedMicros[ROUND_COUNT / 2], sortedMicros[0], sortedMicros[ROUND_COUNT - 1]);
   }
 }

@@ -24,7 +24,7 @@ final class IcecatIndex {
   static final String NAME = "icecat";
   static final int PRODUCT_COUNT = 19_406;
 
-  private static final int BULK_SIZE = 1000;
+  static final int BULK_SIZE = 1000;
 
   private IcecatIndex() {}
 
@@ -48,10 +48,7 @@ final class IcecatIndex {
 
   /** Replaces the index, and fills it with {@code kavra import}. */
   static void importProducts(RestClient client) throws IOException {
-    client.delete("/" + NAME + "?ignore_unavailable=true").requireSuccess();
-    client
-        .put("/" + NAME, Resources.toString(Resources.getResource("api/icecat-index.json"), UTF_8))
-        .requireSuccess();
+    replaceIndex(client, NAME);
     List<String> arguments =
         new ArrayList<>(
             List.of("import", "--url", client.baseUrl(), "--index", NAME, "--id-field", "id"));
@@ -64,6 +61,16 @@ final class IcecatIndex {
    * Adds copies with other ids and prices, until the index has {@code copyCount} of each product.
    */
   static void addCopies(RestClient client, int copyCount) throws IOException {
+    List<JsonNode> products = readProducts();
+    for (int copy = 1; copy < copyCount; copy++) {
+      for (List<JsonNode> batch : Lists.partition(products, BULK_SIZE)) {
+        sendBulk(client, NAME, formatCopies(batch, copy));
+      }
+    }
+    assertCount(client, PRODUCT_COUNT * copyCount);
+  }
+
+  static List<JsonNode> readProducts() throws IOException {
     List<JsonNode> products = new ArrayList<>();
     for (Path file : listFiles()) {
       try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(file))) {
@@ -71,14 +78,27 @@ final class IcecatIndex {
         Json.MAPPER.readTree(zip.readAllBytes()).forEach(products::add);
       }
     }
-    for (int copy = 1; copy < copyCount; copy++) {
-      for (List<JsonNode> batch : Lists.partition(products, BULK_SIZE)) {
-        JsonNode response =
-            client.post("/" + NAME + "/_bulk", formatCopies(batch, copy)).requireSuccess();
-        assertThat(response.get("errors").asBoolean()).isFalse();
-      }
-    }
-    assertCount(client, PRODUCT_COUNT * copyCount);
+    return products;
+  }
+
+  /** Replaces an index with an empty one that has the definition {@code NAME-index.json}. */
+  static void replaceIndex(RestClient client, String name) throws IOException {
+    client.delete("/" + name + "?ignore_unavailable=true").requireSuccess();
+    client
+        .put(
+            "/" + name,
+            Resources.toString(Resources.getResource("api/" + name + "-index.json"), UTF_8))
+        .requireSuccess();
+  }
+
+  static void sendBulk(RestClient client, String indexName, String body) {
+    assertThat(
+            client
+                .post("/" + indexName + "/_bulk", body)
+                .requireSuccess()
+                .get("errors")
+                .asBoolean())
+        .isFalse();
   }
 
   private static String formatCopies(List<JsonNode> products, int copy) {

@@ -38,6 +38,8 @@ class YamlRestIT {
           "search",
           "msearch",
           "search.aggregation",
+          "search.inner_hits",
+          "suggest",
           "scroll",
           "indices.analyze");
 

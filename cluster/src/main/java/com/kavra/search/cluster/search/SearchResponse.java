@@ -7,7 +7,9 @@ import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.engine.search.suggest.SuggestionEntry;
 import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.Suggestion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,19 @@ public record SearchResponse(
     List<Hit> hits,
     List<AggregationResult> aggregations,
     Map<RankedHit, Hit> aggregatedHits,
-    SearchTrace trace) {
+    SearchTrace trace,
+    Map<Suggestion, List<SuggestionEntry>> suggestions) {
+  /** Creates a response without suggestions. */
+  public SearchResponse(
+      int shardCount,
+      @Nullable TotalHits totalHits,
+      float maxScore,
+      List<Hit> hits,
+      List<AggregationResult> aggregations,
+      Map<RankedHit, Hit> aggregatedHits,
+      SearchTrace trace) {
+    this(shardCount, totalHits, maxScore, hits, aggregations, aggregatedHits, trace, Map.of());
+  }
 
   /** One hit: its index's name, its score and sort values, and the document of the same version. */
   public record Hit(
@@ -54,7 +68,12 @@ public record SearchResponse(
   /** Returns this response with another page. */
   public SearchResponse withHits(@Nullable TotalHits newTotal, List<Hit> newHits) {
     return new SearchResponse(
-        shardCount, newTotal, maxScore, newHits, aggregations, aggregatedHits, trace);
+        shardCount, newTotal, maxScore, newHits, aggregations, aggregatedHits, trace, suggestions);
+  }
+
+  public SearchResponse withSuggestions(Map<Suggestion, List<SuggestionEntry>> results) {
+    return new SearchResponse(
+        shardCount, totalHits, maxScore, hits, aggregations, aggregatedHits, trace, results);
   }
 
   /** Returns every hit that the response shows, as often as it shows it. */

@@ -13,6 +13,7 @@ import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,7 @@ final class WriteValidator {
     }
     String id = request.id() != null ? request.id() : idGenerator.generateId();
     DocumentIds.validate(id);
-    WriteOperation operation = createOperation(id, request, index.schema().mapping());
+    WriteOperation operation = createOperation(id, request, index);
     if (operation == null) {
       return false;
     }
@@ -115,26 +116,39 @@ final class WriteValidator {
 
   /** Returns null if the mapping lacks a field of the request. */
   private static @Nullable WriteOperation createOperation(
-      String id, WriteRequest request, Mapping mapping) {
+      String id, WriteRequest request, IndexMetadata index) {
     WriteAction action = request.action();
     if (action instanceof WriteAction.Update update) {
-      ParsedDocument patch = DocumentParser.parse(mapping, update.patch());
-      return patch.dynamicUpdate() == null && isFullyMapped(mapping, update.upsert())
+      ParsedDocument patch = parseDocument(index, update.patch());
+      return patch.dynamicUpdate() == null && isFullyMapped(index, update.upsert())
           ? WriteOperation.createUpdate(id, update, request.condition(), patch)
           : null;
     }
     byte[] source =
         switch (action) {
-          case WriteAction.Index index -> index.source();
+          case WriteAction.Index replacement -> replacement.source();
           case WriteAction.Create create -> create.source();
           case WriteAction.Update _, WriteAction.Delete _ -> null;
         };
-    return isFullyMapped(mapping, source)
+    return isFullyMapped(index, source)
         ? WriteOperation.create(id, action, request.condition())
         : null;
   }
 
-  private static boolean isFullyMapped(Mapping mapping, byte @Nullable [] json) {
-    return json == null || DocumentParser.parse(mapping, json).dynamicUpdate() == null;
+  private static ParsedDocument parseDocument(IndexMetadata index, byte[] json) {
+    ParsedDocument parsed = DocumentParser.parse(index.schema().mapping(), json);
+    int elementCount = parsed.nestedElementCount();
+    if (elementCount > 0
+        && elementCount > index.settings().getValue(IndexSetting.NESTED_OBJECTS_LIMIT)) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "The number of nested documents has exceeded the allowed limit of [%d]. This limit can be set by changing the [%s] index level setting.",
+          index.settings().getValue(IndexSetting.NESTED_OBJECTS_LIMIT),
+          IndexSetting.NESTED_OBJECTS_LIMIT.getKey());
+    }
+    return parsed;
+  }
+
+  private static boolean isFullyMapped(IndexMetadata index, byte @Nullable [] json) {
+    return json == null || parseDocument(index, json).dynamicUpdate() == null;
   }
 }

@@ -82,6 +82,7 @@ public final class IndexAnalyzers {
         analyzers.getIndexAnalyzer(field);
         analyzers.getSearchAnalyzer(field);
         analyzers.getPhraseAnalyzer(field);
+        settings.resolveSimilarity(field);
       } catch (KavraException e) {
         throw ErrorType.MAPPER_PARSING.createException(
             "field [%s]: %s", field.name(), e.getMessage());

@@ -2,19 +2,20 @@ package com.kavra.search.engine.analysis;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.CharStreams;
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.kavra.search.model.codec.RegularExpressions;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
+import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.charfilter.BaseCharFilter;
+import org.apache.lucene.analysis.miscellaneous.KeywordMarkerFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The components that take a regular expression. Lucene's own use {@code java.util.regex}. */
 final class PatternComponents {
   private static final int MAX_REPLACEMENT_LENGTH = 64;
+  private static final int MAX_CAPTURE_PATTERN_COUNT = 16;
+  private static final String DEFAULT_PATTERN = "\\W+";
   private static final Map<String, String> INLINE_FLAGS =
       Map.of("CASE_INSENSITIVE", "(?i)", "MULTILINE", "(?m)", "DOTALL", "(?s)", "UNICODE_CASE", "");
 
@@ -29,21 +32,24 @@ final class PatternComponents {
 
   /** Returns a tokenizer that splits at the matches or, with {@code group}, emits that group. */
   static Supplier<Tokenizer> createTokenizer(ComponentParameters parameters) {
-    Pattern pattern = compilePattern(parameters);
-    int group = parameters.getInt("group", -1, -1, pattern.groupCount());
-    return () -> new MatchTokenizer(pattern.matcher(""), group);
+    AnalysisPattern pattern =
+        compilePattern(parameters, parameters.getString("pattern", DEFAULT_PATTERN));
+    int group = parameters.getInt("group", -1, -1, pattern.getGroupCount());
+    return () -> new MatchTokenizer(pattern, group);
   }
 
   static UnaryOperator<Reader> createCharFilter(ComponentParameters parameters) {
     parameters.checkSupported("pattern", "flags", "replacement");
-    Pattern pattern = compilePattern(parameters);
+    AnalysisPattern pattern =
+        compilePattern(parameters, parameters.getString("pattern", DEFAULT_PATTERN));
     String replacement = getReplacement(parameters, pattern);
     return reader -> new ReplacingReader(reader, pattern, replacement);
   }
 
   static UnaryOperator<TokenStream> createFilter(ComponentParameters parameters) {
     parameters.checkSupported("pattern", "flags", "replacement", "all");
-    Pattern pattern = compilePattern(parameters);
+    AnalysisPattern pattern =
+        compilePattern(parameters, parameters.getString("pattern", DEFAULT_PATTERN));
     String replacement = getReplacement(parameters, pattern);
     boolean replacesAll = parameters.getBoolean("all", true);
     return stream ->
@@ -55,22 +61,49 @@ final class PatternComponents {
             if (!input.incrementToken()) {
               return false;
             }
-            ExpansionMeter meter = ExpansionMeter.getCurrent();
-            Matcher matcher = pattern.matcher(new MeteredText(term.toString(), pattern));
-            StringBuilder result = new StringBuilder();
-            for (boolean isFound = matcher.find();
-                isFound;
-                isFound = replacesAll && matcher.find()) {
-              meter.checkTokenLength(result.length() + countCopiedChars(matcher, replacement));
-              matcher.appendReplacement(result, replacement);
-            }
-            term.setEmpty().append(matcher.appendTail(result));
+            String result =
+                replaceMatches(
+                    term.toString(),
+                    pattern,
+                    replacement,
+                    replacesAll,
+                    ExpansionMeter.getCurrent()::checkTokenLength,
+                    (_, _) -> {});
+            term.setEmpty().append(result);
             return true;
           }
         };
   }
 
-  private static Pattern compilePattern(ComponentParameters parameters) {
+  static UnaryOperator<TokenStream> createCaptureFilter(ComponentParameters parameters) {
+    parameters.checkSupported("patterns", "preserve_original");
+    List<String> expressions = parameters.requireStrings("patterns");
+    if (expressions.size() > MAX_CAPTURE_PATTERN_COUNT) {
+      throw parameters.createError(
+          "[patterns] may have at most " + MAX_CAPTURE_PATTERN_COUNT + " entries");
+    }
+    List<AnalysisPattern> patterns = expressions.stream().map(AnalysisPattern::new).toList();
+    boolean preservesOriginal = parameters.getBoolean("preserve_original", true);
+    return stream -> new CaptureFilter(stream, patterns, preservesOriginal);
+  }
+
+  /** Returns a {@code keyword_marker} filter that has a {@code keywords_pattern}. */
+  static UnaryOperator<TokenStream> createKeywordMarker(ComponentParameters parameters) {
+    parameters.checkSupported("keywords_pattern");
+    AnalysisPattern pattern =
+        new AnalysisPattern("\\A(?:" + parameters.getString("keywords_pattern", "") + ")\\z");
+    return stream ->
+        new KeywordMarkerFilter(stream) {
+          private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+
+          @Override
+          protected boolean isKeyword() {
+            return pattern.findMatches(term.toString()).findNext();
+          }
+        };
+  }
+
+  private static AnalysisPattern compilePattern(ComponentParameters parameters, String pattern) {
     StringBuilder expression = new StringBuilder();
     for (String flag :
         Splitter.on('|').omitEmptyStrings().split(parameters.getString("flags", ""))) {
@@ -79,15 +112,15 @@ final class PatternComponents {
       }
       expression.append(INLINE_FLAGS.get(flag));
     }
-    return RegularExpressions.compile(expression + parameters.getString("pattern", "\\W+"));
+    return new AnalysisPattern(expression + pattern);
   }
 
   /** Validates the group references now, since the matcher would fail only on a document. */
-  private static String getReplacement(ComponentParameters parameters, Pattern pattern) {
+  private static String getReplacement(ComponentParameters parameters, AnalysisPattern pattern) {
     parameters.requireStrings("pattern");
     String replacement = parameters.getString("replacement", "");
     String syntax =
-        "([^$\\\\]|\\\\.|\\$[0-%d](?!\\d))*".formatted(Math.min(pattern.groupCount(), 9));
+        "([^$\\\\]|\\\\.|\\$[0-%d](?!\\d))*".formatted(Math.min(pattern.getGroupCount(), 9));
     if (replacement.length() > MAX_REPLACEMENT_LENGTH || !replacement.matches(syntax)) {
       throw parameters.createError(
           "[replacement] may have at most %d characters, and $ must name one of the pattern's groups with one digit, got [%s]"
@@ -96,66 +129,58 @@ final class PatternComponents {
     return replacement;
   }
 
-  /** Returns the total length of the groups that {@code replacement} refers to. */
-  private static long countCopiedChars(Matcher matcher, String replacement) {
-    long charCount = 0;
-    for (int i = 0; i < replacement.length(); i++) {
-      if (replacement.charAt(i) == '\\') {
-        i++;
-      } else if (replacement.charAt(i) == '$') {
-        int group = replacement.charAt(i + 1) - '0';
-        charCount += matcher.end(group) - matcher.start(group);
+  /**
+   * Returns {@code text} with its first or all matches replaced.
+   *
+   * @param lengthChecker receives the length of the result before a group is copied to it, and may
+   *     throw
+   * @param listener receives each match, and the length of the result after its replacement
+   */
+  private static String replaceMatches(
+      String text,
+      AnalysisPattern pattern,
+      String replacement,
+      boolean replacesAll,
+      LongConsumer lengthChecker,
+      ObjIntConsumer<AnalysisPattern.Matches> listener) {
+    AnalysisPattern.Matches matches = pattern.findMatches(text);
+    StringBuilder result = new StringBuilder();
+    int copiedEnd = 0;
+    for (boolean isFound = matches.findNext();
+        isFound;
+        isFound = replacesAll && matches.findNext()) {
+      result.append(text, /* start= */ copiedEnd, /* end= */ matches.getStart(0));
+      lengthChecker.accept(result.length());
+      for (int i = 0; i < replacement.length(); i++) {
+        if (replacement.charAt(i) != '$') {
+          result.append(replacement.charAt(replacement.charAt(i) == '\\' ? ++i : i));
+          continue;
+        }
+        int group = replacement.charAt(++i) - '0';
+        lengthChecker.accept(
+            (long) result.length() + matches.getEnd(group) - matches.getStart(group));
+        result.append(
+            text, Math.max(0, matches.getStart(group)), Math.max(0, matches.getEnd(group)));
       }
+      copiedEnd = matches.getEnd(0);
+      listener.accept(matches, result.length());
     }
-    return charCount;
-  }
-
-  /** Counts what a matcher reads. Finding all matches can take time quadratic in the text. */
-  private static final class MeteredText implements CharSequence {
-    private static final int INSTRUCTIONS_PER_CHAR = 100;
-
-    private final ExpansionMeter meter = ExpansionMeter.getCurrent();
-    private final String text;
-    private final int weight;
-
-    MeteredText(String text, Pattern pattern) {
-      this.text = text;
-      this.weight = 1 + pattern.programSize() / INSTRUCTIONS_PER_CHAR;
-    }
-
-    @Override
-    public char charAt(int index) {
-      meter.addIntermediateChars(weight);
-      return text.charAt(index);
-    }
-
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.substring(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
+    return result.append(text, copiedEnd, text.length()).toString();
   }
 
   private static final class MatchTokenizer extends Tokenizer {
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
     private final OffsetAttribute offsets = addAttribute(OffsetAttribute.class);
-    private final Matcher matcher;
+    private final AnalysisPattern pattern;
+    private AnalysisPattern.Matches matches;
     private final int group;
     private String text = "";
     private int previousMatchEnd;
     private boolean isExhausted;
 
-    MatchTokenizer(Matcher matcher, int group) {
-      this.matcher = matcher;
+    MatchTokenizer(AnalysisPattern pattern, int group) {
+      this.pattern = pattern;
+      this.matches = pattern.findMatches("");
       this.group = group;
     }
 
@@ -169,13 +194,13 @@ final class PatternComponents {
     public boolean incrementToken() {
       clearAttributes();
       while (!isExhausted) {
-        isExhausted = !matcher.find();
+        isExhausted = !matches.findNext();
         int start = previousMatchEnd;
         int end = group < 0 ? text.length() : start;
         if (!isExhausted) {
-          start = group < 0 ? start : matcher.start(group);
-          end = group < 0 ? matcher.start() : matcher.end(group);
-          previousMatchEnd = matcher.end();
+          start = group < 0 ? start : matches.getStart(group);
+          end = group < 0 ? matches.getStart(0) : matches.getEnd(group);
+          previousMatchEnd = matches.getEnd(0);
         }
         if (start < end) {
           term.append(text, start, end);
@@ -200,18 +225,18 @@ final class PatternComponents {
 
     private void setText(String newText) {
       text = newText;
-      matcher.reset(new MeteredText(text, matcher.pattern()));
+      matches = pattern.findMatches(text);
       previousMatchEnd = 0;
       isExhausted = false;
     }
   }
 
   private static final class ReplacingReader extends BaseCharFilter {
-    private final Pattern pattern;
+    private final AnalysisPattern pattern;
     private final String replacement;
     private @Nullable Reader output;
 
-    ReplacingReader(Reader input, Pattern pattern, String replacement) {
+    ReplacingReader(Reader input, AnalysisPattern pattern, String replacement) {
       super(input);
       this.pattern = pattern;
       this.replacement = replacement;
@@ -220,26 +245,27 @@ final class PatternComponents {
     @Override
     public int read(char[] buffer, int offset, int length) throws IOException {
       if (output == null) {
-        output = new StringReader(replaceMatches(CharStreams.toString(input)));
+        output =
+            new StringReader(
+                replaceMatches(
+                    CharStreams.toString(input),
+                    pattern,
+                    replacement,
+                    /* replacesAll= */ true,
+                    ExpansionMeter.getCurrent()::checkFilteredChars,
+                    this::mapOffsets));
       }
       return output.read(buffer, offset, length);
     }
 
     /** Maps the end of a replacement to the end of its match, and any surplus to the last char. */
-    private String replaceMatches(String text) {
-      StringBuilder result = new StringBuilder();
-      Matcher matcher = pattern.matcher(new MeteredText(text, pattern));
-      ExpansionMeter meter = ExpansionMeter.getCurrent();
-      while (matcher.find()) {
-        meter.checkFilteredChars(result.length() + countCopiedChars(matcher, replacement));
-        matcher.appendReplacement(result, replacement);
-        int lastCharOffset = Math.max(matcher.start(), matcher.end() - 1);
-        for (int i = matcher.end() - getLastCumulativeDiff(); i < result.length(); i++) {
-          addOffCorrectMap(i, lastCharOffset - i);
-        }
-        addOffCorrectMap(result.length(), matcher.end() - result.length());
+    private void mapOffsets(AnalysisPattern.Matches match, int outputLength) {
+      int end = match.getEnd(0);
+      int lastCharOffset = Math.max(match.getStart(0), end - 1);
+      for (int i = end - getLastCumulativeDiff(); i < outputLength; i++) {
+        addOffCorrectMap(i, lastCharOffset - i);
       }
-      return matcher.appendTail(result).toString();
+      addOffCorrectMap(outputLength, end - outputLength);
     }
   }
 }

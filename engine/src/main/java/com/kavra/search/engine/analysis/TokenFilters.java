@@ -40,7 +40,7 @@ final class TokenFilters {
   /** The types that put several tokens at one position. */
   private static final Pattern STACKING_TYPE =
       Pattern.compile(
-          "(synonym|word_delimiter)(_graph)?|(edge_)?ngram|shingle|common_grams|keyword_repeat|dictionary_decompounder");
+          "(synonym|word_delimiter)(_graph)?|(edge_)?ngram|shingle|common_grams|keyword_repeat|dictionary_decompounder|pattern_capture");
 
   private static final Map<String, String> STEMMER_FACTORIES =
       Map.of(
@@ -88,6 +88,11 @@ final class TokenFilters {
       case "stemmer", "snowball" -> createStemmer(parameters);
       case "synonym", "synonym_graph" -> SynonymFilters.createFilter(parameters, precedingChain);
       case "ngram" -> GramFilter.createFilter(parameters);
+      case "pattern_capture" -> PatternComponents.createCaptureFilter(parameters);
+      case "keyword_marker" ->
+          parameters.hasParameter("keywords_pattern")
+              ? PatternComponents.createKeywordMarker(parameters)
+              : createFromFactory(parameters);
       case "pattern_replace" -> PatternComponents.createFilter(parameters);
       case "word_delimiter", "word_delimiter_graph" -> createWordDelimiter(parameters);
       default -> createFromFactory(parameters);

@@ -1,30 +1,32 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.model.mapping.Similarity;
 import org.apache.lucene.util.SmallFloat;
 
 /** BM25 as Lucene computes it, with its one-byte lengths and its float arithmetic. Immutable. */
 public final class Bm25 {
-  private static final float K1 = 1.2f;
-  private static final float B = 0.75f;
+
   private static final float[] DECODED_LENGTHS = decodeLengths();
 
   private static final byte[] LENGTH_CODES = encodeLengths();
 
-  private final boolean hasNorms;
+  /** Whether this is the function under which postings store their tiers and bounds. */
+  private final boolean isDefault;
+
   private final float averageLength;
   private final float[] inverseNorms = new float[DECODED_LENGTHS.length];
 
   /** Creates the function for a field with these totals, which may be 0 while statistics lag. */
   public Bm25(long documentCount, long tokenCount) {
-    this(documentCount, tokenCount, /* hasNorms= */ true);
+    this(documentCount, tokenCount, /* hasNorms= */ true, Similarity.DEFAULT);
   }
 
   /** Without norms, every document counts as having length 1, as in Lucene. */
-  public Bm25(long documentCount, long tokenCount, boolean hasNorms) {
-    this.hasNorms = hasNorms;
+  public Bm25(long documentCount, long tokenCount, boolean hasNorms, Similarity similarity) {
+    isDefault = hasNorms && similarity.equals(Similarity.DEFAULT);
     averageLength = computeAverageLength(documentCount, tokenCount);
     for (int i = 0; i < inverseNorms.length; i++) {
-      inverseNorms[i] = computeInverseNorm(hasNorms ? i : 1, averageLength);
+      inverseNorms[i] = computeInverseNorm(hasNorms ? i : 1, averageLength, similarity);
     }
   }
 
@@ -55,12 +57,15 @@ public final class Bm25 {
    * of the saturation under this function, rounding errors included.
    */
   public float getSaturationBoundFactor(float otherAverageLength) {
-    if (!hasNorms) {
-      return inverseNorms[1]
-          / computeInverseNorm(encodeLength(FieldLengths.MAX_LENGTH), otherAverageLength)
-          * 1.00001f;
+    float factor = Math.max(1, averageLength / otherAverageLength);
+    if (!isDefault) {
+      // The ratio of two saturations is monotonic in the length.
+      for (int norm : new int[] {0, encodeLength(FieldLengths.MAX_LENGTH)}) {
+        factor =
+            Math.max(factor, inverseNorms[norm] / computeInverseNorm(norm, otherAverageLength));
+      }
     }
-    return Math.max(1, averageLength / otherAverageLength) * 1.00001f;
+    return factor * 1.00001f;
   }
 
   public static float computeAverageLength(long documentCount, long tokenCount) {
@@ -70,7 +75,12 @@ public final class Bm25 {
   }
 
   public static float computeInverseNorm(int norm, float averageLength) {
-    return 1f / (K1 * ((1 - B) + B * DECODED_LENGTHS[norm] / averageLength));
+    return computeInverseNorm(norm, averageLength, Similarity.DEFAULT);
+  }
+
+  private static float computeInverseNorm(int norm, float averageLength, Similarity similarity) {
+    float b = similarity.b();
+    return 1f / (similarity.k1() * ((1 - b) + b * DECODED_LENGTHS[norm] / averageLength));
   }
 
   /** Returns the one-byte code of a field length. */

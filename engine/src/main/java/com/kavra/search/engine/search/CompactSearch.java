@@ -6,10 +6,11 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.model.search.HitFields;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
-import com.kavra.search.model.search.SourceFilter;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ public final class CompactSearch {
         indexId,
         schema,
         /* nowMillis= */ 0,
-        WeightTable.readFrom(reader, schema.mapping()),
+        WeightTable.readFrom(reader, schema),
         QueryPlanCodec.readPlan(reader));
   }
 
@@ -85,7 +86,8 @@ public final class CompactSearch {
         /* collapse= */ null,
         /* rescore= */ null,
         /* explain= */ false,
-        /* innerHits= */ List.of());
+        /* innerHits= */ List.of(),
+        HitFields.DEFAULT);
   }
 
   private static void writeSortKey(BinaryWriter writer, SortKey key) {

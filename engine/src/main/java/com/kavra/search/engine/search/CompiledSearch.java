@@ -90,8 +90,7 @@ public final class CompiledSearch {
    */
   public static CompiledSearch compile(
       SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis) {
-    return new CompiledSearch(
-        request, indexId, schema, nowMillis, new WeightTable(schema.mapping()), null);
+    return new CompiledSearch(request, indexId, schema, nowMillis, new WeightTable(schema), null);
   }
 
   public SearchRequest getRequest() {

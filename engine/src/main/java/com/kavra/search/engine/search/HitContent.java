@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.NestedContent;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.NestedLevels;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.CurrentTask;
@@ -22,16 +23,26 @@ import org.jspecify.annotations.Nullable;
  * {@code inner_hits}.
  *
  * @param level the nested level of the hits
+ * @param mappedSource what the mapping lets any response show
  */
-record HitContent(SearchRequest options, String level, @Nullable Highlighter highlighter) {
+record HitContent(
+    SearchRequest options,
+    String level,
+    SourceFilter mappedSource,
+    @Nullable Highlighter highlighter,
+    @Nullable DocValueFields docValues) {
   static HitContent compile(
       SearchRequest options, String level, IndexSchema schema, QueryPlan query) {
     return new HitContent(
         options,
         level,
+        schema.mapping().getOptions().getSourceFilter(),
         options.highlight() == null
             ? null
-            : new Highlighter(options.highlight(), schema, query, level));
+            : new Highlighter(options.highlight(), schema, query, level),
+        options.fields().docValueFields().isEmpty()
+            ? null
+            : new DocValueFields(options.fields().docValueFields(), schema, level));
   }
 
   /** Returns the content of the page, followed by that of each aggregation by its number. */
@@ -47,7 +58,9 @@ record HitContent(SearchRequest options, String level, @Nullable Highlighter hig
   /** Reads a hit from {@code leaf}, which is of this content's level. */
   FetchedDocument fetchDocument(Leaf leaf, int document) {
     byte[] source =
-        options.source().fetch() || highlighter != null ? leaf.getSource(document) : null;
+        options.source().fetch() || highlighter != null
+            ? mappedSource.applyAtPath(level, leaf.getSource(document), CurrentTask::pollPreemption)
+            : null;
     FetchedDocument fetched =
         new FetchedDocument(
             leaf.getId(document),
@@ -57,6 +70,9 @@ record HitContent(SearchRequest options, String level, @Nullable Highlighter hig
                 ? options.source().applyAtPath(level, source, CurrentTask::pollPreemption)
                 : null,
             source != null && highlighter != null ? highlighter.highlight(source) : Map.of());
+    if (docValues != null) {
+      fetched = fetched.withFields(docValues.renderFields(leaf, document));
+    }
     return leaf instanceof ElementLeaf elements
         ? fetched.withNestedContent(
             new NestedContent(elements.identifyElement(document), List.of()))

@@ -139,7 +139,8 @@ class IndexAnalyzersTest {
           {"analyzer":{"a":{"tokenizer":"standard","char_filter":"x"}}} | char_filter [x]
           {"filter":{"f":{"type":"keep","keep_words_path":"words.txt"}}} | parameter [keep_words_path]
           {"filter":{"f":{"type":"ngram","min_gram":3}}} | filter [f]
-          {"filter":{"f":{"type":"pattern_replace","pattern":"a(?=b)"}}} | RE2
+          {"filter":{"f":{"type":"pattern_replace","pattern":"a(?>b)"}}} | RE2
+          {"filter":{"f":{"type":"pattern_replace","pattern":"(ab)+(?=b)"}}} | may not repeat a group
           {"filter":{"f":{"type":"pattern_replace","pattern":"a","replacement":"$1"}}} | [replacement]
           {"normalizer":{"n":{"filter":["ngram"]}}} | may not use it
           {"filter":{"f":{"type":"stemmer","language":"klingon"}}} | language [klingon]

@@ -160,7 +160,11 @@ class SearchFeaturesTest {
           {"query": {"range": {"price": {"gte": "cheap"}}}}                   | [cheap] is not valid for field [price]
           {"query": {"prefix": {"price": "1"}}}                               | not on [price]
           {"query": {"match": {"hidden": "x"}}}                               | [hidden] since it is not indexed
-          {"query": {"match": {"body": {"query": "x", "max_expansions": 5}}}} | [max_expansions]
+          {"query": {"query_string": {"query": "body:(x"}}}                   | Failed to parse query [body:(x]
+          {"query": {"regexp": {"brand": "a{2000}"}}}                         | invalid regular expression
+          {"query": {"nested": {"path": "body", "query": {"match_all": {}}}}} | nested object under path [body]
+          {"aggs": {"a": {"reverse_nested": {}}}}                             | inside a [nested] aggregation
+          {"sort": {"brand": {"mode": "avg"}}}                                | needs a numeric field
           {"aggs": {"a": {"terms": {"field": "brand", "include": ".*a.{30}"}}}} | invalid regular expression
           {"aggs": {"a": {"terms": {"field": "brand", "include": "(a{99}){99}"}}}} | repetitions expand
           {"sort": "body"}                                                    | body

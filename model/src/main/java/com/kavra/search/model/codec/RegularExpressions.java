@@ -43,7 +43,7 @@ public final class RegularExpressions {
       return pattern;
     } catch (PatternSyntaxException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "%s; the syntax is RE2's, without lookaround and backreferences", e.getMessage());
+          "%s; the syntax is RE2's, without backreferences", e.getMessage());
     }
   }
 }

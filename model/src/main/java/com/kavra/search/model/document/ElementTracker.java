@@ -39,6 +39,10 @@ final class ElementTracker {
     return current;
   }
 
+  int getElementCount() {
+    return elementCount;
+  }
+
   void leaveElement() {
     current = requireNonNull(current).parent();
   }

@@ -22,4 +22,5 @@ public record ParsedDocument(
     List<FieldValue> values,
     boolean hasOnlyMappedScalars,
     @Nullable Mapping dynamicUpdate,
-    Set<Integer> omittedFieldOrdinals) {}
+    Set<Integer> omittedFieldOrdinals,
+    int nestedElementCount) {}

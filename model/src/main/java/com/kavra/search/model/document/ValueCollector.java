@@ -93,7 +93,13 @@ final class ValueCollector {
                 Sets.filter(
                     excess.elementSet(),
                     ordinal -> excess.count(ordinal) > MAX_EXCESS_VALUES_PER_FIELD));
-    return new ParsedDocument(source, values, hasOnlyMappedScalars, dynamicUpdate, omittedOrdinals);
+    return new ParsedDocument(
+        source,
+        values,
+        hasOnlyMappedScalars,
+        dynamicUpdate,
+        omittedOrdinals,
+        elements == null ? 0 : elements.getElementCount());
   }
 
   private void addValue(FieldMapping field, Literal literal, boolean hasPlainPath) {

@@ -9,8 +9,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The {@code index.analysis} settings: the custom components of each kind by name. The engine
- * validates the definitions when it builds the analyzers.
+ * The {@code index.analysis} and {@code index.similarity} settings: the custom components of each
+ * kind by name. The engine validates the definitions when it builds the analyzers.
  */
 public record AnalysisSettings(
     SortedMap<String, Definition> analyzers,
@@ -18,15 +18,22 @@ public record AnalysisSettings(
     // Stored format version 1 lacks the following.
     @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> tokenizers,
     @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> charFilters,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> normalizers) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> normalizers,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> similarities) {
   /** The analyzer of a text field that names none. It is {@code standard} unless defined. */
   public static final String DEFAULT_ANALYZER_NAME = "default";
 
   public static final AnalysisSettings EMPTY =
       new AnalysisSettings(
-          new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+          new TreeMap<>(),
+          new TreeMap<>(),
+          new TreeMap<>(),
+          new TreeMap<>(),
+          new TreeMap<>(),
+          new TreeMap<>());
 
-  static final String KEY_PREFIX = "index.analysis.";
+  private static final String KEY_PREFIX = "index.analysis.";
+  private static final String SIMILARITY_PREFIX = "index.similarity.";
 
   private static final int MAX_PARAMETER_COUNT = 32;
 
@@ -47,6 +54,23 @@ public record AnalysisSettings(
     }
   }
 
+  /** Returns whether {@code key} is one of these settings. */
+  static boolean hasKey(String key) {
+    return key.startsWith(KEY_PREFIX) || key.startsWith(SIMILARITY_PREFIX);
+  }
+
+  /** Returns the similarity of {@code field}, or throws a 400. */
+  public Similarity resolveSimilarity(FieldMapping field) {
+    String name = field.options().getSimilarity();
+    Definition definition = similarities.get(name);
+    if (definition == null && !name.equals("default") && !name.equals("BM25")) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "[similarity] must be BM25 or a name from index.similarity, got [%s]", name);
+    }
+    return definition == null ? Similarity.DEFAULT : Similarity.parse(name, definition);
+  }
+
+  /** Returns whether no component of an analyzer is defined. */
   public boolean isEmpty() {
     return analyzers.isEmpty()
         && filters.isEmpty()
@@ -63,12 +87,13 @@ public record AnalysisSettings(
             new TreeMap<>(filters),
             new TreeMap<>(tokenizers),
             new TreeMap<>(charFilters),
-            new TreeMap<>(normalizers));
+            new TreeMap<>(normalizers),
+            new TreeMap<>(similarities));
     update
         .values()
         .forEach(
             (key, values) -> {
-              if (key.startsWith(KEY_PREFIX)) {
+              if (hasKey(key)) {
                 merged.setParameter(key, values);
               }
             });
@@ -77,7 +102,9 @@ public record AnalysisSettings(
   }
 
   private void setParameter(String key, List<String> values) {
-    String[] names = key.substring(KEY_PREFIX.length()).split("\\.", 3);
+    String[] names =
+        key.substring((key.startsWith(KEY_PREFIX) ? KEY_PREFIX : "index.").length())
+            .split("\\.", 3);
     SortedMap<String, Definition> definitions =
         switch (names.length < 3 ? "" : names[0]) {
           case "analyzer" -> analyzers;
@@ -85,6 +112,7 @@ public record AnalysisSettings(
           case "tokenizer" -> tokenizers;
           case "char_filter" -> charFilters;
           case "normalizer" -> normalizers;
+          case "similarity" -> similarities;
           default ->
               throw ErrorType.ILLEGAL_ARGUMENT.createException(
                   "unsupported setting [%s]; index.analysis has analyzer, normalizer, tokenizer, filter and char_filter",

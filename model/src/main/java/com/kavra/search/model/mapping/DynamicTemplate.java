@@ -58,6 +58,10 @@ public final class DynamicTemplate {
     if (!hasFixedType()) {
       definition.put("type", inferredType);
     }
+    if (inferred == null && !hasFixedType()) {
+      // A template for every type may have parameters of fields, such as [index].
+      definition.retain(MappingParser.OBJECT_PARAMETERS);
+    }
     if (inferred != null
         && inferred.options().getFormat() != null
         && definition.path("type").asString("").equals("date")

@@ -96,6 +96,10 @@ public final class FieldOptions {
     return getBoolean("norms", true);
   }
 
+  String getSimilarity() {
+    return parameters.has("similarity") ? parameters.get("similarity").asString() : "default";
+  }
+
   /** For keyword, the normalizer of values in documents and queries. */
   public @Nullable String getNormalizer() {
     return normalizer;

@@ -27,9 +27,10 @@ enum FieldParameter {
   SEARCH_ANALYZER(Effect.SEARCHING),
   SEARCH_QUOTE_ANALYZER(Effect.SEARCHING),
   NORMS(Effect.SEARCHING),
+  SIMILARITY(Effect.SEARCHING),
   STORE(Effect.NONE),
   META(Effect.NONE),
-  SIMILARITY(Effect.NONE),
+
   INDEX_OPTIONS(Effect.NONE),
   INDEX_PHRASES(Effect.NONE),
   INDEX_PREFIXES(Effect.NONE),
@@ -78,7 +79,7 @@ enum FieldParameter {
   JsonNode parseValue(JsonNode value, FieldType type) {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     return switch (this) {
-      case ANALYZER, SEARCH_ANALYZER, SEARCH_QUOTE_ANALYZER, NORMALIZER, TERM_VECTOR ->
+      case ANALYZER, SEARCH_ANALYZER, SEARCH_QUOTE_ANALYZER, NORMALIZER, SIMILARITY, TERM_VECTOR ->
           nodes.stringNode(value.stringValue());
       case IGNORE_ABOVE -> nodes.numberNode(value.asInt());
       case SCALING_FACTOR -> nodes.numberNode(value.asDouble());
@@ -100,7 +101,7 @@ enum FieldParameter {
               "0 to " + MAX_POSITION_GAP);
       case NULL_VALUE -> checkValue(value, value.isValueNode(), "a single value");
       case META, INDEX_PREFIXES -> checkValue(value, value.isObject(), "an object");
-      case SIMILARITY -> checkValue(value, value.stringValue().equals("BM25"), "BM25");
+
       // On a text field, [docs] would change scores.
       case INDEX_OPTIONS ->
           checkValue(

@@ -26,6 +26,7 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
   private static final Pattern INEFFECTIVE_KEY =
       Pattern.compile(
           "index\\.(refresh_interval|codec|number_of_routing_shards|max_(ngram|shingle)_diff"
+              + "|mapping\\.nested_fields\\.limit"
               + "|(translog|merge|search\\.(slowlog|idle)|indexing\\.slowlog|(requests|queries)\\.cache)\\..+)");
 
   public static final String WRITE_BLOCK_KEY = "index.blocks.write";
@@ -121,7 +122,7 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
   }
 
   private static boolean isNumeric(String key) {
-    return !key.startsWith(AnalysisSettings.KEY_PREFIX)
+    return !AnalysisSettings.hasKey(key)
         && !key.equals(WRITE_BLOCK_KEY)
         && !INEFFECTIVE_KEY.matcher(key).matches();
   }

@@ -26,12 +26,16 @@ public final class MappingOptions {
 
   private final ObjectNode parameters;
   private final List<DynamicTemplate> templates;
+  private final SourceFilter sourceFilter;
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   MappingOptions(ObjectNode parameters) {
     this.parameters = parameters;
     templates =
         parameters.path("dynamic_templates").valueStream().map(DynamicTemplate::new).toList();
+    sourceFilter =
+        new SourceFilter(
+            true, listPatterns(parameters, "includes"), listPatterns(parameters, "excludes"));
   }
 
   /** Extracts the options from the root of a mapping, or throws a 400. */
@@ -42,7 +46,7 @@ public final class MappingOptions {
           boolean isSupported =
               switch (key) {
                 case "_meta" -> value.isObject();
-                case "_source" -> hasAtMost(value, "enabled", true);
+                case "_source" -> isSupportedSource(value);
                 case "_routing" -> hasAtMost(value, "required", false);
                 case "dynamic_templates" -> value.isArray() && value.size() <= MAX_TEMPLATE_COUNT;
                 default -> value.asString("").matches("true|false");
@@ -55,6 +59,14 @@ public final class MappingOptions {
     MappingOptions options = new MappingOptions(parameters);
     options.listSampleFields();
     return options;
+  }
+
+  /**
+   * Returns what responses may show of a source. The whole source is stored, since updates index it
+   * again.
+   */
+  public SourceFilter getSourceFilter() {
+    return sourceFilter;
   }
 
   /** Returns whether an unmapped string that looks like a date gives a date field. */
@@ -103,6 +115,25 @@ public final class MappingOptions {
   @Override
   public int hashCode() {
     return parameters.hashCode();
+  }
+
+  private static List<String> listPatterns(ObjectNode parameters, String key) {
+    return parameters.path("_source").path(key).valueStream().map(JsonNode::asString).toList();
+  }
+
+  private static boolean isSupportedSource(JsonNode source) {
+    return source.isObject()
+        && source
+            .propertyStream()
+            .allMatch(
+                member ->
+                    switch (member.getKey()) {
+                      case "enabled" -> member.getValue().asBoolean(false);
+                      case "includes", "excludes" ->
+                          member.getValue().isArray()
+                              && member.getValue().valueStream().allMatch(JsonNode::isString);
+                      default -> false;
+                    });
   }
 
   private static boolean hasAtMost(JsonNode object, String key, boolean value) {

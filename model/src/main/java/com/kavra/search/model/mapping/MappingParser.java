@@ -16,8 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Parses the JSON form of a mapping. Anything unsupported is a 400 that names it. */
 public final class MappingParser {
-  private static final Set<String> OBJECT_PARAMETERS =
-      Set.of("type", "properties", "dynamic", "enabled");
+  static final Set<String> OBJECT_PARAMETERS = Set.of("type", "properties", "dynamic", "enabled");
   private static final Set<String> NESTED_PARAMETERS =
       Set.of("include_in_parent", "include_in_root");
 

@@ -132,7 +132,7 @@ final class FunctionScoreParser {
     ValueFunction factor = null;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
-        case "filter" -> filter = queryParser.readQuery();
+        case "filter" -> filter = readFilter();
         case "weight" -> weight = QueryParser.readNonNegativeFloat(cursor);
         case "field_value_factor", "gauss", "exp", "linear" ->
             factor = readValueFunction(key, factor);
@@ -163,12 +163,21 @@ final class FunctionScoreParser {
       switch (key) {
         case "field" -> field = cursor.readString();
         case "factor" -> factor = cursor.readFloat();
-        case "modifier" -> modifier = cursor.readEnum(Modifier.values());
+        case "modifier" ->
+            modifier = cursor.isNull() ? modifier : cursor.readEnum(Modifier.values());
         case "missing" -> missing = cursor.readDouble();
         default -> throw rejectField("field_value_factor", key);
       }
     }
     return new FieldValueFactor(
         require(field, "field_value_factor", "field"), factor, modifier, missing);
+  }
+
+  /** Searchkick sends the filter of a function in an array. */
+  private SearchQuery readFilter() {
+    List<SearchQuery> filters = cursor.readList(queryParser::readQuery);
+    return filters.size() == 1
+        ? filters.getFirst()
+        : new SearchQuery.Bool(List.of(), filters, List.of(), List.of(), null, 1);
   }
 }

@@ -68,7 +68,9 @@ public final class QueryParser {
           new TextQueryParser(cursor, type).readSingleFieldQuery();
       case "multi_match" -> new TextQueryParser(cursor, type).readMultiMatch();
       case "simple_query_string" -> new TextQueryParser(cursor, type).readSimpleQueryString();
-      case "term", "prefix", "wildcard" -> TermQueryParser.readSingleValueQuery(cursor, type);
+      case "query_string" -> new TextQueryParser(cursor, type).readQueryString();
+      case "term", "prefix", "wildcard", "regexp" ->
+          TermQueryParser.readSingleValueQuery(cursor, type);
       case "terms" -> TermQueryParser.readTerms(cursor);
       case "range" -> TermQueryParser.readRange(cursor);
       case "exists" -> TermQueryParser.readExists(cursor);
@@ -219,7 +221,7 @@ public final class QueryParser {
   }
 
   /** Rejects the metadata fields that would otherwise match nothing, like an unmapped field. */
-  static String checkSearchable(String type, String field) {
+  public static String checkSearchable(String type, String field) {
     boolean isUnsupported =
         switch (field) {
           case "_source", "_routing", "_ignored", "_field_names" -> true;

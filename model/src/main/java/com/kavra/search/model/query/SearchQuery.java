@@ -85,6 +85,30 @@ public sealed interface SearchQuery {
       float boost)
       implements SearchQuery {}
 
+  /**
+   * Like {@link SimpleQueryString}, with Lucene's full syntax, in which an error fails the search.
+   */
+  record QueryString(
+      MultiMatch words,
+      boolean analyzesWildcards,
+      String quoteFieldSuffix,
+      Fuzziness fuzziness,
+      float boost)
+      implements SearchQuery {}
+
+  /**
+   * Matches whole terms against a regular expression in Lucene's syntax, with a constant score.
+   *
+   * @param hasOptionalOperators whether {@code &}, {@code #}, {@code @} and intervals are operators
+   */
+  record Regexp(
+      String field,
+      String expression,
+      boolean hasOptionalOperators,
+      boolean caseInsensitive,
+      float boost)
+      implements SearchQuery {}
+
   /** Matches the terms that are a few edits from {@code value}, which is not analyzed. */
   record Fuzzy(String field, String value, Fuzziness fuzziness, float boost)
       implements SearchQuery {}

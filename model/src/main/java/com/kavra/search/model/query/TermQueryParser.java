@@ -21,11 +21,12 @@ final class TermQueryParser {
 
   private TermQueryParser() {}
 
-  /** Reads a {@code term}, {@code prefix} or {@code wildcard} query. */
+  /** Reads a {@code term}, {@code prefix}, {@code wildcard} or {@code regexp} query. */
   static SearchQuery readSingleValueQuery(JsonCursor cursor, String type) {
     String field = enterField(cursor, type);
     Scalar value = null;
     boolean caseInsensitive = false;
+    boolean hasOptionalOperators = true;
     float boost = 1;
     if (cursor.isObject()) {
       for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
@@ -35,6 +36,10 @@ final class TermQueryParser {
           caseInsensitive = cursor.readBoolean();
         } else if (key.equals("rewrite") && !type.equals("term")) {
           cursor.readConstant("constant_score");
+        } else if (key.equals("flags") && type.equals("regexp")) {
+          hasOptionalOperators = cursor.readChoice("none", "all");
+        } else if (key.equals("max_determinized_states") && type.equals("regexp")) {
+          cursor.skipValue();
         } else {
           boost = readBoost(cursor, type, key);
         }
@@ -53,9 +58,12 @@ final class TermQueryParser {
           "the [%s] value for field [%s] may have at most %d characters, got %d",
           type, field, MAX_PATTERN_LENGTH, pattern.length());
     }
-    return type.equals("prefix")
-        ? new SearchQuery.Prefix(field, pattern, caseInsensitive, boost)
-        : new SearchQuery.Wildcard(field, pattern, caseInsensitive, boost);
+    return switch (type) {
+      case "prefix" -> new SearchQuery.Prefix(field, pattern, caseInsensitive, boost);
+      case "regexp" ->
+          new SearchQuery.Regexp(field, pattern, hasOptionalOperators, caseInsensitive, boost);
+      default -> new SearchQuery.Wildcard(field, pattern, caseInsensitive, boost);
+    };
   }
 
   static SearchQuery readTerms(JsonCursor cursor) {

@@ -4,9 +4,9 @@ import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
 import java.util.List;
 import java.util.Locale;
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses one query of the {@code match} family. An instance collects that query's options. */
 final class TextQueryParser {
-  private static final int DEFAULT_MAX_EXPANSIONS = 50;
 
   private static final Pattern AUTO_FUZZINESS = Pattern.compile("AUTO:(\\d{1,9}),(\\d{1,9})");
   private static final Set<QueryOperator> ALL_OPERATORS = Set.of(QueryOperator.values());
@@ -30,6 +29,9 @@ final class TextQueryParser {
   private static final String MATCH_OPTIONS =
       COMMON_OPTIONS + WORD_OPTIONS + "lenient auto_generate_synonyms_phrase_query ";
 
+  private static final String SYNTAX_OPTIONS =
+      "query analyzer fields default_operator minimum_should_match lenient analyze_wildcard quote_field_suffix"
+          + " auto_generate_synonyms_phrase_query fuzzy_prefix_length fuzzy_transpositions fuzzy_max_expansions ";
   private static final Map<String, Set<String>> OPTIONS_BY_TYPE =
       Map.of(
           "match", splitNames(MATCH_OPTIONS),
@@ -38,10 +40,11 @@ final class TextQueryParser {
           "match_phrase", splitNames(COMMON_OPTIONS + "slop"),
           "match_phrase_prefix", splitNames(COMMON_OPTIONS + "slop max_expansions"),
           "fuzzy", splitNames("value fuzziness prefix_length transpositions max_expansions"),
-          "simple_query_string",
+          "simple_query_string", splitNames(SYNTAX_OPTIONS + "flags"),
+          "query_string",
               splitNames(
-                  "query analyzer fields default_operator minimum_should_match lenient flags analyze_wildcard quote_field_suffix"
-                      + " auto_generate_synonyms_phrase_query fuzzy_prefix_length fuzzy_transpositions fuzzy_max_expansions"));
+                  SYNTAX_OPTIONS
+                      + "default_field type tie_breaker phrase_slop fuzziness allow_leading_wildcard enable_position_increments escape max_determinized_states"));
 
   private final JsonCursor cursor;
   private final String type;
@@ -109,6 +112,16 @@ final class TextQueryParser {
         words, operators, analyzesWildcards, quoteFieldSuffix, parseFuzziness("AUTO"), boost);
   }
 
+  SearchQuery readQueryString() {
+    SearchQuery.MultiMatch words = readMultiMatch();
+    return new SearchQuery.QueryString(
+        words,
+        analyzesWildcards,
+        quoteFieldSuffix,
+        parseFuzziness(requireNonNullElse(fuzziness, "AUTO")),
+        boost);
+  }
+
   SearchQuery.MultiMatch readMultiMatch() {
     readOptions();
     boolean isMostFields =
@@ -117,7 +130,10 @@ final class TextQueryParser {
     if (slop != 0 && multiMatchType == MultiMatchType.BOOL_PREFIX) {
       throw createError("[slop] not allowed for type [bool_prefix]");
     }
-    if (fuzziness != null && multiMatchType != MultiMatchType.BEST_FIELDS && !isMostFields) {
+    if (fuzziness != null
+        && type.equals("multi_match")
+        && multiMatchType != MultiMatchType.BEST_FIELDS
+        && !isMostFields) {
       throw createError(
           "[fuzziness] is not allowed for [multi_match] of type [%s]",
           multiMatchType.name().toLowerCase(Locale.ROOT));
@@ -163,23 +179,19 @@ final class TextQueryParser {
         case "prefix_length", "fuzzy_prefix_length" ->
             prefixLength = cursor.readInt(0, Integer.MAX_VALUE);
         case "fuzzy_transpositions", "transpositions" -> transpositions = cursor.readBoolean();
-        case "max_expansions", "fuzzy_max_expansions" -> checkMaxExpansions(key);
-        case "slop" -> slop = cursor.readInt(0, Integer.MAX_VALUE);
+        // A limit on each shard would make the hits depend on placement, so every expansion
+        // matches.
+        case "max_expansions", "fuzzy_max_expansions", "max_determinized_states" ->
+            cursor.readInt(1, Integer.MAX_VALUE);
+        case "default_field" -> fields = List.of(readBoostedField());
+        case "allow_leading_wildcard", "enable_position_increments" -> cursor.readConstant("true");
+        case "escape" -> cursor.readConstant("false");
+        case "slop", "phrase_slop" -> slop = cursor.readInt(0, Integer.MAX_VALUE);
         case "lenient" -> lenient = cursor.readBoolean();
         case "zero_terms_query" -> zeroTermsMatchAll = cursor.readChoice("none", "all");
         case "auto_generate_synonyms_phrase_query" -> synonymPhrases = cursor.readBoolean();
         default -> boost = QueryParser.readBoost(cursor, type, key);
       }
-    }
-  }
-
-  /** Accepts a request for at least OpenSearch's default, since there is no limit here. */
-  private void checkMaxExpansions(String key) {
-    int count = cursor.readInt(1, Integer.MAX_VALUE);
-    if (count < DEFAULT_MAX_EXPANSIONS) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "[%s] below %d is not supported, got [%d]: every expansion matches, so that results do not depend on how documents are distributed",
-          key, DEFAULT_MAX_EXPANSIONS, count);
     }
   }
 

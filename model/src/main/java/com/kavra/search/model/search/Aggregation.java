@@ -182,8 +182,13 @@ public sealed interface Aggregation {
   record Cardinality(String name, String field, int exactLimit, @Nullable Scalar missing)
       implements Aggregation {}
 
-  /** A number, or for {@link MetricType#STATS} five numbers, over all values of {@code field}. */
-  record Metric(String name, MetricType type, String field, @Nullable Scalar missing)
+  /**
+   * One or several numbers over all values of {@code field}.
+   *
+   * @param sigma for {@link MetricType#EXTENDED_STATS}, the standard deviations from the mean to
+   *     each bound
+   */
+  record Metric(String name, MetricType type, String field, @Nullable Scalar missing, double sigma)
       implements Aggregation {}
 
   /** What a {@link Metric} computes. */
@@ -193,6 +198,7 @@ public sealed interface Aggregation {
     SUM,
     AVG,
     STATS,
+    EXTENDED_STATS,
     VALUE_COUNT
   }
 }

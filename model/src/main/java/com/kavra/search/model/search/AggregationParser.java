@@ -123,7 +123,8 @@ final class AggregationParser {
         yield _ -> topHits;
       }
       case "cardinality" -> readCardinality(name);
-      case "min", "max", "sum", "avg", "stats", "value_count" -> readMetric(name, type);
+      case "min", "max", "sum", "avg", "stats", "extended_stats", "value_count" ->
+          readMetric(name, type);
       default -> throw createError("unknown or unsupported aggregation type [%s]", type);
     };
   }
@@ -159,12 +160,23 @@ final class AggregationParser {
 
   private Builder readMetric(String name, String type) {
     Options options = new Options();
+    double sigma = 2;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-      readValueOption(options, type, key);
+      if (key.equals("sigma") && type.equals("extended_stats")) {
+        sigma = cursor.readDouble();
+      } else {
+        readValueOption(options, type, key);
+      }
+    }
+    if (sigma < 0) {
+      throw createError(
+          "[sigma] must be greater than or equal to 0. Found [%s] in [%s]", sigma, name);
     }
     MetricType metricType = MetricType.valueOf(type.toUpperCase(Locale.ROOT));
-    return _ ->
-        new Aggregation.Metric(name, metricType, options.requireField(type), options.missing);
+    Aggregation metric =
+        new Aggregation.Metric(
+            name, metricType, options.requireField(type), options.missing, sigma);
+    return _ -> metric;
   }
 
   private Builder readCardinality(String name) {

@@ -72,7 +72,7 @@ final class BucketOrderParser {
           && path.startsWith(metric.name())) {
         String suffix = path.substring(metric.name().length());
         MetricType value =
-            metric.type() == MetricType.STATS
+            metric.type() == MetricType.STATS || metric.type() == MetricType.EXTENDED_STATS
                 ? findStatsValue(suffix)
                 : suffix.isEmpty() || suffix.equals(".value") ? metric.type() : null;
         if (value != null) {

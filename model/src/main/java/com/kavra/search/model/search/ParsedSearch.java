@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,13 +9,15 @@ import java.util.Map;
  *
  * @param aggregationMetadata the {@code meta} objects that the response echoes, by identity
  * @param isProfiled whether the response says where the time was spent
+ * @param suggestions computed by the coordinator, after the search
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would cost each search.
 public record ParsedSearch(
     SearchRequest request,
     byte[] json,
     Map<Aggregation, byte[]> aggregationMetadata,
-    boolean isProfiled) {
+    boolean isProfiled,
+    List<Suggestion> suggestions) {
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
     return SearchRequestParser.parseSearch(json);

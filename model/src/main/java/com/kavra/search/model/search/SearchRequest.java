@@ -1,6 +1,7 @@
 package com.kavra.search.model.search;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.time.Duration;
@@ -43,7 +44,8 @@ public record SearchRequest(
     @Nullable Collapse collapse,
     @Nullable Rescore rescore,
     boolean explain,
-    List<InnerHitsRequest> innerHits) {
+    List<InnerHitsRequest> innerHits,
+    HitFields fields) {
   /** The largest {@code from + size}, whatever {@code index.max_result_window} is. */
   public static final int MAX_RESULT_WINDOW = 250_000;
 
@@ -87,6 +89,7 @@ public record SearchRequest(
         null,
         null,
         false,
-        List.of());
+        List.of(),
+        HitFields.DEFAULT);
   }
 }

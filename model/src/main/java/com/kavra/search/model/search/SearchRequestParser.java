@@ -3,8 +3,10 @@ package com.kavra.search.model.search;
 import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import static com.kavra.search.model.ErrorType.TOO_LARGE;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
+import static java.util.Objects.requireNonNullElse;
 
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.model.mapping.TimeValues;
 import com.kavra.search.model.query.InnerHitsClause;
 import com.kavra.search.model.query.QueryParser;
@@ -33,7 +35,9 @@ public final class SearchRequestParser {
           "_source",
           "version",
           "seq_no_primary_term",
-          "highlight");
+          "highlight",
+          "docvalue_fields",
+          "stored_fields");
   private static final List<SortKey> DEFAULT_SORT = List.of(new SortKey.Score(true));
 
   private final JsonCursor cursor;
@@ -48,7 +52,9 @@ public final class SearchRequestParser {
   private int trackTotalHitsUpTo = SearchRequest.DEFAULT_TRACK_TOTAL_HITS;
   private boolean trackScores;
   private boolean isProfiled;
-  private SourceFilter source = SourceFilter.ALL;
+  private @Nullable SourceFilter source;
+  private HitFields fields = HitFields.DEFAULT;
+  private List<Suggestion> suggestions = List.of();
   private boolean version;
   private boolean seqNoPrimaryTerm;
   private List<Aggregation> aggregations = List.of();
@@ -79,7 +85,8 @@ public final class SearchRequestParser {
           SearchRequestParser parser = new SearchRequestParser(cursor, new QueryParser(cursor));
           SearchRequest request = parser.readRequest();
           request.checkWindow(SearchRequest.MAX_RESULT_WINDOW);
-          return new ParsedSearch(request, json, parser.aggregationMetadata, parser.isProfiled);
+          return new ParsedSearch(
+              request, json, parser.aggregationMetadata, parser.isProfiled, parser.suggestions);
         });
   }
 
@@ -112,8 +119,13 @@ public final class SearchRequestParser {
   }
 
   private SearchRequest readRequest() {
+    boolean hasQuery = false;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      hasQuery |= key.equals("query");
       readField(key);
+    }
+    if (!hasQuery && aggregations.isEmpty() && !suggestions.isEmpty()) {
+      query = new SearchQuery.MatchNone(1);
     }
     return buildRequest();
   }
@@ -136,7 +148,7 @@ public final class SearchRequestParser {
         searchAfter,
         trackTotalHitsUpTo,
         trackScores,
-        source,
+        requireNonNullElse(source, SourceFilter.ALL),
         version,
         seqNoPrimaryTerm,
         aggregations,
@@ -145,7 +157,8 @@ public final class SearchRequestParser {
         collapse,
         rescore,
         explain,
-        InnerHitsRequest.parseAll(innerHits));
+        InnerHitsRequest.parseAll(innerHits),
+        fields);
   }
 
   private void readField(String key) {
@@ -159,6 +172,12 @@ public final class SearchRequestParser {
       case "track_total_hits" -> trackTotalHitsUpTo = readTrackTotalHits();
       case "track_scores" -> trackScores = cursor.readBoolean();
       case "_source" -> source = SourceFilter.read(cursor);
+      case "docvalue_fields" -> fields = fields.readDocValueFields(cursor);
+      case "stored_fields" -> {
+        fields = fields.readStoredFields(cursor);
+        source = requireNonNullElse(source, SourceFilter.NONE);
+      }
+      case "suggest" -> suggestions = SuggestionParser.readSuggestions(cursor);
       case "version" -> version = cursor.readBoolean();
       case "seq_no_primary_term" -> seqNoPrimaryTerm = cursor.readBoolean();
       case "aggs", "aggregations" -> {

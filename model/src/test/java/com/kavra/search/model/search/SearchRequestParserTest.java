@@ -120,10 +120,10 @@ class SearchRequestParserTest {
           {'size': -1}                                         | [size] parameter cannot be negative
           {'size': 1.5}                                        | [size] must be an integer, got [1.5]
           {'from': 999995}                                     | but was [1000005]
-          {'suggest': {'field': 'a'}}                          | does not support [suggest]
+          {'suggest': {'a': {'completion': {}}}}               | does not support [completion]
           {'profile': 'yes'}                                   | [profile] must be true or false
           {'query': {}}                                        | empty clause
-          {'query': {'regexp': {'a': 'b'}}}                    | unsupported query [regexp]
+          {'query': {'script': {'a': 'b'}}}                    | unsupported query [script]
           {'query': {'term': {'a': 1, 'b': 2}}}                | found [a] and [b]
           {'query': {'term': {'a': null}}}                     | [a] must be a string, number
           {'query': {'term': {'a': {'value': 1, '_name': 'n'}}}} | does not support [_name]

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.cluster.CatEndpoints;
 import com.kavra.search.server.rest.cluster.HealthEndpoint;
+import com.kavra.search.server.rest.cluster.IndexStatsEndpoint;
 import com.kavra.search.server.rest.cluster.InfoEndpoint;
 import com.kavra.search.server.rest.document.GetEndpoints;
 import com.kavra.search.server.rest.document.WriteEndpoints;
@@ -30,6 +31,7 @@ public final class RestApi {
     new InfoEndpoint(nodeName, mapSource).register(router);
     new HealthEndpoint(mapSource, admin).register(router);
     new CatEndpoints(mapSource, admin).register(router);
+    new IndexStatsEndpoint(mapSource, admin).register(router);
     new IndexEndpoints(mapSource, admin).register(router);
     new AliasEndpoints(mapSource, admin).register(router);
     new AnalyzeEndpoint(mapSource).register(router);

@@ -1,6 +1,8 @@
 package com.kavra.search.cluster.search.get;
 
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.SourceFilter;
+import com.kavra.search.scheduler.CurrentTask;
 
 /** The outcome of one {@link GetRequest}. */
 public sealed interface GetResult {
@@ -10,8 +12,15 @@ public sealed interface GetResult {
   String id();
 
   /** The document is live. {@code source} is its JSON. */
-  record Found(String index, String id, long version, long seqNo, byte[] source)
-      implements GetResult {}
+  record Found(
+      String index, String id, long version, long seqNo, byte[] source, SourceFilter mappedSource)
+      implements GetResult {
+    /** Returns what both the mapping and {@code requested} select of the source. */
+    public byte[] filterSource(SourceFilter requested) {
+      return requested.apply(
+          mappedSource.apply(source, CurrentTask::pollPreemption), CurrentTask::pollPreemption);
+    }
+  }
 
   /** The index exists and has no live document with the id. */
   record Missing(String index, String id) implements GetResult {}

@@ -134,7 +134,12 @@ public final class GetService {
     return document == null || source == null
         ? new GetResult.Missing(index.name(), id)
         : new GetResult.Found(
-            index.name(), id, document.version(), document.sequenceNumber(), source);
+            index.name(),
+            id,
+            document.version(),
+            document.sequenceNumber(),
+            source,
+            index.schema().mapping().getOptions().getSourceFilter());
   }
 
   private static CompletableFuture<List<DocumentState>> serveGet(

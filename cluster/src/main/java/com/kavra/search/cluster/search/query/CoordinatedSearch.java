@@ -127,11 +127,18 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
         .thenCompose(
             results -> {
               if (confirmStatistics(indices, results)) {
-                return new ResultPhases(
-                        context,
-                        SearchedIndex.countShards(indices),
-                        new NodeResults(context, query, results))
-                    .createResponse();
+                CompletableFuture<SearchResponse> response =
+                    new ResultPhases(
+                            context,
+                            SearchedIndex.countShards(indices),
+                            new NodeResults(context, query, results))
+                        .createResponse();
+                return search.suggestions().isEmpty()
+                    ? response
+                    : response.thenCompose(
+                        page ->
+                            new SuggestPhase(scope, statistics, indices)
+                                .addSuggestions(search.suggestions(), page));
               }
               context.recordRepeatedRequest();
               return runPhases(scope, map, /* mayUseVersion= */ false);

@@ -76,12 +76,18 @@ final class StatisticsReads {
 
   /** Returns the exact value of each of {@code keys} over the partitions of {@code plan}. */
   CompletableFuture<long[]> countKeys(ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
+    return countTable(scope, plan, keys)
+        .thenCompose(table -> KeyLookup.lookUpValues(scope, keys, table::getValue));
+  }
+
+  /** Like {@link #countKeys}, and keeps the terms of fuzzy keys. */
+  CompletableFuture<CountTable> countTable(
+      ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
     return scope
         .readPartitions(plan, new ReadOperation<>(COUNT_KEYS, _ -> keys))
         .thenCompose(
             replies ->
-                scope.submitTask(new TableSum(replies.stream().map(NodeReply::body).toList())))
-        .thenCompose(table -> KeyLookup.lookUpValues(scope, keys, table::getValue));
+                scope.submitTask(new TableSum(replies.stream().map(NodeReply::body).toList())));
   }
 
   /** Returns the summary of the partitions of {@code plan}, reading a few shards at a time. */

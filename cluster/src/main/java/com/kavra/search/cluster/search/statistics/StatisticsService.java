@@ -8,13 +8,16 @@ import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.serving.ReadServer;
+import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountTable;
+import com.kavra.search.engine.search.suggest.CountSource;
 import com.kavra.search.model.IndexId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -66,6 +69,32 @@ public final class StatisticsService {
     return KeyLookup.lookUpValues(scope, keys, version::getValue)
         .thenCompose(values -> countUnknownKeys(scope, plan, keys, values))
         .thenApply(values -> new SearchStatistics(values, version));
+  }
+
+  /** Returns the statistics of the index of {@code plan}, which {@code scope} has just searched. */
+  public CountSource openCounts(ReadScope scope, ReadPlan plan) {
+    return new CountSource() {
+      @Override
+      public long getDocumentCount() {
+        return estimateDocumentCount(plan.index().id());
+      }
+
+      @Override
+      public CompletableFuture<long[]> lookUpKeys(List<StatisticsKey> keys) {
+        return resolveKeys(scope, plan, keys, /* mayUseVersion= */ true)
+            .thenApply(SearchStatistics::values);
+      }
+
+      @Override
+      public CompletableFuture<CountTable> countKeys(List<StatisticsKey> keys) {
+        return reads.countTable(scope, plan, keys);
+      }
+
+      @Override
+      public <T> CompletableFuture<T> runOnWorker(Supplier<T> step) {
+        return scope.submitTask(ResumableTask.fromStep(step));
+      }
+    };
   }
 
   private CompletableFuture<long[]> countUnknownKeys(

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermExpression;
 import com.kavra.search.engine.search.postings.TermPattern;
 import java.util.List;
 
@@ -54,16 +55,19 @@ public final class CostEstimator {
 
   /** Returns an estimate of the work that no pruning saves: expansions, phrases and functions. */
   public double estimateLoadCost(QueryPlan plan) {
-    double cost =
-        switch (plan) {
-          case QueryPlan.InPostings postings -> estimateLoadCost(postings.key(), plan);
-          case QueryPlan.Weighted weighted -> estimateLoadCost(weighted.key(), plan);
-          case QueryPlan.InIds ids -> 32.0 * ids.ids().size();
-          case QueryPlan.Rescored _ -> 4 * estimateMatchCount(plan);
-          case QueryPlan.Filtered filtered -> sumLoadCosts(filtered.exclusions());
-          default -> 0;
-        };
-    return cost + sumLoadCosts(plan.listPositiveClauses());
+    return switch (plan) {
+      case QueryPlan.InPostings postings -> estimateLoadCost(postings.key(), plan);
+      case QueryPlan.Weighted weighted -> estimateLoadCost(weighted.key(), plan);
+      case QueryPlan.InIds ids -> 32.0 * ids.ids().size();
+      case QueryPlan.Rescored rescored ->
+          4 * estimateMatchCount(plan) + estimateLoadCost(rescored.query());
+      case QueryPlan.Sum sum -> sumLoadCosts(sum.required()) + sumLoadCosts(sum.optional());
+      case QueryPlan.Filtered filtered ->
+          estimateLoadCost(filtered.query())
+              + sumLoadCosts(filtered.filters())
+              + sumLoadCosts(filtered.exclusions());
+      default -> sumLoadCosts(plan.listPositiveClauses());
+    };
   }
 
   private double sumLoadCosts(List<QueryPlan> plans) {
@@ -116,7 +120,7 @@ public final class CostEstimator {
     return switch (pattern) {
       case TermPattern.Listed listed -> listed.sortedTerms().size() * UNKNOWN_TERM_SHARE / 10;
       case TermPattern.Fuzzy _ -> UNKNOWN_TERM_SHARE;
-      case TermPattern.Between _ -> 1;
+      case TermPattern.Between _, TermExpression _ -> 1;
       // Each leading letter leaves about an eighth of the terms, of which a document has dozens.
       case TermPattern.AnyGlob(List<Glob> globs) ->
           32 * Math.pow(0.125, globs.size() == 1 ? globs.getFirst().getLiteralPrefix().length : 0);

@@ -123,6 +123,9 @@ public final class QueryCompiler {
       case SearchQuery.MatchPhrasePrefix phrase -> texts.compilePhrasePrefix(phrase, boost);
       case SearchQuery.SimpleQueryString text ->
           compile(new SimpleQueryExpander(text, mapping, texts).expandText(), boost);
+      case SearchQuery.QueryString text ->
+          compile(new QueryStringExpander(text, mapping, texts).expandText(), boost);
+      case SearchQuery.Regexp regexp -> boost.scoreConstantly(values.compileRegexp(regexp));
       case SearchQuery.Fuzzy fuzzy -> texts.compileFuzzy(fuzzy, boost);
       case SearchQuery.Term term -> values.compileTerm(term, boost);
       case SearchQuery.Terms terms -> boost.scoreConstantly(values.compileTerms(terms));

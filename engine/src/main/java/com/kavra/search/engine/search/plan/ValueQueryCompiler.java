@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermExpression;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.DateFormat;
@@ -168,6 +169,26 @@ final class ValueQueryCompiler {
 
   QueryPlan compileGlob(
       String queryName, String fieldName, String pattern, Function<String, Glob> parser) {
+    return compilePattern(
+        queryName,
+        fieldName,
+        field ->
+            new TermPattern.AnyGlob(
+                List.of(parser.apply(analyzers.normalizeValue(field, pattern)))));
+  }
+
+  QueryPlan compileRegexp(SearchQuery.Regexp query) {
+    // Not normalized: lowercase would turn \D into \d.
+    TermExpression expression =
+        new TermExpression(
+            query.expression(), query.hasOptionalOperators(), query.caseInsensitive());
+    // Rejects an invalid expression even if no leaf has terms in the field.
+    expression.createPredicate();
+    return compilePattern("regexp", query.field(), _ -> expression);
+  }
+
+  private QueryPlan compilePattern(
+      String queryName, String fieldName, Function<FieldMapping, TermPattern> factory) {
     FieldMapping field = findSearchableField(fieldName);
     clauses.addClauses(1);
     if (field == null) {
@@ -178,9 +199,7 @@ final class ValueQueryCompiler {
           "Can only use %s queries on keyword and text fields - not on [%s] which is of type [%s]",
           queryName, fieldName, field.type());
     }
-    return matchPattern(
-        field,
-        new TermPattern.AnyGlob(List.of(parser.apply(analyzers.normalizeValue(field, pattern)))));
+    return matchPattern(field, factory.apply(field));
   }
 
   static PostingsKey createTermKey(FieldMapping field, String term) {

@@ -1,7 +1,6 @@
 package com.kavra.search.engine.search.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.search.postings.TermPattern;
@@ -9,7 +8,7 @@ import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.IndexSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,7 +22,7 @@ public final class WeightTable {
   /** Keeps sums of weights finite. */
   private static final float MAX_WEIGHT = 1e30f;
 
-  private final Mapping mapping;
+  private final IndexSchema schema;
   private final List<StatisticsKey> keys = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
 
@@ -33,15 +32,15 @@ public final class WeightTable {
    * @param fieldIndex the index of the field's document count, which its token count follows
    * @param frequencyGroups indexes of document frequencies, of which each group's highest is used
    */
-  private record Entry(int fieldIndex, boolean hasNorms, int[][] frequencyGroups, float boost) {}
+  private record Entry(int fieldIndex, int[][] frequencyGroups, float boost) {}
 
-  public WeightTable(Mapping mapping) {
-    this.mapping = mapping;
+  public WeightTable(IndexSchema schema) {
+    this.schema = schema;
   }
 
-  /** Reads what {@link #writeTo} wrote for the same mapping. */
-  public static WeightTable readFrom(BinaryReader reader, Mapping mapping) {
-    WeightTable table = new WeightTable(mapping);
+  /** Reads what {@link #writeTo} wrote for the same schema. */
+  public static WeightTable readFrom(BinaryReader reader, IndexSchema schema) {
+    WeightTable table = new WeightTable(schema);
     table.keys.addAll(reader.readList(StatisticsKey.CODEC::read));
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       int[][] groups = new int[reader.readVarInt()][];
@@ -49,8 +48,7 @@ public final class WeightTable {
         groups[i] = new int[reader.readVarInt()];
         Arrays.setAll(groups[i], _ -> reader.readVarInt());
       }
-      table.entries.add(
-          new Entry(reader.readVarInt(), reader.readBoolean(), groups, reader.readFloat()));
+      table.entries.add(new Entry(reader.readVarInt(), groups, reader.readFloat()));
     }
     return table;
   }
@@ -65,7 +63,7 @@ public final class WeightTable {
           writer.writeVarInt(keyIndex);
         }
       }
-      writer.writeVarInt(entry.fieldIndex).writeBoolean(entry.hasNorms).writeFloat(entry.boost);
+      writer.writeVarInt(entry.fieldIndex).writeFloat(entry.boost);
     }
   }
 
@@ -92,7 +90,10 @@ public final class WeightTable {
       long documentCount = statistics[entry.fieldIndex];
       if (functionsByFieldIndex[entry.fieldIndex] == null) {
         functionsByFieldIndex[entry.fieldIndex] =
-            new Bm25(documentCount, statistics[entry.fieldIndex + 1], entry.hasNorms);
+            createFunction(
+                keys.get(entry.fieldIndex).field(),
+                documentCount,
+                statistics[entry.fieldIndex + 1]);
       }
       double idf = 0;
       for (int[] group : entry.frequencyGroups) {
@@ -124,7 +125,7 @@ public final class WeightTable {
 
   /** Adds a weight whose average length is the mean encoded value of a rank feature. */
   int addFeatureMean(FieldMapping field) {
-    return addEntry(FeatureStatistics.getFieldName(field), /* hasNorms= */ true, new int[0][], 0);
+    return addEntry(FeatureStatistics.getFieldName(field), new int[0][], 0);
   }
 
   /** Adds the weight of a phrase, which sums over its terms, and returns its index. */
@@ -161,18 +162,22 @@ public final class WeightTable {
     return addEntry(field, new int[][] {group}, boost);
   }
 
-  private int addEntry(String field, int[][] frequencyGroups, float boost) {
-    return addEntry(
-        field,
-        requireNonNull(mapping.findField(field)).options().hasNorms(),
-        frequencyGroups,
-        boost);
+  private Bm25 createFunction(String fieldName, long documentCount, long tokenCount) {
+    FieldMapping field = schema.mapping().findField(fieldName);
+    // The statistics of a rank feature have a name of their own.
+    return field == null
+        ? new Bm25(documentCount, tokenCount)
+        : new Bm25(
+            documentCount,
+            tokenCount,
+            field.options().hasNorms(),
+            schema.analysis().resolveSimilarity(field));
   }
 
-  private int addEntry(String field, boolean hasNorms, int[][] frequencyGroups, float boost) {
+  private int addEntry(String field, int[][] frequencyGroups, float boost) {
     int fieldIndex = addKey(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field, ""));
     addKey(new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field, ""));
-    entries.add(new Entry(fieldIndex, hasNorms, frequencyGroups, boost));
+    entries.add(new Entry(fieldIndex, frequencyGroups, boost));
     return entries.size() - 1;
   }
 

@@ -12,7 +12,12 @@ import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /** A set of terms, defined without reference to any index. Immutable, and equal by value. */
-public sealed interface TermPattern {
+public sealed interface TermPattern
+    permits TermPattern.Listed,
+        TermPattern.Between,
+        TermPattern.AnyGlob,
+        TermPattern.Fuzzy,
+        TermExpression {
   /** Returns whether {@code term} is in the set. */
   boolean matchesTerm(BytesRef term);
 

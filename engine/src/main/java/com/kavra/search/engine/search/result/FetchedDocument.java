@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param source the filtered {@code _source}; null if the request does not fetch it
  * @param highlights fragments by field name, in the order of the request; empty if there are none
  * @param explanations if the request asks for them, those of the query and of each rescore query
+ * @param fields the JSON object of the {@code docvalue_fields}; null if there are none
  */
 public record FetchedDocument(
     String id,
@@ -23,7 +24,8 @@ public record FetchedDocument(
     byte @Nullable [] source,
     Map<String, List<String>> highlights,
     List<Explanation> explanations,
-    NestedContent nested) {
+    NestedContent nested,
+    byte @Nullable [] fields) {
   private static final long OBJECT_BYTES = 96;
 
   public static final Codec<FetchedDocument> CODEC =
@@ -35,15 +37,22 @@ public record FetchedDocument(
       long seqNo,
       byte @Nullable [] source,
       Map<String, List<String>> highlights) {
-    this(id, version, seqNo, source, highlights, List.of(), NestedContent.NONE);
+    this(id, version, seqNo, source, highlights, List.of(), NestedContent.NONE, null);
   }
 
   public FetchedDocument withExplanations(List<Explanation> newExplanations) {
-    return new FetchedDocument(id, version, seqNo, source, highlights, newExplanations, nested);
+    return new FetchedDocument(
+        id, version, seqNo, source, highlights, newExplanations, nested, fields);
   }
 
   public FetchedDocument withNestedContent(NestedContent content) {
-    return new FetchedDocument(id, version, seqNo, source, highlights, explanations, content);
+    return new FetchedDocument(
+        id, version, seqNo, source, highlights, explanations, content, fields);
+  }
+
+  public FetchedDocument withFields(byte @Nullable [] newFields) {
+    return new FetchedDocument(
+        id, version, seqNo, source, highlights, explanations, nested, newFields);
   }
 
   /** Returns about how much memory the document holds, and adds to a response. */
@@ -60,7 +69,7 @@ public record FetchedDocument(
     for (int i = 0; i < explanations.size(); i++) {
       byteCount += explanations.get(i).estimateMemoryBytes();
     }
-    return byteCount + nested.estimateMemoryBytes();
+    return byteCount + nested.estimateMemoryBytes() + (fields == null ? 0 : fields.length);
   }
 
   private static void write(BinaryWriter writer, FetchedDocument document) {
@@ -75,6 +84,7 @@ public record FetchedDocument(
             writer.writeString(field).writeList(fragments, BinaryWriter::writeString));
     writer.writeList(document.explanations, Explanation::write);
     document.nested.writeTo(writer);
+    writer.writeNullable(document.fields, BinaryWriter::writeByteArray);
   }
 
   private static FetchedDocument read(BinaryReader reader) {
@@ -94,6 +104,7 @@ public record FetchedDocument(
         source,
         highlights,
         reader.readList(Explanation::read),
-        NestedContent.readFrom(reader));
+        NestedContent.readFrom(reader),
+        reader.readNullable(BinaryReader::readByteArray));
   }
 }

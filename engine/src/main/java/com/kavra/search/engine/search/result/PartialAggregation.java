@@ -182,8 +182,10 @@ public sealed interface PartialAggregation
           writer
               .writeEnum(Tag.METRIC)
               .writeVarLong(summary.count())
-              .writeDouble(summary.roundedSum())
-              .writeDouble(summary.sumError())
+              .writeDouble(summary.sum().rounded())
+              .writeDouble(summary.sum().error())
+              .writeDouble(summary.sumOfSquares().rounded())
+              .writeDouble(summary.sumOfSquares().error())
               .writeDouble(summary.minimum())
               .writeDouble(summary.maximum());
       case BucketHits hits -> BucketHits.CODEC.write(writer.writeEnum(Tag.HITS), hits);
@@ -223,8 +225,8 @@ public sealed interface PartialAggregation
               format,
               new ValueSummary(
                   reader.readVarLong(),
-                  reader.readDouble(),
-                  reader.readDouble(),
+                  new PreciseSum(reader.readDouble(), reader.readDouble()),
+                  new PreciseSum(reader.readDouble(), reader.readDouble()),
                   reader.readDouble(),
                   reader.readDouble()));
     };

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
@@ -65,6 +66,19 @@ public final class CountTable {
   /** Returns the {@linkplain #getValue value} of each of {@code keys}. */
   public long[] getValues(List<StatisticsKey> keys) {
     return keys.stream().mapToLong(this::getValue).toArray();
+  }
+
+  /**
+   * Returns a new map of the terms of {@code pattern} that this table has, with their frequencies.
+   */
+  public Map<String, Long> listFrequencies(String field, TermPattern pattern) {
+    Map<String, Long> frequencies = new HashMap<>();
+    fields
+        .getOrDefault(field, FieldCounts.EMPTY)
+        .terms()
+        .visitFrequencies(
+            pattern, (term, frequency) -> frequencies.put(term.utf8ToString(), frequency));
+    return frequencies;
   }
 
   /** Returns the heap size of the terms. */

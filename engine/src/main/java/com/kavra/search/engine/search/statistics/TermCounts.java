@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
+import java.util.function.ObjLongConsumer;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -75,17 +76,22 @@ final class TermCounts implements FieldTerms {
 
   /** Like {@link #getFrequency}, for the most frequent term of {@code pattern}. */
   long findHighestFrequency(TermPattern pattern) {
-    long frequency = 1;
+    long[] highest = {1};
+    visitFrequencies(pattern, (_, frequency) -> highest[0] = Math.max(highest[0], frequency));
+    return highest[0] >= unlistedLimit ? highest[0] : CountTable.UNKNOWN;
+  }
+
+  /** Passes the listed terms of {@code pattern} to {@code visitor}. */
+  void visitFrequencies(TermPattern pattern, ObjLongConsumer<BytesRef> visitor) {
     TermCursor cursor = pattern.openCursor(this);
     for (TermCursor.Step step = cursor.advance();
         step != TermCursor.Step.END;
         step = cursor.advance()) {
       if (step == TermCursor.Step.MATCH) {
-        frequency = Math.max(frequency, getFrequency(cursor.getTerm()));
+        visitor.accept(cursor.getTerm(), getFrequency(cursor.getTerm()));
       }
       CurrentTask.pollPreemption();
     }
-    return frequency >= unlistedLimit ? frequency : CountTable.UNKNOWN;
   }
 
   long getMemoryBytes() {

@@ -220,7 +220,7 @@ public final class NaiveAggregations {
               .reduce(BigDecimal.ZERO, BigDecimal::add)
               .doubleValue();
       case AVG -> computeMetric(metric, Aggregation.MetricType.SUM, documents) / values.length;
-      case VALUE_COUNT, STATS -> values.length;
+      case VALUE_COUNT, STATS, EXTENDED_STATS -> values.length;
     };
   }
 
@@ -262,6 +262,7 @@ public final class NaiveAggregations {
   private static String describeMetric(
       Aggregation.MetricType type, ToDoubleFunction<Aggregation.MetricType> values) {
     return Arrays.stream(Aggregation.MetricType.values())
+        .filter(shown -> shown != Aggregation.MetricType.EXTENDED_STATS)
         .filter(shown -> type == Aggregation.MetricType.STATS ? shown != type : shown == type)
         .map(shown -> shown + " " + values.applyAsDouble(shown))
         .collect(Collectors.joining(" "));

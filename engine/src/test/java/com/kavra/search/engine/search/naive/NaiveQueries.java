@@ -50,7 +50,11 @@ final class NaiveQueries {
     return switch (query) {
       case SearchQuery.MatchAll _ -> _ -> boost;
       case SearchQuery.MatchNone _ -> _ -> null;
-      case SearchQuery.SimpleQueryString _, SearchQuery.Fuzzy _, SearchQuery.Nested _ ->
+      case SearchQuery.SimpleQueryString _,
+          SearchQuery.Fuzzy _,
+          SearchQuery.Nested _,
+          SearchQuery.QueryString _,
+          SearchQuery.Regexp _ ->
           throw new UnsupportedOperationException("not modelled: " + query);
       case SearchQuery.Match match ->
           compileWords(List.of(match.field()), List.of(boost), match.text(), match.options(), 0);

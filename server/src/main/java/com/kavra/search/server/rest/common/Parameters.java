@@ -1,6 +1,6 @@
 package com.kavra.search.server.rest.common;
 
-import com.kavra.search.model.search.SourceFilter;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.server.http.RestRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

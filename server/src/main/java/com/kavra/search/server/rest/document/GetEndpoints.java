@@ -8,8 +8,7 @@ import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.document.WriteCondition;
-import com.kavra.search.model.search.SourceFilter;
-import com.kavra.search.scheduler.CurrentTask;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.server.http.ErrorJson;
 import com.kavra.search.server.http.RawJson;
 import com.kavra.search.server.http.RestRequest;
@@ -93,10 +92,7 @@ public final class GetEndpoints {
                 "Document not found [%s]/[%s]", result.index(), result.id());
           }
           return RestResponse.ofJson(
-              200,
-              json ->
-                  RawJson.writeValue(
-                      json, filter.apply(found.source(), CurrentTask::pollPreemption)));
+              200, json -> RawJson.writeValue(json, found.filterSource(filter)));
         });
   }
 
@@ -199,8 +195,7 @@ public final class GetEndpoints {
             .writeNumberProperty("_primary_term", WriteCondition.PRIMARY_TERM)
             .writeBooleanProperty("found", true);
         if (filter.fetch()) {
-          RawJson.writeValue(
-              json.writeName("_source"), filter.apply(found.source(), CurrentTask::pollPreemption));
+          RawJson.writeValue(json.writeName("_source"), found.filterSource(filter));
         }
       }
       case GetResult.Missing _ -> json.writeBooleanProperty("found", false);

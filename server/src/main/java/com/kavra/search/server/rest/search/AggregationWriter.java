@@ -9,12 +9,14 @@ import com.kavra.search.engine.search.result.AggregationResult.MetricResult;
 import com.kavra.search.engine.search.result.AggregationResult.RangeBucket;
 import com.kavra.search.engine.search.result.AggregationResult.RangeResult;
 import com.kavra.search.engine.search.result.AggregationResult.TermsResult;
+import com.kavra.search.engine.search.result.ValueSummary;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.Aggregation.MetricType;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RawJson;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,9 @@ record AggregationWriter(
       }
       new AggregationWriter(json, format, search, response, request.subAggregations())
           .writeFields(result);
+      if (result instanceof MetricResult metric && metric.type() == MetricType.EXTENDED_STATS) {
+        writeDeviations(metric.summary(), ((Aggregation.Metric) request).sigma());
+      }
       json.writeEndObject();
     }
   }
@@ -145,7 +150,7 @@ record AggregationWriter(
   private void writeMetric(MetricResult metric) {
     switch (metric.type()) {
       case VALUE_COUNT -> json.writeNumberProperty("value", metric.summary().count());
-      case STATS -> {
+      case STATS, EXTENDED_STATS -> {
         json.writeNumberProperty("count", metric.summary().count());
         writeMetricValue("min", metric, MetricType.MIN);
         writeMetricValue("max", metric, MetricType.MAX);
@@ -154,6 +159,25 @@ record AggregationWriter(
       }
       case MIN, MAX, SUM, AVG -> writeMetricValue("value", metric, metric.type());
     }
+  }
+
+  private void writeDeviations(ValueSummary summary, double sigma) {
+    List<String> suffixes = List.of("", "_population", "_sampling");
+    BiConsumer<String, Double> writer =
+        (name, value) -> json.writePOJOProperty(name, summary.count() == 0 ? null : value);
+    writer.accept("sum_of_squares", summary.sumOfSquares().toDouble());
+    for (String suffix : suffixes) {
+      double variance = summary.computeVariance(suffix.equals("_sampling"));
+      writer.accept("variance" + suffix, variance);
+      writer.accept("std_deviation" + suffix, Math.sqrt(variance));
+    }
+    json.writeObjectPropertyStart("std_deviation_bounds");
+    for (String suffix : suffixes) {
+      double distance = sigma * Math.sqrt(summary.computeVariance(suffix.equals("_sampling")));
+      writer.accept("upper" + suffix, summary.getValue(MetricType.AVG) + distance);
+      writer.accept("lower" + suffix, summary.getValue(MetricType.AVG) - distance);
+    }
+    json.writeEndObject();
   }
 
   private void writeMetricValue(String name, MetricResult metric, MetricType type) {

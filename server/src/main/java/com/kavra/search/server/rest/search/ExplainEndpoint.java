@@ -30,7 +30,7 @@ record ExplainEndpoint(SearchCoordinator coordinator) {
         .set(
             "should",
             Json.MAPPER
-                .readTree(SearchBodies.parseCount(request.getRequiredBody()).json())
+                .readTree(SearchBodies.parseCount(request.getRequiredBody(), request).json())
                 .get("query"));
     body.withArray("/query/bool/filter/ids/values").add(request.getPathVariable("id"));
     ParsedSearch search = ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body));

@@ -7,6 +7,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.NestedContent;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.NestedElement;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.search.Collapse;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Writes the {@code hits} of a search, of a {@code top_hits} aggregation or of {@code inner_hits}.
@@ -71,9 +73,10 @@ record HitsWriter(
 
   private void writeHit(SearchResponse.Hit hit) {
     FetchedDocument document = hit.document();
-    json.writeStartObject()
-        .writeStringProperty("_index", hit.index())
-        .writeStringProperty("_id", document.id());
+    json.writeStartObject().writeStringProperty("_index", hit.index());
+    if (request.fields().showsId()) {
+      json.writeStringProperty("_id", document.id());
+    }
     if (document.nested().element() != null) {
       writeElement(document.nested().element());
     }
@@ -99,9 +102,7 @@ record HitsWriter(
       }
       json.writeEndArray();
     }
-    if (request.collapse() != null) {
-      writeGroup(request.collapse(), hit);
-    }
+    writeFields(hit);
     if (!hit.innerHits().isEmpty() || !document.nested().innerHits().isEmpty()) {
       writeAllInnerHits(hit);
     }
@@ -132,12 +133,22 @@ record HitsWriter(
     }
   }
 
-  private void writeGroup(Collapse collapse, SearchResponse.Hit hit) {
-    SortValue key = hit.rank().sortValues().getLast();
-    if (!(key instanceof SortValue.Missing)) {
+  /** Writes the {@code docvalue_fields}, and the key of a collapsed group. */
+  private void writeFields(SearchResponse.Hit hit) {
+    byte[] docValues = hit.document().fields();
+    Collapse collapse = request.collapse();
+    if (collapse != null && !(hit.rank().sortValues().getLast() instanceof SortValue.Missing)) {
       json.writeObjectPropertyStart("fields").writeArrayPropertyStart(collapse.field());
-      SearchResponseWriter.writeSortValue(json, key);
-      json.writeEndArray().writeEndObject();
+      SearchResponseWriter.writeSortValue(json, hit.rank().sortValues().getLast());
+      json.writeEndArray();
+      if (docValues != null) {
+        ((ObjectNode) Json.MAPPER.readTree(docValues))
+            .without(collapse.field())
+            .forEachEntry(json::writePOJOProperty);
+      }
+      json.writeEndObject();
+    } else if (docValues != null) {
+      RawJson.writeValue(json.writeName("fields"), docValues);
     }
   }
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -38,11 +39,17 @@ import tools.jackson.databind.node.ObjectNode;
  *     {@code _id}.
  * @param shownKeyCount the sort keys that the client asked for
  * @param totalHitCount the count at the first page, or -1 before that
+ * @param remainingHits for a {@link FixedOrderScroll}, the hits of the later pages
  */
 record ScrollCursor(
-    SortedMap<String, Long> indexIds, ObjectNode body, int shownKeyCount, long totalHitCount) {
+    SortedMap<String, Long> indexIds,
+    ObjectNode body,
+    int shownKeyCount,
+    long totalHitCount,
+    List<String> remainingHits) {
   ScrollCursor {
     indexIds = ImmutableSortedMap.copyOf(indexIds);
+    remainingHits = List.copyOf(remainingHits);
     checkArgument(body.has("sort") && shownKeyCount >= 0, "the cursor has no order");
   }
 
@@ -63,14 +70,19 @@ record ScrollCursor(
     }
     JsonNode sort = body.path("sort");
     ArrayNode keys = body.putArray("sort");
-    if (!request.sort().isEmpty()) {
+    // The request has no key for a sort by descending score alone.
+    int keyCount =
+        request.sort().isEmpty() && (sort.isString() || !sort.isEmpty())
+            ? 1
+            : request.sort().size();
+    if (keyCount > 0) {
       keys.addAll(sort.isArray() ? sort.values() : List.of(sort));
     }
     if (request.sort().isEmpty() || !(request.sort().getLast() instanceof SortKey.Doc)) {
       keys.add("_doc");
     }
     keys.add("_id");
-    if (request.sort().isEmpty()) {
+    if (keyCount == 0) {
       // Unlike track_scores, a last key has only the hits of the page scored.
       keys.add("_score");
     }
@@ -79,7 +91,7 @@ record ScrollCursor(
     body.put("track_total_hits", true);
     SortedMap<String, Long> indexIds = new TreeMap<>();
     indices.forEach(index -> indexIds.put(index.name(), index.id().value()));
-    return new ScrollCursor(indexIds, body, request.sort().size(), -1);
+    return new ScrollCursor(indexIds, body, keyCount, -1, List.of());
   }
 
   /** Inverts {@link #encode}. A client may have changed the id, but can only describe a search. */
@@ -115,19 +127,33 @@ record ScrollCursor(
     ParsedSearch search = ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body));
     String expression =
         indexIds.isEmpty() ? IndexSelector.NO_INDICES : String.join(",", indexIds.keySet());
-    return coordinator
-        .search(expression, search, account)
-        .thenApply(response -> createPage(search, response));
+    Function<ParsedSearch, CompletableFuture<SearchResponse>> searcher =
+        part -> coordinator.search(expression, part, account).thenApply(this::checkHitIndices);
+    return FixedOrderScroll.isNeeded(search.request().sort())
+        ? new FixedOrderScroll(this, search, searcher).fetchPage()
+        : searcher.apply(search).thenApply(response -> createPage(search, response));
   }
 
-  private Page createPage(ParsedSearch search, SearchResponse response) {
-    List<SearchResponse.Hit> hits = response.hits();
-    for (SearchResponse.Hit hit : hits) {
-      // The search names its indices, and another index or an alias may have taken over a name.
+  /** Returns the search of the pages after the first, without its position. */
+  ObjectNode createNextBody() {
+    return body.deepCopy()
+        .put("track_total_hits", false)
+        .without(List.of("aggs", "aggregations", "suggest"));
+  }
+
+  /** The search names its indices, and another index or an alias may have taken over a name. */
+  private SearchResponse checkHitIndices(SearchResponse response) {
+    for (SearchResponse.Hit hit : response.hits()) {
       if (!indexIds.containsValue(hit.rank().indexId().value())) {
         throw IndexNameResolver.createNotFoundException(String.join(",", indexIds.keySet()));
       }
     }
+    return response;
+  }
+
+  private Page createPage(ParsedSearch search, SearchResponse response) {
+    List<SearchResponse.Hit> hits = response.hits();
+
     if (indexIds.size() > 1 && hits.size() == search.request().size()) {
       // Documents with one id in several indices tie, so a page must not end between them.
       String lastId = hits.getLast().document().id();
@@ -137,8 +163,7 @@ record ScrollCursor(
               .toList()
               .reversed();
     }
-    ObjectNode nextBody =
-        body.deepCopy().put("track_total_hits", false).without(List.of("aggs", "aggregations"));
+    ObjectNode nextBody = createNextBody();
     if (!hits.isEmpty() && !search.request().sort().isEmpty()) {
       ArrayNode after = nextBody.putArray("search_after");
       hits.getLast()
@@ -150,6 +175,16 @@ record ScrollCursor(
         after.set(after.size() - 1, 0);
       }
     }
+    return createPage(search, response, hits, nextBody, List.of());
+  }
+
+  /** Returns the page of {@code hits}, with the count and the aggregations of {@code response}. */
+  Page createPage(
+      ParsedSearch search,
+      SearchResponse response,
+      List<SearchResponse.Hit> hits,
+      ObjectNode nextBody,
+      List<String> laterHits) {
     long count = response.totalHits() == null ? totalHitCount : response.totalHits().value();
     List<SearchResponse.Hit> shownHits =
         hits.stream()
@@ -165,6 +200,6 @@ record ScrollCursor(
     return new Page(
         search,
         response.withHits(new TotalHits(count, true), shownHits),
-        new ScrollCursor(indexIds, nextBody, shownKeyCount, count));
+        new ScrollCursor(indexIds, nextBody, shownKeyCount, count, laterHits));
   }
 }

@@ -6,13 +6,14 @@ import com.google.common.primitives.Bytes;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
-import com.kavra.search.model.search.SourceFilter;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.rest.common.Parameters;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -31,6 +32,15 @@ final class SearchBodies {
           "seq_no_primary_term",
           "timeout",
           "explain");
+
+  /**
+   * {@code q} replaces the body's query with a {@code query_string}, and the others are its
+   * options.
+   */
+  static final List<String> QUERY_PARAMETERS =
+      List.of("q", "df", "default_operator", "analyzer", "analyze_wildcard", "lenient");
+
+  static final List<String> LIST_PARAMETERS = List.of("docvalue_fields", "stored_fields");
 
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
   private static final byte[] MATCH_ALL = "{\"match_all\":{}}".getBytes(UTF_8);
@@ -74,8 +84,11 @@ final class SearchBodies {
   }
 
   /** Parses the body of a {@code _count}, which may be empty, as a search for no hits. */
-  static ParsedSearch parseCount(byte[] body) {
+  static ParsedSearch parseCount(byte[] body, RestRequest request) {
     byte[] query = body.length == 0 ? MATCH_ALL : JsonCursor.parse(body, SearchBodies::readQuery);
+    if (request.findParameter("q") != null) {
+      query = Json.MAPPER.writeValueAsBytes(readQueryString(request));
+    }
     return ParsedSearch.parse(Bytes.concat(COUNT_PREFIX, query, new byte[] {'}'}));
   }
 
@@ -90,8 +103,27 @@ final class SearchBodies {
     return query;
   }
 
+  private static ObjectNode readQueryString(RestRequest request) {
+    ObjectNode query = Json.MAPPER.createObjectNode();
+    for (String name : QUERY_PARAMETERS) {
+      String value = request.findParameter(name);
+      if (value != null) {
+        query
+            .withObjectProperty("query_string")
+            .put(Map.of("q", "query", "df", "default_field").getOrDefault(name, name), value);
+      }
+    }
+    return query;
+  }
+
   private static ObjectNode readOverrides(RestRequest request) {
     ObjectNode overrides = Json.MAPPER.createObjectNode();
+    if (request.findParameter("q") != null) {
+      overrides.set("query", readQueryString(request));
+    }
+    for (String name : LIST_PARAMETERS) {
+      request.getList(name).forEach(value -> overrides.withArrayProperty(name).add(value));
+    }
     for (String name : SCALAR_PARAMETERS) {
       String value = request.findParameter(name);
       if (value != null) {

@@ -46,6 +46,8 @@ public final class SearchEndpoints {
     router.register(
         createRoute("_search")
             .withParameters(SearchBodies.SCALAR_PARAMETERS)
+            .withParameters(SearchBodies.LIST_PARAMETERS)
+            .withParameters(SearchBodies.QUERY_PARAMETERS)
             .withParameters(Parameters.SOURCE_FILTER)
             .withParameters(ResponseFormat.PARAMETERS)
             .withParameters(TUNING_PARAMETERS)
@@ -53,7 +55,8 @@ public final class SearchEndpoints {
         this::search);
     scrolls.register(router);
     new ExplainEndpoint(coordinator).register(router);
-    router.register(createRoute("_count"), this::count);
+    router.register(
+        createRoute("_count").withParameters(SearchBodies.QUERY_PARAMETERS), this::count);
     router.register(
         createRoute("_msearch")
             .withParameters(ResponseFormat.PARAMETERS)
@@ -99,7 +102,7 @@ public final class SearchEndpoints {
 
   private CompletableFuture<RestResponse> count(RestRequest request) {
     admitRequest(request);
-    ParsedSearch search = SearchBodies.parseCount(request.getBody());
+    ParsedSearch search = SearchBodies.parseCount(request.getBody(), request);
     return startSearch(request, IndexSelector.of(request), search)
         .thenApply(
             response ->

@@ -20,7 +20,7 @@ record SearchResponseWriter(
     ClusterMap map) {
 
   private static final int EXPECTED_FRAME_BYTES = 256;
-  private static final int EXPECTED_HIT_METADATA_BYTES = 128;
+  private static final int EXPECTED_HIT_METADATA_BYTES = 32;
   private static final int EXPECTED_BUCKET_BYTES = 64;
 
   /** Returns about how long the response is. */
@@ -33,8 +33,7 @@ record SearchResponseWriter(
         response.aggregatedHits().isEmpty() && search.request().collapse() == null
             ? response.hits()
             : response.listAllHits()) {
-      byte[] source = hit.document().source();
-      byteCount += EXPECTED_HIT_METADATA_BYTES + (source == null ? 0 : source.length);
+      byteCount += EXPECTED_HIT_METADATA_BYTES + hit.document().estimateMemoryBytes();
     }
     return byteCount;
   }
@@ -50,6 +49,9 @@ record SearchResponseWriter(
       new AggregationWriter(json, format, search, response, search.request().aggregations())
           .writeAll(response.aggregations());
       json.writeEndObject();
+    }
+    if (!response.suggestions().isEmpty()) {
+      new SuggestionWriter(json, format).writeSuggestions(response.suggestions());
     }
     if (search.isProfiled()) {
       json.writeName("profile").writeTree(TraceRenderer.renderProfile(response.trace(), map));

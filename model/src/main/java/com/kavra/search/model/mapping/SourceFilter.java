@@ -1,4 +1,4 @@
-package com.kavra.search.model.search;
+package com.kavra.search.model.mapping;
 
 import com.kavra.search.model.codec.JsonCursor;
 import java.util.List;

@@ -1,4 +1,4 @@
-package com.kavra.search.model.search;
+package com.kavra.search.model.mapping;
 
 import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.codec.Json;
@@ -82,7 +82,7 @@ final class SourceProjection {
       if (isIncluded || parser.currentToken().isStructStart()) {
         int rollbackLength = length;
         appendSeparator(contentStart);
-        if (!copyValue(path, isIncluded)) {
+        if (!copyValue(path, isIncluded) && !isIncluded) {
           length = rollbackLength;
         }
       }

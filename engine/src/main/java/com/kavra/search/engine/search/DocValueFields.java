@@ -1,0 +1,139 @@
+package com.kavra.search.engine.search;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.engine.search.nested.ElementJoin;
+import com.kavra.search.engine.search.nested.ElementLeaf;
+import com.kavra.search.engine.search.plan.FieldPatterns;
+import com.kavra.search.engine.search.sort.SortPlan;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.FieldValue;
+import com.kavra.search.model.mapping.DateFormat;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.NestedLevels;
+import com.kavra.search.model.query.QueryParser;
+import com.kavra.search.model.search.HitFields;
+import com.kavra.search.scheduler.CurrentTask;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Renders the {@code docvalue_fields} of hits. It derives them from the source, since reading a
+ * keyword by document would load the ordinals of a whole leaf. Immutable.
+ */
+final class DocValueFields {
+  private static final Set<String> METADATA_FIELDS = Set.of("_id", "_seq_no", "_version");
+  private static final long VALUE_BYTES = 96;
+
+  private final Mapping mapping;
+  private final IndexAnalyzers analyzers;
+  private final Set<String> metadataFields = new TreeSet<>();
+  private final Map<String, Target> targetsByName = new LinkedHashMap<>();
+
+  private record Target(FieldMapping field, DateFormat dateFormat) {}
+
+  /** Resolves {@code requested} for hits in {@code level}, or throws a 400. */
+  DocValueFields(List<HitFields.DocValueField> requested, IndexSchema schema, String level) {
+    mapping = schema.mapping();
+    analyzers = IndexAnalyzers.forSettings(schema.analysis());
+
+    for (HitFields.DocValueField entry : requested) {
+      if (METADATA_FIELDS.contains(entry.pattern())) {
+        metadataFields.add(entry.pattern());
+        continue;
+      }
+      QueryParser.checkSearchable("docvalue_fields", entry.pattern());
+      for (FieldMapping named : FieldPatterns.listFields(mapping, entry.pattern())) {
+        SortPlan.checkHasDocValues(named);
+        FieldMapping field = mapping.getLevels().findField(level, named.name());
+        if (field != null) {
+          targetsByName.put(named.name(), new Target(field, resolveFormat(named, entry.format())));
+        }
+      }
+    }
+  }
+
+  /** Returns a JSON object with an array for each field that has a value, or null if none has. */
+  byte @Nullable [] renderFields(Leaf leaf, int document) {
+    ObjectNode fields = Json.MAPPER.createObjectNode();
+    for (String name : metadataFields) {
+      fields
+          .putArray(name)
+          .addPOJO(
+              switch (name) {
+                case "_id" -> leaf.getId(document);
+                case "_seq_no" -> leaf.getSequenceNumber(document);
+                default -> leaf.getVersion(document);
+              });
+    }
+    if (!targetsByName.isEmpty()) {
+      ElementJoin join = ElementLeaf.joinFrom(NestedLevels.ROOT, leaf);
+      int rootDocument = join.getParent(document);
+      Leaf root = leaf instanceof ElementLeaf elements ? elements.getRoot() : leaf;
+      List<FieldValue> values =
+          DocumentParser.parseStored(mapping, root.getSource(rootDocument)).values();
+      CurrentTask.reserveMemory(VALUE_BYTES * values.size());
+      Map<Integer, List<FieldValue>> valuesByOrdinal =
+          values.stream()
+              .filter(value -> value.element() == document - join.getStart(rootDocument))
+              .collect(Collectors.groupingBy(value -> value.field().ordinal()));
+      targetsByName.forEach(
+          (name, target) ->
+              renderValues(
+                      target, valuesByOrdinal.getOrDefault(target.field().ordinal(), List.of()))
+                  .forEach(value -> fields.withArrayProperty(name).addPOJO(value)));
+      CurrentTask.releaseMemory(VALUE_BYTES * values.size());
+    }
+    return fields.isEmpty() ? null : Json.MAPPER.writeValueAsBytes(fields);
+  }
+
+  private Stream<?> renderValues(Target target, List<FieldValue> values) {
+    FieldMapping field = target.field();
+    if (field.type() == FieldType.KEYWORD) {
+      return values.stream()
+          .map(value -> new BytesRef(analyzers.normalizeValue(field, value.text())))
+          .sorted()
+          .distinct()
+          .map(BytesRef::utf8ToString);
+    }
+    return values.stream()
+        .mapToLong(FieldValue::number)
+        .sorted()
+        .<Object>mapToObj(
+            number ->
+                switch (field.type()) {
+                  case BOOLEAN -> number != 0;
+                  case DATE -> target.dateFormat().formatMillis(number);
+                  case FLOAT, DOUBLE, SCALED_FLOAT -> field.decodeValue(number);
+                  default -> number;
+                });
+  }
+
+  private static DateFormat resolveFormat(FieldMapping field, @Nullable String format) {
+    try {
+      checkArgument(
+          format == null || field.type() == FieldType.DATE, "only a date field takes one");
+      return format == null
+          ? field.getDateFormat()
+          : DateFormat.forPattern(DateFormat.checkPattern(format));
+    } catch (IllegalArgumentException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "invalid [format] for [%s] in [docvalue_fields]: %s", field.name(), e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package com.kavra.search.engine.search.plan;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.kavra.search.model.query.QueryParser.checkSearchable;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.query.BoostedField;
+import com.kavra.search.model.query.MultiMatchType;
+import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.query.SearchQuery;
+import java.time.DateTimeException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.queryparser.classic.ParseException;
+import org.apache.lucene.queryparser.classic.QueryParser;
+import org.apache.lucene.queryparser.classic.Token;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites one {@code query_string} query as other queries. Lucene parses its syntax, and passes a
+ * null field name for a term that names none.
+ */
+final class QueryStringExpander extends QueryParser {
+  private static final Pattern COMPARISON = Pattern.compile("([<>])(=?)(.+)");
+  private static final int MAX_PATTERN_LENGTH = 1000;
+
+  private final SearchQuery.QueryString query;
+  private final OperandBuilder operands;
+  private final Map<FieldMapping, Float> defaultFields;
+
+  QueryStringExpander(SearchQuery.QueryString query, Mapping mapping, TextQueryCompiler texts) {
+    super(null, null);
+    this.query = query;
+    operands = new OperandBuilder(query.words(), query.quoteFieldSuffix(), mapping, texts);
+    defaultFields = operands.resolveFields(query.words().fields());
+  }
+
+  SearchQuery expandText() {
+    SearchQuery.MultiMatch words = query.words();
+    setDefaultOperator(QueryParser.Operator.valueOf(words.options().operator().name()));
+    setPhraseSlop(words.slop());
+    // In a single field, minimum_should_match counts the words.
+    setSplitOnWhitespace(words.options().minimumShouldMatch() != null && defaultFields.size() == 1);
+    try {
+      return words.text().isBlank()
+          ? new SearchQuery.MatchNone(1)
+          : operands.convertQuery(parse(words.text()));
+    } catch (ParseException | IllegalArgumentException e) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "Failed to parse query [%.200s]: %.200s",
+          words.text(),
+          String.valueOf(Throwables.getRootCause(e).getMessage()).lines().findFirst().orElse(""));
+    }
+  }
+
+  @Override
+  protected @Nullable Query getFieldQuery(
+      @Nullable String fieldName, String text, boolean isQuoted) {
+    Matcher comparison = COMPARISON.matcher(text);
+    if (fieldName != null && comparison.matches()) {
+      boolean isLower = comparison.group(1).equals(">");
+      boolean isInclusive = !comparison.group(2).isEmpty();
+      return getRangeQuery(
+          fieldName,
+          isLower ? comparison.group(3) : null,
+          isLower ? null : comparison.group(3),
+          isInclusive,
+          isInclusive);
+    }
+    return matchText(fieldName, text, query.words().type(), query.words().slop());
+  }
+
+  @Override
+  protected @Nullable Query getFieldQuery(@Nullable String fieldName, String text, int slop) {
+    return matchText(fieldName, text, MultiMatchType.PHRASE, slop);
+  }
+
+  @Override
+  protected Query getRangeQuery(
+      @Nullable String fieldName,
+      @Nullable String lower,
+      @Nullable String upper,
+      boolean includeLower,
+      boolean includeUpper) {
+    return operands.matchAnyField(
+        Maps.filterKeys(
+            resolveFields(fieldName),
+            mapped -> !query.words().options().lenient() || acceptsBounds(mapped, lower, upper)),
+        (name, normalizer, boost) ->
+            new SearchQuery.Range(
+                name,
+                lower == null ? null : new Scalar.Text(normalizer.apply(lower)),
+                includeLower,
+                upper == null ? null : new Scalar.Text(normalizer.apply(upper)),
+                includeUpper,
+                null,
+                boost));
+  }
+
+  @Override
+  protected @Nullable Query getPrefixQuery(@Nullable String fieldName, String text) {
+    return operands.matchPrefix(resolveFields(fieldName), text, query.analyzesWildcards());
+  }
+
+  @Override
+  protected Query getWildcardQuery(@Nullable String fieldName, String text) {
+    checkArgument(
+        text.length() <= MAX_PATTERN_LENGTH,
+        "a wildcard pattern may have at most %s characters",
+        MAX_PATTERN_LENGTH);
+    if (!text.equals("*")) {
+      return operands.matchPattern(
+          resolveFields(fieldName),
+          (name, normalizer, boost) ->
+              new SearchQuery.Wildcard(name, normalizer.apply(text), false, boost));
+    }
+    List<BoostedField> patterns = query.words().fields();
+    if (fieldName == null && patterns.size() > 1) {
+      return operands.matchAnyField(
+          defaultFields, (name, _, boost) -> new SearchQuery.Exists(name, boost));
+    }
+    String pattern = requireNonNullElse(fieldName, patterns.getFirst().pattern());
+    return OperandBuilder.wrapQuery(
+        pattern.equals("*") ? SearchQuery.MATCH_ALL : new SearchQuery.Exists(pattern, 1));
+  }
+
+  @Override
+  protected Query getRegexpQuery(@Nullable String fieldName, String text) {
+    return operands.matchPattern(
+        resolveFields(fieldName),
+        (name, normalizer, boost) ->
+            new SearchQuery.Regexp(name, normalizer.apply(text), true, false, boost));
+  }
+
+  @Override
+  protected float getFuzzyDistance(Token fuzzyToken, String text) {
+    return fuzzyToken.image.length() == 1
+        ? query.fuzziness().getMaxEdits(text)
+        : super.getFuzzyDistance(fuzzyToken, text);
+  }
+
+  @Override
+  protected Query getFuzzyQuery(@Nullable String fieldName, String text, float distance) {
+    return operands.matchFuzzy(
+        resolveFields(fieldName),
+        text,
+        query.fuzziness().withMaxEdits(Math.min((int) distance, 2)));
+  }
+
+  private @Nullable Query matchText(
+      @Nullable String fieldName, String text, MultiMatchType type, int slop) {
+    return switch (fieldName) {
+      case "_exists_" ->
+          OperandBuilder.wrapQuery(new SearchQuery.Exists(checkSearchable("exists", text), 1));
+      case "_id" ->
+          OperandBuilder.wrapQuery(
+              new SearchQuery.Ids(
+                  Splitter.on(' ')
+                      .limit(type == MultiMatchType.PHRASE ? 1 : Integer.MAX_VALUE)
+                      .splitToList(text),
+                  1));
+      case null, default -> operands.matchText(resolveFields(fieldName), text, type, slop);
+    };
+  }
+
+  private Map<FieldMapping, Float> resolveFields(@Nullable String fieldName) {
+    checkArgument(!"_id".equals(fieldName), "field [_id] supports only whole values");
+    return fieldName == null
+        ? defaultFields
+        : operands.resolveFields(
+            List.of(new BoostedField(checkSearchable("query_string", fieldName), 1)));
+  }
+
+  private static boolean acceptsBounds(
+      FieldMapping mapped, @Nullable String lower, @Nullable String upper) {
+    try {
+      if (mapped.type().isNumeric()) {
+        mapped.encodeRange(lower, true, upper, true, 0);
+      }
+      return true;
+    } catch (IllegalArgumentException | ArithmeticException | DateTimeException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package com.kavra.search.engine.search.result;
+
+/**
+ * A sum that is kept as two doubles, so that the order of summation, which depends on placement,
+ * almost never shows in the rounded total.
+ *
+ * @param error the rounding error of {@code rounded}
+ */
+public record PreciseSum(double rounded, double error) {
+  public static final PreciseSum ZERO = new PreciseSum(0, 0);
+
+  /** Returns the error of {@code sum}, which is the rounded sum of the two operands (TwoSum). */
+  public static double computeError(double left, double right, double sum) {
+    double roundedRight = sum - left;
+    return (left - (sum - roundedRight)) + (right - roundedRight);
+  }
+
+  public PreciseSum add(PreciseSum other) {
+    double sum = rounded + other.rounded;
+    return new PreciseSum(sum, error + other.error + computeError(rounded, other.rounded, sum));
+  }
+
+  public double toDouble() {
+    return Double.isFinite(rounded) ? rounded + error : rounded;
+  }
+}

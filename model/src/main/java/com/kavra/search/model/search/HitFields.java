@@ -1,0 +1,66 @@
+package com.kavra.search.model.search;
+
+import static com.kavra.search.model.codec.JsonCursor.createError;
+import static com.kavra.search.model.codec.JsonCursor.rejectField;
+import static com.kavra.search.model.codec.JsonCursor.require;
+
+import com.kavra.search.model.codec.JsonCursor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code stored_fields} and {@code docvalue_fields} of a search.
+ *
+ * @param showsId false for {@code "stored_fields": "_none_"}
+ */
+public record HitFields(boolean showsId, List<DocValueField> docValueFields) {
+  public static final HitFields DEFAULT = new HitFields(true, List.of());
+
+  private static final int MAX_FIELD_COUNT = 100;
+
+  /**
+   * Fields whose indexed values each hit shows.
+   *
+   * @param format a date format in place of the mapping's
+   */
+  public record DocValueField(String pattern, @Nullable String format) {}
+
+  /** Returns this with the value of {@code stored_fields}, which may name no field. */
+  HitFields readStoredFields(JsonCursor cursor) {
+    List<String> names = cursor.readList(cursor::readString);
+    if (!names.isEmpty() && !names.equals(List.of("_none_"))) {
+      throw createError(
+          "[stored_fields] supports only _none_ or an empty list, got [%.200s]; use [_source] or [docvalue_fields]",
+          names.getLast());
+    }
+    return new HitFields(names.isEmpty(), docValueFields);
+  }
+
+  /** Returns this with the value of {@code docvalue_fields}. */
+  HitFields readDocValueFields(JsonCursor cursor) {
+    List<DocValueField> fields = cursor.readList(() -> readField(cursor));
+    if (fields.size() > MAX_FIELD_COUNT) {
+      throw createError(
+          "[docvalue_fields] may have at most %d entries, got %d", MAX_FIELD_COUNT, fields.size());
+    }
+    return new HitFields(showsId, fields);
+  }
+
+  private static DocValueField readField(JsonCursor cursor) {
+    if (!cursor.isObject()) {
+      return new DocValueField(cursor.readString(), null);
+    }
+    String pattern = null;
+    String format = null;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "field" -> pattern = cursor.readString();
+        case "format" -> format = cursor.readString();
+        default -> throw rejectField("docvalue_fields", key);
+      }
+    }
+    return new DocValueField(
+        require(pattern, "docvalue_fields", "field"),
+        "use_field_mapping".equals(format) ? null : format);
+  }
+}

@@ -1,0 +1,106 @@
+package com.kavra.search.server.rest.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Splitter;
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.ClusterStatus;
+import com.kavra.search.cluster.ClusterStatus.ShardStatus;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.server.http.RestRequest;
+import com.kavra.search.server.http.RestResponse;
+import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.Route;
+import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.common.IndexSelector;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code _stats}, with the metrics {@code docs} and {@code store}. */
+public final class IndexStatsEndpoint {
+  private static final List<String> METRICS = List.of("docs", "store");
+
+  private final ClusterMapSource mapSource;
+  private final ClusterAdmin admin;
+
+  public IndexStatsEndpoint(ClusterMapSource mapSource, ClusterAdmin admin) {
+    this.mapSource = mapSource;
+    this.admin = admin;
+  }
+
+  public void register(Router router) {
+    router.register(
+        Route.of(
+            Role.SEARCH,
+            "GET",
+            "/_stats",
+            "/_stats/{metric}",
+            "/{index}/_stats",
+            "/{index}/_stats/{metric}"),
+        this::fetchStats);
+  }
+
+  private CompletableFuture<RestResponse> fetchStats(RestRequest request) {
+    String names = requireNonNullElse(request.findPathVariable("metric"), "_all");
+    List<String> metrics = names.equals("_all") ? METRICS : Splitter.on(',').splitToList(names);
+    if (!METRICS.containsAll(metrics)) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "[_stats] supports the metrics %s, got [%s]", METRICS, names);
+    }
+    IndexSelector selector = IndexSelector.of(request);
+    return admin
+        .fetchStatus()
+        .thenApply(
+            status ->
+                RestResponse.ofValue(
+                    renderStats(status, selector.resolve(mapSource.getMap()), metrics)));
+  }
+
+  private static ObjectNode renderStats(
+      ClusterStatus status, List<IndexMetadata> indices, List<String> metrics) {
+    List<ShardStatus> shards =
+        indices.stream().flatMap(index -> status.getShards(index.id()).stream()).toList();
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    body.putObject("_shards")
+        .put("total", shards.size())
+        .put("successful", shards.size())
+        .put("failed", 0);
+    addTotals(body.putObject("_all"), shards, metrics);
+    ObjectNode statsByIndex = body.putObject("indices");
+    for (IndexMetadata index : indices) {
+      addTotals(
+          statsByIndex.putObject(index.name()).put("uuid", index.id().toString()),
+          status.getShards(index.id()),
+          metrics);
+    }
+    return body;
+  }
+
+  private static void addTotals(ObjectNode target, List<ShardStatus> shards, List<String> metrics) {
+    target.set("primaries", sumCopies(shards, _ -> 1).retain(metrics));
+    target.set("total", sumCopies(shards, shard -> shard.activeReplicas().size()).retain(metrics));
+  }
+
+  private static ObjectNode sumCopies(
+      List<ShardStatus> shards, ToIntFunction<ShardStatus> copyCounter) {
+    ObjectNode sums = Json.MAPPER.createObjectNode();
+    sums.putObject("docs")
+        .put(
+            "count",
+            shards.stream()
+                .mapToLong(shard -> shard.documentCount() * copyCounter.applyAsInt(shard))
+                .sum());
+    sums.putObject("store")
+        .put(
+            "size_in_bytes",
+            shards.stream()
+                .mapToLong(shard -> shard.sizeBytes() * copyCounter.applyAsInt(shard))
+                .sum());
+    return sums;
+  }
+}
