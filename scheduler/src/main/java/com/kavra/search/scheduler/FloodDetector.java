@@ -10,7 +10,7 @@ import java.util.function.IntSupplier;
  * of the workers' time. Every new task gets such a slice before any policy can judge it, so a
  * hundred of them at once would delay all others by a hundred slices. Thread-safe.
  */
-final class FloodDetector {
+public final class FloodDetector {
   private static final double TOLERATED_SHARE = 0.25;
 
   /** A burst that occupies all workers for this long is tolerated. One sample cannot exceed it. */
@@ -29,7 +29,7 @@ final class FloodDetector {
   /** After this time no shape floods. */
   private volatile long floodEndNanos;
 
-  FloodDetector(int workerCount, long nowNanos) {
+  public FloodDetector(int workerCount, long nowNanos) {
     this.workerCount = workerCount;
     Arrays.fill(emptyNanos, nowNanos);
     floodEndNanos = nowNanos;
@@ -38,7 +38,7 @@ final class FloodDetector {
   /**
    * Records that a task of {@code shape} used up its first slice, which took {@code sliceNanos}.
    */
-  synchronized void recordLongSlice(int shape, long sliceNanos, long nowNanos) {
+  public synchronized void recordLongSlice(int shape, long sliceNanos, long nowNanos) {
     int slot = Math.floorMod(shape, SHAPE_SLOT_COUNT);
     long addedNanos =
         (long) (Math.min(sliceNanos, TOLERATED_BURST_NANOS) / TOLERATED_SHARE / workerCount);
@@ -50,7 +50,7 @@ final class FloodDetector {
   }
 
   /** Calls {@code shape} only while some shape floods. */
-  boolean isFlooding(IntSupplier shape, long nowNanos) {
+  public boolean isFlooding(IntSupplier shape, long nowNanos) {
     if (nowNanos - floodEndNanos >= 0) {
       return false;
     }

@@ -34,9 +34,6 @@ final class Exchange {
   /** Each byte of a search can multiply with the fields of a mapping. */
   private static final int MAX_INLINE_READ_BYTES = 1024;
 
-  /** A search of any length can name every field of a mapping with this. */
-  private static final byte FIELD_WILDCARD = '*';
-
   /** Gzip expands at most 1,000 times. */
   private static final int MAX_INLINE_GZIP_WRITE_BYTES = 512;
 
@@ -100,9 +97,7 @@ final class Exchange {
     patternBytes = head.target().length() + (isReadOnly() ? (long) body.getLength() : 0);
     boolean isLarge =
         isReadOnly()
-            ? head.isGzip()
-                || patternBytes > MAX_INLINE_READ_BYTES
-                || body.containsByte(FIELD_WILDCARD)
+            ? head.isGzip() || patternBytes > MAX_INLINE_READ_BYTES
             : body.getLength()
                 > (head.isGzip() ? MAX_INLINE_GZIP_WRITE_BYTES : MAX_INLINE_WRITE_BYTES);
     CompletableFuture<RestResponse> future =

@@ -1,6 +1,5 @@
 package com.kavra.search.server.http;
 
-import com.google.common.primitives.Bytes;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import io.netty.buffer.ByteBuf;
@@ -50,10 +49,6 @@ final class RequestBody {
 
   int getLength() {
     return length;
-  }
-
-  boolean containsByte(byte value) {
-    return Bytes.contains(bytes, value);
   }
 
   /** Returns the whole body, decompressed if {@code isGzip}, and without a byte order mark. */

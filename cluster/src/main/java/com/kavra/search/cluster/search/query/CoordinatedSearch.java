@@ -17,7 +17,6 @@ import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
-import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
@@ -75,25 +74,27 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
 
   private CompletableFuture<SearchResponse> runPhases(
       ReadScope scope, ClusterMap map, boolean mayUseVersion) {
-    List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(1);
-    for (IndexMetadata index : map.getNameResolver().resolveExpression(indexExpression)) {
-      if (!pending.isEmpty()) {
-        // Each index has its own compiled copy. The first is reserved with the body.
-        scope.getMemoryAccount().reserve(Json.estimateParsedBytes(search.json()));
-      }
-      pending.add(prepareIndex(scope, service.getDispatcher().getPlan(map, index), mayUseVersion));
-    }
-    return Futures.collectUntilFailure(pending)
+    List<IndexMetadata> metadata = map.getNameResolver().resolveExpression(indexExpression);
+    return service
+        .getCompiler()
+        .compileSearch(scope, search, metadata, nowMillis)
+        .thenCompose(
+            compiled -> {
+              List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(compiled.size());
+              for (int i = 0; i < compiled.size(); i++) {
+                ReadPlan plan = service.getDispatcher().getPlan(map, metadata.get(i));
+                pending.add(prepareIndex(scope, plan, compiled.get(i), mayUseVersion));
+              }
+              return Futures.collectUntilFailure(pending);
+            })
         .thenCompose(
             indices ->
                 admitSearch(scope, indices).thenCompose(_ -> searchIndices(scope, map, indices)));
   }
 
   private CompletableFuture<SearchedIndex> prepareIndex(
-      ReadScope scope, ReadPlan plan, boolean mayUseVersion) {
+      ReadScope scope, ReadPlan plan, CompiledSearch compiled, boolean mayUseVersion) {
     IndexMetadata index = plan.index();
-    CompiledSearch compiled =
-        CompiledSearch.compile(search.request(), index.id(), index.schema(), nowMillis);
     trace.enterPhase(Phase.STATISTICS);
     return statistics
         .resolveKeys(scope, plan, compiled.getStatisticsKeys(), mayUseVersion)

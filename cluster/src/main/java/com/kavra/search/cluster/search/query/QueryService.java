@@ -32,6 +32,7 @@ public final class QueryService {
   private final ExpensiveAdmission admission;
   private final SearchReplay replay;
   private final SlowLog slowLog;
+  private final SearchCompiler compiler;
   private final DocumentSizes documentSizes = new DocumentSizes();
   private final QueryMetrics simpleMetrics = new QueryMetrics();
   private final QueryMetrics expensiveMetrics = new QueryMetrics();
@@ -45,6 +46,7 @@ public final class QueryService {
     this.dispatcher = dispatcher;
     this.server = server;
     this.statistics = statistics;
+    compiler = new SearchCompiler(environment.executor());
     slowLog = new SlowLog(environment.mapSource());
     replay = new SearchReplay(environment, dispatcher);
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
@@ -125,6 +127,10 @@ public final class QueryService {
 
   StatisticsService getStatistics() {
     return statistics;
+  }
+
+  SearchCompiler getCompiler() {
+    return compiler;
   }
 
   DocumentSizes getDocumentSizes() {

@@ -1,0 +1,80 @@
+package com.kavra.search.cluster.search.query;
+
+import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.CurrentTask;
+import com.kavra.search.scheduler.FloodDetector;
+import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Compiles the searches that this node coordinates (I12). A short search takes microseconds, and is
+ * compiled on the calling I/O thread. Synonyms and field patterns can make that milliseconds, so
+ * while they do, the searches of that index are compiled on the workers. Thread-safe.
+ */
+final class SearchCompiler {
+  private static final int MAX_INLINE_BYTES = 1024;
+  private static final long SLOW_COMPILATION_NANOS = 500_000;
+
+  /** An ordinary search needs less, and is spared the reservation. */
+  private static final long MAX_UNRESERVED_BYTES = 8192;
+
+  private final SerialExecutor clock;
+  private final FloodDetector slowIndices;
+
+  SearchCompiler(SerialExecutor clock) {
+    this.clock = clock;
+    slowIndices = new FloodDetector(/* workerCount= */ 1, clock.getMonotonicNanos());
+  }
+
+  /** Returns {@code search} compiled for each of {@code indices}. */
+  CompletableFuture<List<CompiledSearch>> compileSearch(
+      ReadScope scope, ParsedSearch search, List<IndexMetadata> indices, long nowMillis) {
+    int shape = indices.isEmpty() ? 0 : indices.getFirst().id().hashCode();
+    long startNanos = clock.getMonotonicNanos();
+    boolean isInTask = CurrentTask.isChargedTo(scope.getMemoryAccount());
+    if (!isInTask
+        && ((long) search.json().length * indices.size() > MAX_INLINE_BYTES
+            || slowIndices.isFlooding(() -> shape, startNanos))) {
+      return scope.submitTask(
+          ResumableTask.fromStep(() -> compileForEachIndex(scope, search, indices, nowMillis)));
+    }
+    try {
+      return CompletableFuture.completedFuture(
+          compileForEachIndex(scope, search, indices, nowMillis));
+    } finally {
+      long endNanos = clock.getMonotonicNanos();
+      if (!isInTask && endNanos - startNanos > SLOW_COMPILATION_NANOS) {
+        slowIndices.recordLongSlice(shape, endNanos - startNanos, endNanos);
+      }
+    }
+  }
+
+  private static List<CompiledSearch> compileForEachIndex(
+      ReadScope scope, ParsedSearch search, List<IndexMetadata> indices, long nowMillis) {
+    List<CompiledSearch> searches = new ArrayList<>(indices.size());
+    for (IndexMetadata index : indices) {
+      CurrentTask.pollPreemption();
+      CompiledSearch compiled =
+          CompiledSearch.compile(search.request(), index.id(), index.schema(), nowMillis);
+      // The values of the first copy are reserved with the body.
+      long byteCount =
+          compiled.estimateMemoryBytes()
+              + (searches.isEmpty() ? 0 : Json.estimateParsedBytes(search.json()));
+      if (byteCount > MAX_UNRESERVED_BYTES || !searches.isEmpty()) {
+        MemoryAccount account = scope.getMemoryAccount();
+        account.reserve(byteCount);
+        scope.runOnClose(() -> account.release(byteCount));
+      }
+      searches.add(compiled);
+    }
+    return searches;
+  }
+}
