@@ -74,6 +74,7 @@ class NestedSearchTest {
             toJson("{'product': {'type': 'integer'}, 'v': {%s}}", VARIANT_FIELDS),
             "{}");
     addProducts(PRODUCT_COUNT);
+    int queryCount = 0;
     for (String query : Iterables.concat(QUERIES, QUERIES)) {
       List<Match> matches = findMatches(query);
       assertThat(matches).as(query).hasSizeBetween(1, 9_999);
@@ -89,6 +90,11 @@ class NestedSearchTest {
       checkAggregations(query);
       deleteProduct(matches.getFirst().variant.product);
       addProducts(30);
+      switch (++queryCount % 8) {
+        case 4 -> nested.restartEngine();
+        case 0 -> nested.movePartition();
+        default -> {}
+      }
     }
   }
 

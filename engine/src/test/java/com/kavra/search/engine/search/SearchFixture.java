@@ -85,6 +85,16 @@ final class SearchFixture implements AutoCloseable {
     harness.runAllTasks();
   }
 
+  /** Replaces the partition with its export, as the target of a move has it. */
+  void movePartition() {
+    harness.attach(harness.export(PARTITION));
+  }
+
+  /** Passes the documents, buffered ones included, through a checkpoint. */
+  void restartEngine() throws IOException {
+    harness.reopen(harness.writeCheckpoint());
+  }
+
   void updateDocument(int number, String patch) {
     harness.apply(
         PARTITION, EngineHarness.createUpdate(schema, Integer.toString(number), patch), 1);

@@ -185,13 +185,13 @@ public final class EngineHarness implements AutoCloseable {
     return checkpoint;
   }
 
-  Path export(PartitionId partition) {
+  public Path export(PartitionId partition) {
     Path export = createDirectoryName();
     await(engine.exportPartitions(Map.of(partition, export)));
     return export;
   }
 
-  void attach(Path export) {
+  public void attach(Path export) {
     PreparedImport prepared = await(engine.prepareImport(export));
     engine.attachPartition(prepared);
   }
