@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import com.kavra.search.model.KavraException;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,19 @@ public final class CurrentTask {
       } catch (KavraException | CancellationException e) {
         throwUnlessInitializingClass(e);
       }
+    }
+  }
+
+  /** Calls {@code step}, whose polls also throw once {@code isCancelled} holds. */
+  public static <T> T callCancellably(BooleanSupplier isCancelled, Supplier<T> step) {
+    if (!(Thread.currentThread() instanceof WorkerThread thread)) {
+      return step.get();
+    }
+    thread.setStepCancellation(isCancelled);
+    try {
+      return step.get();
+    } finally {
+      thread.setStepCancellation(() -> false);
     }
   }
 

@@ -1,5 +1,6 @@
 package com.kavra.search.scheduler;
 
+import java.util.function.BooleanSupplier;
 import com.kavra.search.model.KavraException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -34,6 +35,9 @@ final class WorkerThread extends Thread {
 
   /** Confined to this thread. */
   private @Nullable SearchTask runningTask;
+
+  /** Confined to this thread. */
+  private BooleanSupplier stepCancellation = () -> false;
 
   WorkerThread(String name, KernelPriority priority, Consumer<WorkerThread> body) {
     super(name);
@@ -112,6 +116,10 @@ final class WorkerThread extends Thread {
     return evictionError != null;
   }
 
+  void setStepCancellation(BooleanSupplier isCancelled) {
+    stepCancellation = isCancelled;
+  }
+
   void yieldToScheduler() {
     if (runningTask == null) {
       return;
@@ -120,7 +128,7 @@ final class WorkerThread extends Thread {
     if (error != null) {
       throw error;
     }
-    if (runningTask.isCancelled()) {
+    if (runningTask.isCancelled() || stepCancellation.getAsBoolean()) {
       throw new CancellationException("the search was cancelled");
     }
     if (isCheckRequested) {

@@ -35,6 +35,19 @@ class OverrunMonitorTest {
   }
 
   @Test
+  void partOfAStepCanBeCancelledWhileItsTaskIsNot() {
+    try (CoreScheduler scheduler =
+        CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {
+      FakeTask endless = createEndlessStep();
+      FakeTask task = new FakeTask(slice -> CurrentTask.callCancellably(() -> true, () -> endless.runSlice(slice)));
+
+      scheduler.submit(task, SearchClass.SIMPLE, 0);
+
+      await().atMost(TIMEOUT).until(task.outcome::isCancelled);
+    }
+  }
+
+  @Test
   void evictsTheOldestOfTooManyOverrunningTasks() {
     try (CoreScheduler scheduler =
         CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {

@@ -146,7 +146,7 @@ public final class TextAnalyzer {
 
   /** Returns a builder of Lucene queries from this analyzer's tokens. */
   public QueryBuilder createQueryBuilder() {
-    QueryBuilder builder = new QueryBuilder(analyzer);
+    QueryBuilder builder = new BoundedQueryBuilder(analyzer);
     builder.setEnableGraphQueries(kind != Kind.SHINGLES);
     return builder;
   }

@@ -47,8 +47,9 @@ final class SearchCompiler {
           ResumableTask.fromStep(() -> compileForEachIndex(scope, search, indices, nowMillis)));
     }
     try {
+      // The request's task knows nothing of this search's deadline.
       return CompletableFuture.completedFuture(
-          compileForEachIndex(scope, search, indices, nowMillis));
+          CurrentTask.callCancellably(scope::isClosed, () -> compileForEachIndex(scope, search, indices, nowMillis)));
     } finally {
       long endNanos = clock.getMonotonicNanos();
       if (!isInTask && endNanos - startNanos > SLOW_COMPILATION_NANOS) {
