@@ -25,8 +25,7 @@ public final class CompilerThreads {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         if (isOptimizingCompiler(thread)) {
-          KernelPriority.SEARCH.applyToThread(
-              Integer.parseInt(thread.getFileName().toString()));
+          KernelPriority.SEARCH.applyToThread(Integer.parseInt(thread.getFileName().toString()));
         }
       }
     }

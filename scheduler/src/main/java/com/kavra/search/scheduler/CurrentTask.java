@@ -1,9 +1,9 @@
 package com.kavra.search.scheduler;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import com.kavra.search.model.KavraException;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -22,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class SearchWorkers implements AutoCloseable {
   private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
+  private static final long LONG_SLICE_NANOS = SLICE_NANOS * 3 / 4;
+
+  /**
+   * After a long first slice, the CPU time of this many is measured. Only those count as a flood,
+   * since preemption makes many ordinary slices long.
+   */
+  private static final int MEASURED_SLICE_COUNT = 8;
+
   /** Waking and parking a worker cost about 10 µs, so a wait this short is left to those awake. */
   private static final long TOLERATED_WAIT_NANOS = 400_000;
 
@@ -29,7 +37,6 @@ final class SearchWorkers implements AutoCloseable {
   private static final long MAX_STEP_SAMPLE_NANOS = Duration.ofMillis(25).toNanos();
 
   private static final Duration TARGET_QUEUE_DELAY = Duration.ofMillis(20);
-  private static final Duration TARGET_DEFERRED_DELAY = Duration.ofMillis(100);
 
   /**
    * A shorter queue is slow because the node lacks CPU, which rejecting a few clients cannot cure.
@@ -66,7 +73,7 @@ final class SearchWorkers implements AutoCloseable {
     continuedTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.5, nowNanos);
     deferredTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.2, nowNanos);
     loadShedder = new LoadShedder(TARGET_QUEUE_DELAY, nowNanos);
-    deferredShedder = new LoadShedder(TARGET_DEFERRED_DELAY, nowNanos);
+    deferredShedder = new LoadShedder(TARGET_QUEUE_DELAY, nowNanos);
     pool =
         new WorkerPool(
             workerCount,
@@ -95,8 +102,9 @@ final class SearchWorkers implements AutoCloseable {
   }
 
   boolean shouldShedLoad() {
-    boolean isQueueLong = countUndeferredTasks() >= MIN_SHEDDING_QUEUE_LENGTH;
-    return loadShedder.shouldReject(isQueueLong ? estimateQueueDelayNanos() : 0, System.nanoTime());
+    return loadShedder.shouldReject(
+        estimateSheddableDelayNanos(countUndeferredTasks(), stepNanos.getMean()),
+        System.nanoTime());
   }
 
   boolean isSheddingLoad() {
@@ -104,7 +112,7 @@ final class SearchWorkers implements AutoCloseable {
   }
 
   long estimateQueueDelayNanos() {
-    return countUndeferredTasks() / workerCount * stepNanos.getMean();
+    return getQueuedCount() / workerCount * stepNanos.getMean();
   }
 
   int getQueuedCount() {
@@ -116,6 +124,10 @@ final class SearchWorkers implements AutoCloseable {
     pool.close();
   }
 
+  private long estimateSheddableDelayNanos(int taskCount, long taskNanos) {
+    return taskCount < MIN_SHEDDING_QUEUE_LENGTH ? 0 : taskCount / workerCount * taskNanos;
+  }
+
   private int countUndeferredTasks() {
     return pool.getQueuedCount() + continuedTasks.getSize();
   }
@@ -124,6 +136,9 @@ final class SearchWorkers implements AutoCloseable {
     /** By worker, the task that is in its first slice. */
     private final AtomicReferenceArray<@Nullable TaskEntry> startingTasks =
         new AtomicReferenceArray<>(workerCount);
+
+    /** By worker. A race with a detached thread only changes which slices are measured. */
+    private final int[] remainingMeasuredCounts = new int[workerCount];
 
     @Override
     public boolean isAvailable(int workerIndex) {
@@ -178,10 +193,18 @@ final class SearchWorkers implements AutoCloseable {
     private long runSlice(TaskEntry entry, boolean isDeferred, int workerIndex, long startNanos) {
       boolean isFirstSlice = !entry.hasStarted();
       startingTasks.setRelease(workerIndex, isFirstSlice ? entry : null);
+      boolean isMeasured = isFirstSlice && remainingMeasuredCounts[workerIndex] > 0;
+      if (isMeasured) {
+        remainingMeasuredCounts[workerIndex]--;
+        entry.requestMeasurement();
+      }
       long sliceCpuNanos = entry.runSlice(startNanos, SLICE_NANOS);
-      if (startingTasks.compareAndSet(workerIndex, entry, null) && sliceCpuNanos >= SLICE_NANOS) {
-        long nowNanos = System.nanoTime();
-        floodDetector.recordLongSlice(entry.getShape(), nowNanos - startNanos, nowNanos);
+      if (startingTasks.compareAndSet(workerIndex, entry, null)
+          && sliceCpuNanos >= LONG_SLICE_NANOS) {
+        remainingMeasuredCounts[workerIndex] = MEASURED_SLICE_COUNT;
+        if (isMeasured) {
+          floodDetector.recordLongSlice(entry.getShape(), sliceCpuNanos, System.nanoTime());
+        }
       }
       if (entry.hasEnded()) {
         demotionPolicy.recordEndedTask(entry.getCpuNanos());
@@ -200,7 +223,7 @@ final class SearchWorkers implements AutoCloseable {
     }
 
     private void deferTask(TaskEntry entry, int workerIndex, long nowNanos) {
-      long delayNanos = deferredTasks.getSize() / workerCount * SLICE_NANOS;
+      long delayNanos = estimateSheddableDelayNanos(deferredTasks.getSize(), SLICE_NANOS);
       if (!entry.hasStarted() && deferredShedder.shouldReject(delayNanos, nowNanos)) {
         entry.rejectAsBusy("the node has more slow searches of this kind than it can serve");
       } else {

@@ -37,6 +37,7 @@ final class TaskEntry implements TimeSlice {
   private long sliceEndNanos;
   private long cpuNanos;
   private @Nullable Integer shape;
+  private boolean isMeasurementRequested;
   private boolean started;
   private boolean ended;
   private @Nullable Throwable failure;
@@ -57,13 +58,16 @@ final class TaskEntry implements TimeSlice {
       return 0;
     }
     sliceEndNanos = startNanos + sliceNanos;
-    if (started) {
+    boolean isMeasured = started || isMeasurementRequested;
+    if (!started) {
+      started = true;
+      metrics.queueDelay().recordDuration(startNanos - submitNanos);
+    }
+    if (isMeasured) {
       long sliceCpuNanos = measureSlice();
       addCpuTime(sliceCpuNanos);
       return sliceCpuNanos;
     }
-    started = true;
-    metrics.queueDelay().recordDuration(startNanos - submitNanos);
     if (ThreadLocalRandom.current().nextInt(CPU_SAMPLING_PERIOD) == 0) {
       metrics.cpuNanos().add(CPU_SAMPLING_PERIOD * measureSlice());
     } else {
@@ -71,6 +75,11 @@ final class TaskEntry implements TimeSlice {
     }
     cpuNanos = Math.min(System.nanoTime() - startNanos, sliceNanos);
     return cpuNanos;
+  }
+
+  /** Makes the first slice return its CPU time, and not its elapsed time. */
+  void requestMeasurement() {
+    isMeasurementRequested = true;
   }
 
   /** Uses CPU time, since elapsed time would demote whatever ran during a pause or a preemption. */

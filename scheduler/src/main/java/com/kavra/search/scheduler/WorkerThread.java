@@ -1,11 +1,11 @@
 package com.kavra.search.scheduler;
 
-import java.util.function.BooleanSupplier;
 import com.kavra.search.model.KavraException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

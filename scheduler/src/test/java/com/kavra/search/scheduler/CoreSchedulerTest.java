@@ -120,7 +120,10 @@ class CoreSchedulerTest {
   @Test
   void aShortTaskOvertakesAFloodOfAnotherShape() {
     try (CoreScheduler scheduler = startScheduler(1, ExpensiveWorkMode.COOPERATIVE)) {
-      List<FakeTask> flood = Stream.generate(() -> FakeTask.createBusy(1)).limit(200).toList();
+      List<FakeTask> flood =
+          Stream.generate(() -> FakeTask.createSingleStep(Duration.ofMillis(3)))
+              .limit(200)
+              .toList();
       FakeTask other = FakeTask.createInstant();
       other.shape = 1;
       CompletableFuture<Long> earlierCount =

@@ -1,5 +1,8 @@
 package com.kavra.search.scheduler;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -18,6 +21,19 @@ final class FakeTask implements SearchTask {
 
   static FakeTask createInstant() {
     return new FakeTask(_ -> true);
+  }
+
+  /** Returns a task of one step, which uses {@code cpuTime}. */
+  static FakeTask createSingleStep(Duration cpuTime) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return new FakeTask(
+        _ -> {
+          long endNanos = threads.getCurrentThreadCpuTime() + cpuTime.toNanos();
+          while (threads.getCurrentThreadCpuTime() < endNanos) {
+            Thread.onSpinWait();
+          }
+          return true;
+        });
   }
 
   /** Returns a task that uses up {@code sliceCount} slices. */

@@ -39,7 +39,9 @@ class OverrunMonitorTest {
     try (CoreScheduler scheduler =
         CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {
       FakeTask endless = createEndlessStep();
-      FakeTask task = new FakeTask(slice -> CurrentTask.callCancellably(() -> true, () -> endless.runSlice(slice)));
+      FakeTask task =
+          new FakeTask(
+              slice -> CurrentTask.callCancellably(() -> true, () -> endless.runSlice(slice)));
 
       scheduler.submit(task, SearchClass.SIMPLE, 0);
 

@@ -34,7 +34,8 @@ final class BoundedQueryBuilder extends QueryBuilder {
           @Override
           public boolean incrementToken() throws IOException {
             CurrentTask.pollPreemption();
-            checkArgument(++tokenCount <= MAX_TOKEN_COUNT, "they have more than %s words", MAX_TOKEN_COUNT);
+            checkArgument(
+                ++tokenCount <= MAX_TOKEN_COUNT, "they have more than %s words", MAX_TOKEN_COUNT);
             return input.incrementToken();
           }
         };

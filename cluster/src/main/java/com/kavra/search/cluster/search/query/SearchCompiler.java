@@ -49,7 +49,8 @@ final class SearchCompiler {
     try {
       // The request's task knows nothing of this search's deadline.
       return CompletableFuture.completedFuture(
-          CurrentTask.callCancellably(scope::isClosed, () -> compileForEachIndex(scope, search, indices, nowMillis)));
+          CurrentTask.callCancellably(
+              scope::isClosed, () -> compileForEachIndex(scope, search, indices, nowMillis)));
     } finally {
       long endNanos = clock.getMonotonicNanos();
       if (!isInTask && endNanos - startNanos > SLOW_COMPILATION_NANOS) {
