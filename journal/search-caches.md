@@ -65,3 +65,10 @@ Caching every match of a recurring text, for sorts and counts, was estimated at 
 **Caching all matches of a text was built (00cdecb) and removed.** After 190,000 searches of 2M listings, the next 60,000 took 122.4 µs with it and 122.2 without. Sorted searches of two fields gained 6%, and filling the cache cost as much. Admitting at the second request instead of the fourth raised ranking hits from 32 to 37%, and the mean to 127.
 
 **Frequent terms are cached as bitmaps on the heap.** They get most probes, and a verified copy needs no checksums. That gained 14% at 2M listings, for 110 to 150 MB. A bitmap is admitted only while its pool is under half full, so it never evicts anything, and a small heap does not rebuild bitmaps in a loop.
+
+## A change of the scoring function
+
+`norms` and `similarity` can change on a live index. A ranking's key had neither, and tiers that were built on demand used the function of the first
+search. After a change, searches returned the old hits, or pruned by bounds that no longer held. The key now has those parameters, and kept tiers always use
+the default function, as stored ones do. Dropping a leaf's cache at every change of the schema would be simpler, but each dynamic field would then empty it.
+`ScoringChangeTest` failed in all three of its cases.

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.Similarity;
 import org.apache.lucene.util.SmallFloat;
 
@@ -13,6 +14,8 @@ public final class Bm25 {
   /** Whether this is the function under which postings store their tiers and bounds. */
   private final boolean isDefault;
 
+  private final boolean hasNorms;
+  private final Similarity similarity;
   private final float averageLength;
   private final float[] inverseNorms = new float[DECODED_LENGTHS.length];
 
@@ -23,8 +26,14 @@ public final class Bm25 {
 
   /** Without norms, every document counts as having length 1, as in Lucene. */
   public Bm25(long documentCount, long tokenCount, boolean hasNorms, Similarity similarity) {
+    this(computeAverageLength(documentCount, tokenCount), hasNorms, similarity);
+  }
+
+  private Bm25(float averageLength, boolean hasNorms, Similarity similarity) {
+    this.averageLength = averageLength;
+    this.hasNorms = hasNorms;
+    this.similarity = similarity;
     isDefault = hasNorms && similarity.equals(Similarity.DEFAULT);
-    averageLength = computeAverageLength(documentCount, tokenCount);
     for (int i = 0; i < inverseNorms.length; i++) {
       inverseNorms[i] = computeInverseNorm(hasNorms ? i : 1, averageLength, similarity);
     }
@@ -32,6 +41,19 @@ public final class Bm25 {
 
   public float getAverageLength() {
     return averageLength;
+  }
+
+  /** Returns the function for tiers that are kept, which must outlive a change of the mapping. */
+  Bm25 withDefaultParameters() {
+    return isDefault ? this : new Bm25(averageLength, /* hasNorms= */ true, Similarity.DEFAULT);
+  }
+
+  /** Writes what the mapping contributes to this function, for the key of a cached score. */
+  public void writeParameters(BinaryWriter writer) {
+    writer.writeBoolean(isDefault);
+    if (!isDefault) {
+      writer.writeBoolean(hasNorms).writeFloat(similarity.k1()).writeFloat(similarity.b());
+    }
   }
 
   /** Returns the inverse document frequency. Lagging statistics are clamped to possible values. */

@@ -211,7 +211,8 @@ public final class PostingsBuffer {
   }
 
   /** Returns the tiers of the content, in a field that has {@code lengths}. */
-  ImpactTiers buildTiers(FieldLengths lengths, Bm25 bm25) {
+  ImpactTiers buildTiers(FieldLengths lengths, Bm25 searchFunction) {
+    Bm25 bm25 = searchFunction.withDefaultParameters();
     float[] saturations = new float[size];
     for (int rank = 0; rank < size; rank++) {
       saturations[rank] =

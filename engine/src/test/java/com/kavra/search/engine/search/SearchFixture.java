@@ -32,7 +32,7 @@ final class SearchFixture implements AutoCloseable {
   private static final PartitionId PARTITION = new PartitionId(0, 0);
 
   private final EngineHarness harness;
-  private final IndexSchema schema;
+  private IndexSchema schema;
   private final SearchCache cache = new SearchCache(1 << 26);
   private final SnapshotSearcher searcher = new LeafSearcher(cache);
   private int documentCount;
@@ -50,17 +50,21 @@ final class SearchFixture implements AutoCloseable {
   }
 
   SearchFixture(Path directory, String propertiesJson, String analysisJson) throws IOException {
-    schema =
-        new IndexSchema(
-            1,
-            MappingParser.parse(Json.MAPPER.readTree("{\"properties\":" + propertiesJson + "}")),
-            IndexSettings.parse(Json.MAPPER.readTree("{\"analysis\":" + analysisJson + "}"))
-                .getAnalysis());
+
     harness =
         new EngineHarness(
             directory,
             new EngineSettings(
                 16_384, 1 << 26, Duration.ZERO, 1 << 30, 64, 2, 0.3, 50_000, 1 << 30));
+    setSchema(propertiesJson, "{\"analysis\":" + analysisJson + "}");
+  }
+
+  void setSchema(String propertiesJson, String settingsJson) {
+    schema =
+        new IndexSchema(
+            1,
+            MappingParser.parse(Json.MAPPER.readTree("{\"properties\":" + propertiesJson + "}")),
+            IndexSettings.parse(Json.MAPPER.readTree(settingsJson)).getAnalysis());
     harness.setSchema(schema);
   }
 

@@ -37,7 +37,13 @@ public record RankingQuery(Key key, List<TermWeight> weights) {
   public static @Nullable RankingQuery create(QueryPlan plan, TermWeight[] allWeights) {
     BinaryWriter writer = new BinaryWriter();
     List<TermWeight> weights = new ArrayList<>();
-    return writePlan(writer, plan, index -> weights.add(allWeights[index]))
+    return writePlan(
+            writer,
+            plan,
+            index -> {
+              weights.add(allWeights[index]);
+              allWeights[index].bm25().writeParameters(writer);
+            })
         ? new RankingQuery(new Key(new BytesRef(writer.toByteArray())), weights)
         : null;
   }
@@ -86,8 +92,9 @@ public record RankingQuery(Key key, List<TermWeight> weights) {
               writer.writeByte(3).writeFloat(max.tieBreaker()), max.clauses(), weightIndexes);
       case QueryPlan.InPostings(PostingsKey key) -> writePostingsKey(writer.writeByte(4), key);
       case QueryPlan.Weighted(PostingsKey key, int index) -> {
+        writer.writeByte(5);
         weightIndexes.accept(index);
-        yield writePostingsKey(writer.writeByte(5), key);
+        yield writePostingsKey(writer, key);
       }
       default -> false;
     };
