@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.statistics;
 
+import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
@@ -52,23 +53,31 @@ final class StatisticsReads {
 
   private static final int MAX_SHARDS_PER_READ = 16;
 
-  /** Asks for a table of at most {@code maxBytes}. */
-  record Summarize(long maxBytes) {}
+  /** A scan that slept for longer could outlast its timeout, and start again for ever. */
+private static final long MAX_PACED_NANOS = ReadMessages.MAX_TIMEOUT.dividedBy(4).toNanos();
+
+/**
+ * Asks for a table of at most {@code maxBytes}.
+ *
+ * @param isPaced whether the scan sleeps while searches queue, because an older version still serves
+ */
+record Summarize(long maxBytes, boolean isPaced) {}
 
   private final ReadDispatcher dispatcher;
   private final SnapshotSearcher searcher;
-  private final Executor backgroundExecutor;
+  private final Scheduler scheduler;
+private final Executor backgroundExecutor;
   private final SerialExecutor executor;
 
   StatisticsReads(
       ReadDispatcher dispatcher,
       ReadServer server,
       SnapshotSearcher searcher,
-      Executor backgroundExecutor,
-      SerialExecutor executor) {
+      Scheduler scheduler, SerialExecutor executor) {
     this.dispatcher = dispatcher;
     this.searcher = searcher;
-    this.backgroundExecutor = backgroundExecutor;
+    this.scheduler = scheduler;
+this.backgroundExecutor = scheduler.getBackgroundExecutor();
     this.executor = executor;
     server.register(COUNT_KEYS, this::serveCountKeys);
     server.register(SUMMARIZE, new SummarizeHandler());
@@ -91,35 +100,32 @@ final class StatisticsReads {
   }
 
   /** Returns the summary of the partitions of {@code plan}, reading a few shards at a time. */
-  CompletableFuture<CorpusSummary> summarize(ReadPlan plan) {
-    return addSummaries(plan, plan.routes(), CorpusSummary.EMPTY, CorpusSummary.MAX_TABLE_BYTES);
+  CompletableFuture<CorpusSummary> summarize(ReadPlan plan, boolean isPaced) {
+Summarize request = new Summarize(CorpusSummary.MAX_TABLE_BYTES, isPaced);
+return addSummaries(request, plan, plan.routes(), CorpusSummary.EMPTY, CorpusSummary.MAX_TABLE_BYTES);
   }
 
   /** Adds {@code routes} to {@code subtotal}, expecting at most {@code shardBytes} from each. */
-  private CompletableFuture<CorpusSummary> addSummaries(
-      ReadPlan plan, List<ReadPlan.Route> routes, CorpusSummary subtotal, long shardBytes) {
+  private CompletableFuture<CorpusSummary> addSummaries(Summarize request, ReadPlan plan, List<ReadPlan.Route> routes, CorpusSummary subtotal, long shardBytes) {
     if (routes.isEmpty()) {
       return CompletableFuture.completedFuture(subtotal);
     }
     int routeCount =
         Math.clamp(
             MAX_BYTES_PER_READ / shardBytes, 1, Math.min(routes.size(), MAX_SHARDS_PER_READ));
-    return summarizeRoutes(plan, routes.subList(0, routeCount))
+    return summarizeRoutes(request, plan, routes.subList(0, routeCount))
         .thenApplyAsync(
             replies -> replies.stream().map(NodeReply::body).reduce(subtotal, CorpusSummary::add),
             backgroundExecutor)
         .thenComposeAsync(
-            sum ->
-                addSummaries(
-                    plan,
+            sum -> addSummaries(request, plan,
                     routes.subList(routeCount, routes.size()),
                     sum,
                     Math.max(sum.counts().getMemoryBytes(), CorpusSummary.MAX_TABLE_BYTES / 4)),
             executor);
   }
 
-  private CompletableFuture<List<NodeReply<CorpusSummary>>> summarizeRoutes(
-      ReadPlan plan, List<ReadPlan.Route> routes) {
+  private CompletableFuture<List<NodeReply<CorpusSummary>>> summarizeRoutes(Summarize request, ReadPlan plan, List<ReadPlan.Route> routes) {
     return dispatcher.runRead(
         ReadMessages.MAX_TIMEOUT,
         (scope, map) -> {
@@ -130,7 +136,7 @@ final class StatisticsReads {
           scope.markExpensive();
           return scope.readPartitions(
               new ReadPlan(index, plan.newestGeneration(), routes),
-              new ReadOperation<>(SUMMARIZE, _ -> new Summarize(CorpusSummary.MAX_TABLE_BYTES)));
+              new ReadOperation<>(SUMMARIZE, _ -> request));
         });
   }
 
@@ -154,10 +160,7 @@ final class StatisticsReads {
     public CompletableFuture<CorpusSummary> executeRead(ActiveRead read, Summarize request) {
       // The reply leaves from the serial executor, since a background thread may not send.
       return CompletableFuture.supplyAsync(
-              () ->
-                  read.getViews().stream()
-                      .map(view -> summarizeView(view, request.maxBytes()))
-                      .reduce(CorpusSummary.EMPTY, CorpusSummary::add),
+              () -> summarizeViews(read.getViews(), request),
               backgroundExecutor)
           .whenCompleteAsync((_, _) -> {}, executor);
     }
@@ -168,7 +171,16 @@ final class StatisticsReads {
       return false;
     }
 
-    private CorpusSummary summarizeView(ShardView view, long maxBytes) {
+    private CorpusSummary summarizeViews(List<ShardView> views, Summarize request) {
+Runnable pacer = scheduler.createBackgroundPacer();
+long startNanos = executor.getMonotonicNanos();
+Runnable stepAction = () -> {
+if (request.isPaced() && executor.getMonotonicNanos() - startNanos < MAX_PACED_NANOS) { pacer.run(); }
+};
+return views.stream().map(view -> summarizeView(view, request.maxBytes(), stepAction)).reduce(CorpusSummary.EMPTY, CorpusSummary::add);
+}
+
+private CorpusSummary summarizeView(ShardView view, long maxBytes, Runnable stepAction) {
       CountTable.Builder builder = new CountTable.Builder(maxBytes);
       long[] largestFieldDocumentCount = {0};
       searcher.visitStatistics(
@@ -176,7 +188,8 @@ final class StatisticsReads {
           view.snapshot().engine(),
           view.getPartitionFilter(),
           (key, count) -> {
-            builder.addCount(key, count);
+            stepAction.run();
+builder.addCount(key, count);
             if (key.kind() == StatisticsKey.Kind.DOCUMENT_COUNT) {
               largestFieldDocumentCount[0] = Math.max(largestFieldDocumentCount[0], count);
             }

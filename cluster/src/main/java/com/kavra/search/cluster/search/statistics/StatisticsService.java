@@ -42,7 +42,7 @@ public final class StatisticsService {
             dispatcher,
             server,
             environment.searcher(),
-            environment.scheduler().getBackgroundExecutor(),
+            environment.scheduler(),
             environment.executor());
     exchange = new VersionExchange(environment, dispatcher, reads, store);
     environment.mapSource().addListener(store::retainIndices);

@@ -56,6 +56,9 @@ final class VersionExchange {
 
   private static final Duration MAX_PAUSE = Duration.ofSeconds(20);
 
+/** Edits barely change the statistics of a large index whose size stays the same. */
+private static final Duration STEADY_INDEX_PAUSE = Duration.ofMinutes(2);
+
   private final Transport transport;
   private final SerialExecutor executor;
   private final SearchEnvironment environment;
@@ -180,7 +183,7 @@ final class VersionExchange {
     StatisticsVersion previous = store.findVersion(indexId);
     CorpusSummary previousSummary = previous == null ? CorpusSummary.EMPTY : previous.getSummary();
     reads
-        .summarize(dispatcher.getPlan(map, index))
+        .summarize(dispatcher.getPlan(map, index), /* isPaced= */ store.findUsableVersion(indexId) != null)
         .thenApplyAsync(
             summary -> summary.prepareVersion(previousSummary),
             environment.scheduler().getBackgroundExecutor())
@@ -202,7 +205,7 @@ final class VersionExchange {
               long pauseNanos =
                   PAUSE_MULTIPLE_OF_BUILD * (executor.getMonotonicNanos() - startNanos);
               executor.schedule(
-                  Duration.ofNanos(Math.min(pauseNanos, MAX_PAUSE.toNanos())),
+                  failure == null && summary.isLargeAndSteadySince(previousSummary) ? STEADY_INDEX_PAUSE : Duration.ofNanos(Math.min(pauseNanos, MAX_PAUSE.toNanos())),
                   () -> busyIndices.remove(indexId));
             },
             executor);
