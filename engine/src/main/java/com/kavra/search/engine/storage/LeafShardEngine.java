@@ -108,7 +108,8 @@ final class LeafShardEngine implements ShardEngine {
   @Override
   public WriteSequence startWrites(
       List<WriteOperation> operations, long timestampMillis, WriteBudget budget) {
-    BudgetMeter budgetMeter = new BudgetMeter(budget);
+    mergeScheduler.getWriterActivity().recordEntry();
+BudgetMeter budgetMeter = new BudgetMeter(budget);
     return new BoundedWriteSequence(
         firstIndex ->
             prepareWrites(
@@ -144,6 +145,7 @@ final class LeafShardEngine implements ShardEngine {
     }
     verifier.checkUndamaged();
     context.tokenPipeline().finishTasks();
+mergeScheduler.getWriterActivity().recordPublish();
     long version = context.undoLog().getPosition();
     List<LeafView> views = new ArrayList<>(leaves.getLeaves().size());
     for (OpenLeaf leaf : leaves.getLeaves()) {

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.merge;
 
+import java.util.concurrent.locks.LockSupport;
 import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.clustering.DocumentClusterer;
 import com.kavra.search.engine.permutation.DocumentOrder;
@@ -49,7 +50,10 @@ public final class MergeScheduler {
   /** So many segments cost searches more than merges do, so no merge sleeps for them. */
   private static final int MIN_URGENT_SEGMENT_COUNT = 7;
 
-  private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(20);
+  /** The share of the node's buffer limit past which flushes do not sleep while the buffer fills. */
+private static final double URGENT_BACKLOG_SHARE = 0.5;
+
+private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /**
@@ -64,7 +68,8 @@ public final class MergeScheduler {
   private final Supplier<Mapping> mappingSupplier;
   private final WorkloadDetector workloadDetector;
   private final DocumentClusterer clusterer = new DocumentClusterer();
-  private final MergePolicy policy;
+  private final WriterActivity writerActivity = new WriterActivity(System::nanoTime, LockSupport::parkNanos);
+private final MergePolicy policy;
   private final Runnable installListener;
   private final Deque<StartedTask> unfinishedFlushes = new ArrayDeque<>();
   private Future<?> diskMeasurement = Futures.immediateVoidFuture();
@@ -100,7 +105,7 @@ public final class MergeScheduler {
     }
     isRetryPending = false;
     segmentCount = leaves.getLeaves().stream().filter(leaf -> !leaf.isBuffered()).count();
-    isFlushUrgent = countRecentFrozenChunks() > (leaves.isNodeBacklogLarge() ? 0 : 1);
+    isFlushUrgent = countRecentFrozenChunks() > (leaves.isNodeBacklogOver(URGENT_BACKLOG_SHARE) ? 0 : 1);
     for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
       long documentCount = flush.stream().mapToLong(OpenLeaf::getCurrentCount).sum();
       start(
@@ -141,7 +146,9 @@ public final class MergeScheduler {
     return workloadDetector;
   }
 
-  public boolean hasUnfinishedFlush() {
+  public WriterActivity getWriterActivity() { return writerActivity; }
+
+public boolean hasUnfinishedFlush() {
     return !unfinishedFlushes.isEmpty();
   }
 
@@ -225,13 +232,12 @@ public final class MergeScheduler {
                     : DocumentOrder.CONCATENATED,
             findSharedDictionary());
 
-    BooleanSupplier isUrgent =
-        task.isFlush() ? () -> isFlushUrgent : () -> segmentCount >= MIN_URGENT_SEGMENT_COUNT;
+    
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
             new FutureTask<@Nullable Exception>(
-                () -> tryBuildSegment(task, isUrgent, reservedCost)));
+                () -> tryBuildSegment(task, reservedCost)));
     if (task.isFlush()) {
       unfinishedFlushes.add(started);
     }
@@ -275,11 +281,20 @@ public final class MergeScheduler {
     }
   }
 
-  private @Nullable Exception tryBuildSegment(
-      MergeTask task, BooleanSupplier isUrgent, Cost reservedCost) {
+  /** Returns the action that makes a task sleep for searches and writes. Called on its thread. */
+private Runnable createPacer(boolean isFlush) {
+Runnable searchPacer = context.mergePacers().get();
+Runnable writePacer = writerActivity.createPacer();
+return () -> {
+if (isFlush ? !isFlushUrgent : segmentCount < MIN_URGENT_SEGMENT_COUNT) { searchPacer.run(); }
+if (!isFlush || !leaves.isNodeBacklogOver(URGENT_BACKLOG_SHARE)) { writePacer.run(); }
+};
+}
+
+private @Nullable Exception tryBuildSegment(MergeTask task, Cost reservedCost) {
     try {
       try {
-        task.buildSegment(isUrgent);
+        task.buildSegment(createPacer(task.isFlush()));
       } finally {
         measureFreeDisk();
         context.mergeBudget().release(reservedCost);

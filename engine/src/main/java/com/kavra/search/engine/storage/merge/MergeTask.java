@@ -82,19 +82,17 @@ final class MergeTask {
   /**
    * Writes the new segment, unless nothing in the inputs is current.
    *
-   * @param isUrgent whether to continue while simple searches queue
+   * @param pacer runs between the steps, and may sleep
    */
-  void buildSegment(BooleanSupplier isUrgent) throws IOException {
+  void buildSegment(Runnable pacer) throws IOException {
     checkNotObsolete();
-    Runnable pacer = context.mergePacers().get();
+    
     Runnable cancellationCheck =
         () -> {
           if (++stepCount % STEPS_PER_CANCELLATION_CHECK == 0) {
             checkNotObsolete();
           }
-          if (!isUrgent.getAsBoolean()) {
-            pacer.run();
-          }
+          pacer.run();
         };
     DocumentOrder order =
         orderFactory.createOrder(

@@ -160,12 +160,12 @@ public final class LeafSet {
       return Math.clamp(
           frozenBytes / context.settings().chunkBytes(), BUSY_CHUNK_SCALE, MAX_CHUNK_SCALE);
     }
-    return isChunkYoung() && !isNodeBacklogLarge() ? BUSY_CHUNK_SCALE : 1;
+    return isChunkYoung() && !isNodeBacklogOver(0.25) ? BUSY_CHUNK_SCALE : 1;
   }
 
-  /** Returns whether the node's engines use over a quarter of their buffer limit. Thread-safe. */
-  public boolean isNodeBacklogLarge() {
-    return nodeBacklogBytes.getAsLong() > context.settings().bufferLimitBytes() / 4;
+  /** Returns whether the node's engines use over {@code share} of their buffer limit. Thread-safe. */
+public boolean isNodeBacklogOver(double share) {
+return (double) nodeBacklogBytes.getAsLong() > share * (double) context.settings().bufferLimitBytes();
   }
 
   private boolean isChunkYoung() {

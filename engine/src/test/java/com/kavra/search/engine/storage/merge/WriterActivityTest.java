@@ -1,0 +1,43 @@
+package com.kavra.search.engine.storage.merge;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+final class WriterActivityTest {
+  private long nowNanos;
+  private final WriterActivity activity = new WriterActivity(() -> nowNanos, sleepNanos -> nowNanos += sleepNanos);
+  private final Runnable pacer = activity.createPacer();
+
+  @Test
+  void separateEntriesAreNoBurst() {
+    for (int i = 0; i < 100; i++) {
+      activity.recordEntry();
+      nowNanos += WriterActivity.MIN_BURST_NANOS / 2;
+      assertThat(measureSleepNanos()).isZero();
+      activity.recordPublish();
+      nowNanos += WriterActivity.MIN_BURST_NANOS / 10;
+    }
+  }
+
+  @Test
+  void sleepInABurstIsLimitedByWorkAndEndsInALastingLoad() {
+    activity.recordEntry();
+    nowNanos += WriterActivity.MIN_BURST_NANOS;
+    activity.recordPublish();
+    activity.recordEntry();
+
+    assertThat(measureSleepNanos()).isGreaterThan(10 * WriterActivity.SLEEP_NANOS);
+    assertThat(measureSleepNanos()).isZero();
+    nowNanos += WriterActivity.SLEEP_NANOS;
+    assertThat(measureSleepNanos()).isEqualTo(WriterActivity.SLEEP_NANOS);
+    nowNanos += WriterActivity.MAX_BURST_NANOS;
+    assertThat(measureSleepNanos()).isZero();
+  }
+
+  private long measureSleepNanos() {
+    long startNanos = nowNanos;
+    for (int i = 0; i < WriterActivity.CALLS_PER_CHECK; i++) {
+      pacer.run();
+    }
+    return nowNanos - startNanos;
+  }
+}
