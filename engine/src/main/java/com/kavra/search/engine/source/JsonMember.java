@@ -7,24 +7,34 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
 
 /** The byte range of one member of a JSON object: its name from {@code start}, then its value. */
 record JsonMember(byte[] json, int start, int valueStart, int end) {
   private static final long EACH_BYTE = 0x0101010101010101L;
 
-  /** Returns the members, by name and in order, of the valid object in a range of {@code json}. */
-  static Map<String, JsonMember> listMembers(byte[] json, int objectStart, int objectEnd) {
+  /** Returns the members, by name and in order, of the valid object at {@code objectStart}. */
+  static Map<String, JsonMember> listMembers(byte[] json, int objectStart) {
     Map<String, JsonMember> members = new LinkedHashMap<>();
-    int offset = skipSeparators(json, skipSeparators(json, objectStart) + 1);
-    while (offset < objectEnd && json[offset] == '"') {
-      int nameEnd = skipString(json, offset);
-      int valueStart = skipSeparators(json, nameEnd);
-      int end = skipValue(json, valueStart);
-      members.put(
-          decodeString(json, offset, nameEnd), new JsonMember(json, offset, valueStart, end));
-      offset = skipSeparators(json, end);
+    for (JsonMember member = findFirstMember(json, objectStart);
+        member != null;
+        member = member.findNextMember()) {
+      members.put(member.decodeName(), member);
     }
     return members;
+  }
+
+  /** Returns null if the valid object at {@code objectStart} is empty. */
+  static @Nullable JsonMember findFirstMember(byte[] json, int objectStart) {
+    return findMember(json, skipSeparators(json, objectStart) + 1);
+  }
+
+  @Nullable JsonMember findNextMember() {
+    return findMember(json, end);
+  }
+
+  String decodeName() {
+    return decodeString(json, start, skipString(json, start));
   }
 
   boolean isObject() {
@@ -45,6 +55,15 @@ record JsonMember(byte[] json, int start, int valueStart, int end) {
           .equals(decodeString(other.json, other.valueStart, other.end));
     }
     return Json.MAPPER.readTree(copyValue()).equals(Json.MAPPER.readTree(other.copyValue()));
+  }
+
+  private static @Nullable JsonMember findMember(byte[] json, int offset) {
+    int start = skipSeparators(json, offset);
+    if (json[start] != '"') {
+      return null;
+    }
+    int valueStart = skipSeparators(json, skipString(json, start));
+    return new JsonMember(json, start, valueStart, skipValue(json, valueStart));
   }
 
   private static String decodeString(byte[] json, int start, int end) {

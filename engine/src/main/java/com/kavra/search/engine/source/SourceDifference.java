@@ -14,12 +14,11 @@ public final class SourceDifference {
    * {@code oldSource}, or null if any other byte differs or a changed value is an object.
    */
   public static byte @Nullable [] findValuePatch(byte[] oldSource, byte[] newSource) {
-    Iterator<JsonMember> oldMembers =
-        JsonMember.listMembers(oldSource, 0, oldSource.length).values().iterator();
+    Iterator<JsonMember> oldMembers = JsonMember.listMembers(oldSource, 0).values().iterator();
     BinaryWriter patch = new BinaryWriter().writeByte('{');
     int oldOffset = 0;
     int newOffset = 0;
-    for (JsonMember member : JsonMember.listMembers(newSource, 0, newSource.length).values()) {
+    for (JsonMember member : JsonMember.listMembers(newSource, 0).values()) {
       JsonMember old = oldMembers.hasNext() ? oldMembers.next() : null;
       if (old == null
           || !Arrays.equals(

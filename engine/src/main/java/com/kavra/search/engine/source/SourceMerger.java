@@ -24,19 +24,21 @@ public final class SourceMerger {
   /** Merges two valid JSON objects. {@code source} ends with its closing brace. */
   public static Result merge(byte[] source, byte[] patch) {
     SourceMerger merger = new SourceMerger(source);
-    merger.mergeObject(0, source.length, JsonMember.listMembers(patch, 0, patch.length));
+    merger.mergeObject(0, source.length, JsonMember.listMembers(patch, 0));
     return new Result(merger.splicer.toByteArray(), merger.isChanged);
   }
 
   private void mergeObject(int objectStart, int objectEnd, Map<String, JsonMember> changes) {
-    Map<String, JsonMember> members = JsonMember.listMembers(source, objectStart, objectEnd);
-    members.forEach(
-        (name, member) -> {
-          JsonMember change = changes.remove(name);
-          if (change != null) {
-            mergeMember(member, change);
-          }
-        });
+    JsonMember firstMember = JsonMember.findFirstMember(source, objectStart);
+    // Names are unique, so the scan ends at the last changed member.
+    for (JsonMember member = firstMember;
+        member != null;
+        member = changes.isEmpty() ? null : member.findNextMember()) {
+      JsonMember change = changes.remove(member.decodeName());
+      if (change != null) {
+        mergeMember(member, change);
+      }
+    }
     if (changes.isEmpty()) {
       return;
     }
@@ -46,7 +48,7 @@ public final class SourceMerger {
           .writeByte(',')
           .writeRawBytes(change.json(), change.start(), change.end() - change.start());
     }
-    int skippedCommaCount = members.isEmpty() ? 1 : 0;
+    int skippedCommaCount = firstMember == null ? 1 : 0;
     byte[] addedBytes = Arrays.copyOfRange(added.getBuffer(), skippedCommaCount, added.getSize());
     splicer.replace(objectEnd - 1, objectEnd - 1, addedBytes);
     isChanged = true;
@@ -57,7 +59,7 @@ public final class SourceMerger {
       mergeObject(
           member.valueStart(),
           member.end(),
-          JsonMember.listMembers(change.json(), change.valueStart(), change.end()));
+          JsonMember.listMembers(change.json(), change.valueStart()));
     } else {
       splicer.replace(member.valueStart(), member.end(), change.copyValue());
       isChanged = isChanged || !member.hasEqualValue(change);

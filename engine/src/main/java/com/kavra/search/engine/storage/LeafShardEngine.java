@@ -109,7 +109,7 @@ final class LeafShardEngine implements ShardEngine {
   public WriteSequence startWrites(
       List<WriteOperation> operations, long timestampMillis, WriteBudget budget) {
     mergeScheduler.getWriterActivity().recordEntry();
-BudgetMeter budgetMeter = new BudgetMeter(budget);
+    BudgetMeter budgetMeter = new BudgetMeter(budget);
     return new BoundedWriteSequence(
         firstIndex ->
             prepareWrites(
@@ -145,7 +145,7 @@ BudgetMeter budgetMeter = new BudgetMeter(budget);
     }
     verifier.checkUndamaged();
     context.tokenPipeline().finishTasks();
-mergeScheduler.getWriterActivity().recordPublish();
+    mergeScheduler.getWriterActivity().recordPublish();
     long version = context.undoLog().getPosition();
     List<LeafView> views = new ArrayList<>(leaves.getLeaves().size());
     for (OpenLeaf leaf : leaves.getLeaves()) {

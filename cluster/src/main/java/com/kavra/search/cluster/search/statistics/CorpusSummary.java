@@ -75,13 +75,17 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
             : table.retainSimilarValues(previous.counts, RETAINED_VALUE_TOLERANCE));
   }
 
-  /** Returns whether this summary is never misleading for growth, and has the size of {@code previous}. */
-boolean isLargeAndSteadySince(CorpusSummary previous) {
-return documentCount >= LARGE_INDEX_DOCUMENT_COUNT && Math.abs(documentCount - previous.documentCount) <= NOTICEABLE_FRACTION * documentCount;
-}
+  /**
+   * Returns whether this summary is never misleading for growth, and has the size of {@code
+   * previous}.
+   */
+  boolean isLargeAndSteadySince(CorpusSummary previous) {
+    return documentCount >= LARGE_INDEX_DOCUMENT_COUNT
+        && Math.abs(documentCount - previous.documentCount) <= NOTICEABLE_FRACTION * documentCount;
+  }
 
-/**
- * Compares this summary of a whole index with the progress of all its shards. The inputs are the
+  /**
+   * Compares this summary of a whole index with the progress of all its shards. The inputs are the
    * same on every coordinator, and moving partitions does not change them, so all reach one
    * verdict.
    */

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.statistics;
 
-import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
@@ -19,6 +18,7 @@ import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Lane;
@@ -54,30 +54,32 @@ final class StatisticsReads {
   private static final int MAX_SHARDS_PER_READ = 16;
 
   /** A scan that slept for longer could outlast its timeout, and start again for ever. */
-private static final long MAX_PACED_NANOS = ReadMessages.MAX_TIMEOUT.dividedBy(4).toNanos();
+  private static final long MAX_PACED_NANOS = ReadMessages.MAX_TIMEOUT.dividedBy(4).toNanos();
 
-/**
- * Asks for a table of at most {@code maxBytes}.
- *
- * @param isPaced whether the scan sleeps while searches queue, because an older version still serves
- */
-record Summarize(long maxBytes, boolean isPaced) {}
+  /**
+   * Asks for a table of at most {@code maxBytes}.
+   *
+   * @param isPaced whether the scan sleeps while searches queue, because an older version still
+   *     serves
+   */
+  record Summarize(long maxBytes, boolean isPaced) {}
 
   private final ReadDispatcher dispatcher;
   private final SnapshotSearcher searcher;
   private final Scheduler scheduler;
-private final Executor backgroundExecutor;
+  private final Executor backgroundExecutor;
   private final SerialExecutor executor;
 
   StatisticsReads(
       ReadDispatcher dispatcher,
       ReadServer server,
       SnapshotSearcher searcher,
-      Scheduler scheduler, SerialExecutor executor) {
+      Scheduler scheduler,
+      SerialExecutor executor) {
     this.dispatcher = dispatcher;
     this.searcher = searcher;
     this.scheduler = scheduler;
-this.backgroundExecutor = scheduler.getBackgroundExecutor();
+    this.backgroundExecutor = scheduler.getBackgroundExecutor();
     this.executor = executor;
     server.register(COUNT_KEYS, this::serveCountKeys);
     server.register(SUMMARIZE, new SummarizeHandler());
@@ -101,12 +103,18 @@ this.backgroundExecutor = scheduler.getBackgroundExecutor();
 
   /** Returns the summary of the partitions of {@code plan}, reading a few shards at a time. */
   CompletableFuture<CorpusSummary> summarize(ReadPlan plan, boolean isPaced) {
-Summarize request = new Summarize(CorpusSummary.MAX_TABLE_BYTES, isPaced);
-return addSummaries(request, plan, plan.routes(), CorpusSummary.EMPTY, CorpusSummary.MAX_TABLE_BYTES);
+    Summarize request = new Summarize(CorpusSummary.MAX_TABLE_BYTES, isPaced);
+    return addSummaries(
+        request, plan, plan.routes(), CorpusSummary.EMPTY, CorpusSummary.MAX_TABLE_BYTES);
   }
 
   /** Adds {@code routes} to {@code subtotal}, expecting at most {@code shardBytes} from each. */
-  private CompletableFuture<CorpusSummary> addSummaries(Summarize request, ReadPlan plan, List<ReadPlan.Route> routes, CorpusSummary subtotal, long shardBytes) {
+  private CompletableFuture<CorpusSummary> addSummaries(
+      Summarize request,
+      ReadPlan plan,
+      List<ReadPlan.Route> routes,
+      CorpusSummary subtotal,
+      long shardBytes) {
     if (routes.isEmpty()) {
       return CompletableFuture.completedFuture(subtotal);
     }
@@ -118,14 +126,18 @@ return addSummaries(request, plan, plan.routes(), CorpusSummary.EMPTY, CorpusSum
             replies -> replies.stream().map(NodeReply::body).reduce(subtotal, CorpusSummary::add),
             backgroundExecutor)
         .thenComposeAsync(
-            sum -> addSummaries(request, plan,
+            sum ->
+                addSummaries(
+                    request,
+                    plan,
                     routes.subList(routeCount, routes.size()),
                     sum,
                     Math.max(sum.counts().getMemoryBytes(), CorpusSummary.MAX_TABLE_BYTES / 4)),
             executor);
   }
 
-  private CompletableFuture<List<NodeReply<CorpusSummary>>> summarizeRoutes(Summarize request, ReadPlan plan, List<ReadPlan.Route> routes) {
+  private CompletableFuture<List<NodeReply<CorpusSummary>>> summarizeRoutes(
+      Summarize request, ReadPlan plan, List<ReadPlan.Route> routes) {
     return dispatcher.runRead(
         ReadMessages.MAX_TIMEOUT,
         (scope, map) -> {
@@ -160,8 +172,7 @@ return addSummaries(request, plan, plan.routes(), CorpusSummary.EMPTY, CorpusSum
     public CompletableFuture<CorpusSummary> executeRead(ActiveRead read, Summarize request) {
       // The reply leaves from the serial executor, since a background thread may not send.
       return CompletableFuture.supplyAsync(
-              () -> summarizeViews(read.getViews(), request),
-              backgroundExecutor)
+              () -> summarizeViews(read.getViews(), request), backgroundExecutor)
           .whenCompleteAsync((_, _) -> {}, executor);
     }
 
@@ -172,15 +183,20 @@ return addSummaries(request, plan, plan.routes(), CorpusSummary.EMPTY, CorpusSum
     }
 
     private CorpusSummary summarizeViews(List<ShardView> views, Summarize request) {
-Runnable pacer = scheduler.createBackgroundPacer();
-long startNanos = executor.getMonotonicNanos();
-Runnable stepAction = () -> {
-if (request.isPaced() && executor.getMonotonicNanos() - startNanos < MAX_PACED_NANOS) { pacer.run(); }
-};
-return views.stream().map(view -> summarizeView(view, request.maxBytes(), stepAction)).reduce(CorpusSummary.EMPTY, CorpusSummary::add);
-}
+      Runnable pacer = scheduler.createBackgroundPacer();
+      long startNanos = executor.getMonotonicNanos();
+      Runnable stepAction =
+          () -> {
+            if (request.isPaced() && executor.getMonotonicNanos() - startNanos < MAX_PACED_NANOS) {
+              pacer.run();
+            }
+          };
+      return views.stream()
+          .map(view -> summarizeView(view, request.maxBytes(), stepAction))
+          .reduce(CorpusSummary.EMPTY, CorpusSummary::add);
+    }
 
-private CorpusSummary summarizeView(ShardView view, long maxBytes, Runnable stepAction) {
+    private CorpusSummary summarizeView(ShardView view, long maxBytes, Runnable stepAction) {
       CountTable.Builder builder = new CountTable.Builder(maxBytes);
       long[] largestFieldDocumentCount = {0};
       searcher.visitStatistics(
@@ -189,7 +205,7 @@ private CorpusSummary summarizeView(ShardView view, long maxBytes, Runnable step
           view.getPartitionFilter(),
           (key, count) -> {
             stepAction.run();
-builder.addCount(key, count);
+            builder.addCount(key, count);
             if (key.kind() == StatisticsKey.Kind.DOCUMENT_COUNT) {
               largestFieldDocumentCount[0] = Math.max(largestFieldDocumentCount[0], count);
             }

@@ -56,8 +56,8 @@ final class VersionExchange {
 
   private static final Duration MAX_PAUSE = Duration.ofSeconds(20);
 
-/** Edits barely change the statistics of a large index whose size stays the same. */
-private static final Duration STEADY_INDEX_PAUSE = Duration.ofMinutes(2);
+  /** Edits barely change the statistics of a large index whose size stays the same. */
+  private static final Duration STEADY_INDEX_PAUSE = Duration.ofMinutes(2);
 
   private final Transport transport;
   private final SerialExecutor executor;
@@ -183,7 +183,8 @@ private static final Duration STEADY_INDEX_PAUSE = Duration.ofMinutes(2);
     StatisticsVersion previous = store.findVersion(indexId);
     CorpusSummary previousSummary = previous == null ? CorpusSummary.EMPTY : previous.getSummary();
     reads
-        .summarize(dispatcher.getPlan(map, index), /* isPaced= */ store.findUsableVersion(indexId) != null)
+        .summarize(
+            dispatcher.getPlan(map, index), /* isPaced= */ store.findUsableVersion(indexId) != null)
         .thenApplyAsync(
             summary -> summary.prepareVersion(previousSummary),
             environment.scheduler().getBackgroundExecutor())
@@ -205,7 +206,9 @@ private static final Duration STEADY_INDEX_PAUSE = Duration.ofMinutes(2);
               long pauseNanos =
                   PAUSE_MULTIPLE_OF_BUILD * (executor.getMonotonicNanos() - startNanos);
               executor.schedule(
-                  failure == null && summary.isLargeAndSteadySince(previousSummary) ? STEADY_INDEX_PAUSE : Duration.ofNanos(Math.min(pauseNanos, MAX_PAUSE.toNanos())),
+                  failure == null && summary.isLargeAndSteadySince(previousSummary)
+                      ? STEADY_INDEX_PAUSE
+                      : Duration.ofNanos(Math.min(pauseNanos, MAX_PAUSE.toNanos())),
                   () -> busyIndices.remove(indexId));
             },
             executor);

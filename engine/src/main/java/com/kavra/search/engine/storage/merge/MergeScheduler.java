@@ -1,6 +1,5 @@
 package com.kavra.search.engine.storage.merge;
 
-import java.util.concurrent.locks.LockSupport;
 import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.clustering.DocumentClusterer;
 import com.kavra.search.engine.permutation.DocumentOrder;
@@ -23,7 +22,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +49,12 @@ public final class MergeScheduler {
   /** So many segments cost searches more than merges do, so no merge sleeps for them. */
   private static final int MIN_URGENT_SEGMENT_COUNT = 7;
 
-  /** The share of the node's buffer limit past which flushes do not sleep while the buffer fills. */
-private static final double URGENT_BACKLOG_SHARE = 0.5;
+  /**
+   * The share of the node's buffer limit past which flushes do not sleep while the buffer fills.
+   */
+  private static final double URGENT_BACKLOG_SHARE = 0.5;
 
-private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /**
@@ -68,8 +69,9 @@ private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(20);
   private final Supplier<Mapping> mappingSupplier;
   private final WorkloadDetector workloadDetector;
   private final DocumentClusterer clusterer = new DocumentClusterer();
-  private final WriterActivity writerActivity = new WriterActivity(System::nanoTime, LockSupport::parkNanos);
-private final MergePolicy policy;
+  private final WriterActivity writerActivity =
+      new WriterActivity(System::nanoTime, LockSupport::parkNanos);
+  private final MergePolicy policy;
   private final Runnable installListener;
   private final Deque<StartedTask> unfinishedFlushes = new ArrayDeque<>();
   private Future<?> diskMeasurement = Futures.immediateVoidFuture();
@@ -105,7 +107,8 @@ private final MergePolicy policy;
     }
     isRetryPending = false;
     segmentCount = leaves.getLeaves().stream().filter(leaf -> !leaf.isBuffered()).count();
-    isFlushUrgent = countRecentFrozenChunks() > (leaves.isNodeBacklogOver(URGENT_BACKLOG_SHARE) ? 0 : 1);
+    isFlushUrgent =
+        countRecentFrozenChunks() > (leaves.isNodeBacklogOver(URGENT_BACKLOG_SHARE) ? 0 : 1);
     for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
       long documentCount = flush.stream().mapToLong(OpenLeaf::getCurrentCount).sum();
       start(
@@ -146,9 +149,11 @@ private final MergePolicy policy;
     return workloadDetector;
   }
 
-  public WriterActivity getWriterActivity() { return writerActivity; }
+  public WriterActivity getWriterActivity() {
+    return writerActivity;
+  }
 
-public boolean hasUnfinishedFlush() {
+  public boolean hasUnfinishedFlush() {
     return !unfinishedFlushes.isEmpty();
   }
 
@@ -232,12 +237,10 @@ public boolean hasUnfinishedFlush() {
                     : DocumentOrder.CONCATENATED,
             findSharedDictionary());
 
-    
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
-            new FutureTask<@Nullable Exception>(
-                () -> tryBuildSegment(task, reservedCost)));
+            new FutureTask<@Nullable Exception>(() -> tryBuildSegment(task, reservedCost)));
     if (task.isFlush()) {
       unfinishedFlushes.add(started);
     }
@@ -282,16 +285,20 @@ public boolean hasUnfinishedFlush() {
   }
 
   /** Returns the action that makes a task sleep for searches and writes. Called on its thread. */
-private Runnable createPacer(boolean isFlush) {
-Runnable searchPacer = context.mergePacers().get();
-Runnable writePacer = writerActivity.createPacer();
-return () -> {
-if (isFlush ? !isFlushUrgent : segmentCount < MIN_URGENT_SEGMENT_COUNT) { searchPacer.run(); }
-if (!isFlush || !leaves.isNodeBacklogOver(URGENT_BACKLOG_SHARE)) { writePacer.run(); }
-};
-}
+  private Runnable createPacer(boolean isFlush) {
+    Runnable searchPacer = context.mergePacers().get();
+    Runnable writePacer = writerActivity.createPacer();
+    return () -> {
+      if (isFlush ? !isFlushUrgent : segmentCount < MIN_URGENT_SEGMENT_COUNT) {
+        searchPacer.run();
+      }
+      if (!isFlush || !leaves.isNodeBacklogOver(URGENT_BACKLOG_SHARE)) {
+        writePacer.run();
+      }
+    };
+  }
 
-private @Nullable Exception tryBuildSegment(MergeTask task, Cost reservedCost) {
+  private @Nullable Exception tryBuildSegment(MergeTask task, Cost reservedCost) {
     try {
       try {
         task.buildSegment(createPacer(task.isFlush()));

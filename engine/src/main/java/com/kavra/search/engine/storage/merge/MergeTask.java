@@ -21,7 +21,6 @@ import com.kavra.search.model.PartitionId;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +85,7 @@ final class MergeTask {
    */
   void buildSegment(Runnable pacer) throws IOException {
     checkNotObsolete();
-    
+
     Runnable cancellationCheck =
         () -> {
           if (++stepCount % STEPS_PER_CANCELLATION_CHECK == 0) {

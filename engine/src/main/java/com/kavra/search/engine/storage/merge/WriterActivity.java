@@ -1,12 +1,14 @@
 package com.kavra.search.engine.storage.merge;
 
-import java.util.function.LongSupplier;
-import java.util.function.LongConsumer;
 import java.time.Duration;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
 /**
- * Detects a burst of writes: a period in which the writer thread applies one log entry after another.
- * Flushes and merges sleep meanwhile, because a lower kernel priority alone delays the writer's
- * helpers. The writer thread records, and any thread may read. See journal/storage-speed.md.
+ * Detects a burst of writes: a period in which the writer thread applies one log entry after
+ * another. Flushes and merges sleep meanwhile, because a lower kernel priority alone delays the
+ * writer's helpers. The writer thread records, and any thread may read. See
+ * journal/storage-speed.md.
  */
 public final class WriterActivity {
   /** A longer gap between two entries means that the writer had caught up. */
@@ -51,7 +53,10 @@ public final class WriterActivity {
     }
   }
 
-  /** Returns an action for one thread, which sleeps during a burst. Beyond an initial credit, it sleeps no longer than it has worked. */
+  /**
+   * Returns an action for one thread, which sleeps during a burst. Beyond an initial credit, it
+   * sleeps no longer than it has worked.
+   */
   Runnable createPacer() {
     return new Runnable() {
       private int callCount;
@@ -63,7 +68,8 @@ public final class WriterActivity {
         if (++callCount % CALLS_PER_CHECK != 0 || !isInBurst()) {
           return;
         }
-        sleepCreditNanos = Math.min(MAX_BURST_NANOS, sleepCreditNanos + clock.getAsLong() - workStartNanos);
+        sleepCreditNanos =
+            Math.min(MAX_BURST_NANOS, sleepCreditNanos + clock.getAsLong() - workStartNanos);
         for (; sleepCreditNanos >= SLEEP_NANOS && isInBurst(); sleepCreditNanos -= SLEEP_NANOS) {
           sleeper.accept(SLEEP_NANOS);
         }

@@ -163,9 +163,12 @@ public final class LeafSet {
     return isChunkYoung() && !isNodeBacklogOver(0.25) ? BUSY_CHUNK_SCALE : 1;
   }
 
-  /** Returns whether the node's engines use over {@code share} of their buffer limit. Thread-safe. */
-public boolean isNodeBacklogOver(double share) {
-return (double) nodeBacklogBytes.getAsLong() > share * (double) context.settings().bufferLimitBytes();
+  /**
+   * Returns whether the node's engines use over {@code share} of their buffer limit. Thread-safe.
+   */
+  public boolean isNodeBacklogOver(double share) {
+    return (double) nodeBacklogBytes.getAsLong()
+        > share * (double) context.settings().bufferLimitBytes();
   }
 
   private boolean isChunkYoung() {

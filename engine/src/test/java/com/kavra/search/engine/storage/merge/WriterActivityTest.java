@@ -1,10 +1,13 @@
 package com.kavra.search.engine.storage.merge;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 final class WriterActivityTest {
   private long nowNanos;
-  private final WriterActivity activity = new WriterActivity(() -> nowNanos, sleepNanos -> nowNanos += sleepNanos);
+  private final WriterActivity activity =
+      new WriterActivity(() -> nowNanos, sleepNanos -> nowNanos += sleepNanos);
   private final Runnable pacer = activity.createPacer();
 
   @Test
