@@ -18,7 +18,6 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -247,10 +246,8 @@ public final class DataDirectory {
   }
 
   private static void moveDirectory(Path source, Path target) throws IOException {
-    Path targetParent = requireNonNull(target.getParent());
-    DurableFiles.createDirectories(targetParent);
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncDirectory(targetParent);
+    DurableFiles.createDirectories(requireNonNull(target.getParent()));
+    DurableFiles.renameDurably(source, target);
     DurableFiles.syncDirectory(requireNonNull(source.getParent()));
   }
 

@@ -7,14 +7,11 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
-import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
-import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.files.InsufficientSpaceException;
@@ -22,14 +19,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,24 +48,15 @@ final class ReplicaReconciler {
   /** How long a replica that could reopen stays closed for the controller to remove it. */
   private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(10);
 
-  /** How old the stored map may get through changes that do not concern this node's groups. */
-  private static final Duration MAX_STORED_MAP_AGE = Duration.ofSeconds(30);
-
-  /** The same for changes of partition owners, which come many times a second. */
-  private static final Duration MAX_STORED_ROUTING_AGE = Duration.ofSeconds(1);
-
   private final NodeEnvironment environment;
   private final DataDirectory directory;
   private final LocalClusterMap localMap;
   private final ClusterMapSource mapSource;
   private final ReplicaHost host;
   private final DiskEpochMonitor epochMonitor;
-  private final CoalescedOperation<Void> store;
+  private final MembershipStore store;
   private final SortedMap<GroupId, Replica> replicas = new TreeMap<>();
-  private final SortedSet<GroupId> createdGroups;
-  private ClusterMap storedMap = ClusterMap.EMPTY;
-  private Map<GroupId, GroupMembership> expectedGroups = Map.of();
-  private long lastStoreNanos;
+
   private boolean stopped;
 
   /** A replica that has a directory or should have one. */
@@ -98,13 +84,12 @@ final class ReplicaReconciler {
     this.mapSource = mapSource;
     this.host = host;
     this.epochMonitor = epochMonitor;
-    store = new CoalescedOperation<>(environment.executor(), this::storeMap);
-    createdGroups = new TreeSet<>(directory.getInitiallyCreatedGroups());
+    store = new MembershipStore(environment, directory, localMap, host, this::onMapStored);
     directory.listGroups().forEach(groupId -> replicas.put(groupId, new Replica(getNanos())));
   }
 
   void start() {
-    adoptStoredMap(directory.getInitialMap());
+    store.start();
     localMap.addListener(_ -> storeMapIfNeeded());
   }
 
@@ -125,7 +110,7 @@ final class ReplicaReconciler {
     replicas.forEach(
         (groupId, replica) ->
             closings.add(replica.transition.thenCompose(_ -> closeReplica(groupId, replica))));
-    closings.add(store.requestRun());
+    closings.add(store.storeNewestMap());
     return CompletableFuture.allOf(closings.toArray(CompletableFuture[]::new));
   }
 
@@ -133,7 +118,8 @@ final class ReplicaReconciler {
     if (stopped) {
       return;
     }
-    expectedGroups
+    store
+        .getExpectedGroups()
         .keySet()
         .forEach(groupId -> replicas.computeIfAbsent(groupId, _ -> new Replica(getNanos())));
     new TreeMap<>(replicas)
@@ -146,7 +132,7 @@ final class ReplicaReconciler {
   }
 
   private void reconcileReplica(GroupId groupId, Replica replica) {
-    GroupMembership membership = expectedGroups.get(groupId);
+    GroupMembership membership = store.getExpectedGroups().get(groupId);
     Throwable failure = replica.open ? host.findFailure(groupId) : null;
     if (membership == null) {
       startTransition(groupId, replica, () -> deleteReplica(groupId, replica));
@@ -180,12 +166,12 @@ final class ReplicaReconciler {
   }
 
   private CompletableFuture<Void> openReplica(GroupId groupId, Replica replica) {
-    if (!expectedGroups.containsKey(groupId)) {
+    if (!store.getExpectedGroups().containsKey(groupId)) {
       return completedFuture(null);
     }
-    ClusterMap map = storedMap;
+    ClusterMap map = store.getStoredMap();
     Path groupDirectory = directory.getGroupDirectory(groupId);
-    boolean isNew = !createdGroups.contains(groupId);
+    boolean isNew = !store.hasCreatedGroup(groupId);
     return FileTask.submitTask(environment, () -> directory.prepareGroupDirectory(groupId, isNew))
         .thenCompose(_ -> host.openReplica(groupId, map, groupDirectory))
         .thenRunAsync(
@@ -193,9 +179,7 @@ final class ReplicaReconciler {
               LOGGER.info("Opened the replica of {}", groupId);
               replica.open = true;
               replica.needsReplacement = false;
-              if (createdGroups.add(groupId)) {
-                requestStore();
-              }
+              store.addCreatedGroup(groupId);
             },
             environment.executor());
   }
@@ -218,15 +202,14 @@ final class ReplicaReconciler {
         .thenComposeAsync(
             map ->
                 host.findHostedGroups(map, environment.getLocalNodeId()).containsKey(groupId)
-                    ? store.requestRun()
+                    ? store.storeNewestMap()
                     : deleteFiles(groupId),
             environment.executor());
   }
 
   private CompletableFuture<Void> deleteFiles(GroupId groupId) {
-    createdGroups.remove(groupId);
     return store
-        .requestRun()
+        .removeCreatedGroup(groupId)
         .thenCompose(_ -> FileTask.submitTask(environment, () -> directory.deleteGroup(groupId)))
         .thenRun(
             () -> {
@@ -247,69 +230,14 @@ final class ReplicaReconciler {
   }
 
   private void storeMapIfNeeded() {
-    ClusterMap map = localMap.getMap();
-    if (stopped || map.getVersion() == storedMap.getVersion()) {
-      return;
-    }
-    Map<GroupId, GroupMembership> groups = host.findHostedGroups(map, environment.getLocalNodeId());
-    boolean concernsThisNode =
-        storedMap.getVersion() == 0
-            || !groups.keySet().equals(expectedGroups.keySet())
-            || groups.entrySet().stream()
-                .anyMatch(
-                    entry -> !hasSameVoters(entry.getValue(), expectedGroups.get(entry.getKey())));
-    if (concernsThisNode || getNanos() - lastStoreNanos >= computeMaxStoredAge(map).toNanos()) {
-      requestStore();
+    if (!stopped) {
+      store.storeMapIfNeeded();
     }
   }
 
-  /** The stored map may be all that a recovery has, so it must not trail the shards by much. */
-  private Duration computeMaxStoredAge(ClusterMap map) {
-    Duration maxAge = MAX_STORED_MAP_AGE;
-    for (IndexMetadata index : map.getIndices()) {
-      IndexMetadata stored = storedMap.findIndex(index.id());
-      IndexRouting routing = map.getRouting(index.id());
-      IndexRouting storedRouting = storedMap.getRouting(index.id());
-      if (stored == null
-          || stored.schema().epoch() != index.schema().epoch()
-          || storedRouting.getGenerations().size() != routing.getGenerations().size()) {
-        return Duration.ZERO;
-      }
-      if (storedRouting != routing) {
-        maxAge = MAX_STORED_ROUTING_AGE;
-      }
-    }
-    return maxAge;
-  }
-
-  private static boolean hasSameVoters(GroupMembership first, @Nullable GroupMembership second) {
-    return second != null && first.withLeader(null).equals(second.withLeader(null));
-  }
-
-  private void requestStore() {
-    store
-        .requestRun()
-        .exceptionally(
-            failure -> {
-              LOGGER.warn(
-                  "Cannot store the cluster map: {}", KavraException.unwrap(failure).toString());
-              return null;
-            });
-  }
-
-  private CompletableFuture<Void> storeMap() {
-    ClusterMap map = localMap.getMap();
-    List<GroupId> groups = List.copyOf(createdGroups);
-    lastStoreNanos = getNanos();
-    return FileTask.submitTask(environment, () -> directory.writeMembership(map, groups))
-        .thenRun(() -> adoptStoredMap(map));
-  }
-
-  private void adoptStoredMap(ClusterMap map) {
-    storedMap = map;
-    expectedGroups = host.findHostedGroups(map, environment.getLocalNodeId());
+  private void onMapStored() {
     SortedSet<NodeId> peers = new TreeSet<>();
-    expectedGroups.values().forEach(group -> peers.addAll(group.getVotersAndJoiners()));
+    store.getExpectedGroups().values().forEach(group -> peers.addAll(group.getVotersAndJoiners()));
     peers.remove(environment.getLocalNodeId());
     epochMonitor.setPeers(peers);
     reconcileReplicas();

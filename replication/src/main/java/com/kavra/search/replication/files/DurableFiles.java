@@ -54,9 +54,13 @@ public final class DurableFiles {
       writeFully(channel, ByteBuffer.wrap(content), 0);
       channel.force(true);
     }
-    Files.move(
-        temporaryFile, file, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
-    syncDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    renameDurably(temporaryFile, file);
+  }
+
+  /** Renames {@code source} atomically, and makes its new name durable. */
+  public static void renameDurably(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
+    syncDirectory(Objects.requireNonNull(target.toAbsolutePath().getParent()));
   }
 
   /** Deletes a file or a directory tree, if it exists. The deletion is not made durable. */

@@ -10,7 +10,6 @@ import com.kavra.search.scheduler.SerialExecutor.ScheduledTask;
 import com.kavra.search.transport.TransportException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -122,8 +121,7 @@ final class CheckpointDownloader {
   private void renameDownload() {
     try {
       DurableFiles.deleteRecursively(getInstallDirectory());
-      Files.move(getDownloadDirectory(), getInstallDirectory());
-      DurableFiles.syncDirectory(context.directory());
+      DurableFiles.renameDurably(getDownloadDirectory(), getInstallDirectory());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

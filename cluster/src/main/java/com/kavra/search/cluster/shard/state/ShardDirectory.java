@@ -1,16 +1,12 @@
 package com.kavra.search.cluster.shard.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -84,8 +80,10 @@ public record ShardDirectory(Path root) {
 
   /** Returns the names in {@code directory}, sorted. */
   public static List<String> listNames(Path directory) {
-    try (Stream<Path> children = Files.list(directory)) {
-      return children.map(child -> String.valueOf(child.getFileName())).sorted().toList();
+    try {
+      return DurableFiles.listDirectory(directory).stream()
+          .map(child -> String.valueOf(child.getFileName()))
+          .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -93,11 +91,10 @@ public record ShardDirectory(Path root) {
 
   static void renameDurably(Path source, Path target) {
     try {
-      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.renameDurably(source, target);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    syncDirectory(requireNonNull(target.getParent()));
   }
 
   static void syncDirectory(Path directory) {

@@ -1,7 +1,6 @@
 package com.kavra.search.cluster.snapshot.repository;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
@@ -12,7 +11,6 @@ import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -99,9 +97,7 @@ public final class CheckpointUpload {
     Path partial = blob.resolveSibling(UUID.randomUUID() + ".partial");
     try {
       int checksum = copier.copyFile(source, partial);
-      Files.move(
-          partial, blob, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
-      DurableFiles.syncDirectory(requireNonNull(blob.getParent()));
+      DurableFiles.renameDurably(partial, blob);
       return checksum;
     } finally {
       Files.deleteIfExists(partial);

@@ -100,9 +100,7 @@ public record Repository(Path directory) {
     Path pending = getPendingDirectory().resolve(summary.id());
     getContentFile(pending).replace(content);
     getSummaryFile(pending).replace(summary);
-    Files.move(
-        pending, getSnapshotsDirectory().resolve(summary.id()), StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncDirectory(getSnapshotsDirectory());
+    DurableFiles.renameDurably(pending, getSnapshotsDirectory().resolve(summary.id()));
   }
 
   /** Deletes those of {@code snapshotIds} that exist, and every file that no snapshot uses. */
