@@ -37,6 +37,7 @@ public final class PostingsWriter implements Closeable {
   private final CheckedOutput postings;
   private final List<StoredField.Description> descriptions = new ArrayList<>();
   private @Nullable OpenField openField;
+  private int maxLaterPositionCount;
   private float[] saturations = {};
 
   private PostingsWriter(int maxDocument, CheckedOutput terms, CheckedOutput postings) {
@@ -100,6 +101,7 @@ public final class PostingsWriter implements Closeable {
       documentCount += storedLengths[document] == 0 ? 0 : 1;
       tokenCount += length;
     }
+    maxLaterPositionCount = 0;
     long lengthsOffset = postings.getOffset();
     int lengthBits = PackedInts.computeBitWidth(storedLengths, 0, maxDocument);
     LineInts.writeValues(storedLengths, maxDocument, lengthBits, postings);
@@ -126,6 +128,7 @@ public final class PostingsWriter implements Closeable {
       throws IOException {
     OpenField field = requireNonNull(openField);
 
+    maxLaterPositionCount = Math.max(maxLaterPositionCount, buffer.getLaterPositionCount());
     RecordWriter record = field.dictionary.startTerm(term);
     if (InlinePostings.canStore(buffer)) {
       record.writeByte(buffer.size);
@@ -151,7 +154,7 @@ public final class PostingsWriter implements Closeable {
             field.layout,
             field.lengthsOffset,
             field.lengthBits,
-            field.dictionary.finishDictionary()));
+            field.dictionary.finishDictionary(), maxLaterPositionCount));
   }
 
   private ImpactTiers buildTiers(PostingsBuffer buffer, int[] norms, int normsOffset, Bm25 bm25) {

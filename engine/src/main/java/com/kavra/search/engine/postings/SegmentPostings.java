@@ -35,6 +35,7 @@ public final class SegmentPostings implements Closeable {
   private final Arena arena;
   private final List<MemorySegment> files;
   private final int[] fieldOrdinals;
+  private final int maxLaterPositionCount;
   private final @Nullable StoredField[] fieldsByOrdinal;
 
   private SegmentPostings(Arena arena, CheckedFile termsFile, CheckedFile postingsFile) {
@@ -53,6 +54,7 @@ public final class SegmentPostings implements Closeable {
       descriptions.add(StoredField.Description.readFrom(record));
     }
     fieldOrdinals = descriptions.stream().mapToInt(StoredField.Description::ordinal).toArray();
+    maxLaterPositionCount = descriptions.stream().mapToInt(StoredField.Description::maxLaterPositionCount).max().orElse(0);
     fieldsByOrdinal = new StoredField[Arrays.stream(fieldOrdinals).max().orElse(-1) + 1];
     for (StoredField.Description description : descriptions) {
       fieldsByOrdinal[description.ordinal()] =
@@ -86,6 +88,11 @@ public final class SegmentPostings implements Closeable {
   /** Returns the ordinals of the fields. Do not modify the array. */
   public int[] getFieldOrdinals() {
     return fieldOrdinals;
+  }
+
+  /** Returns the most occurrences of any term, apart from its first in each document. */
+  public int getMaxLaterPositionCount() {
+    return maxLaterPositionCount;
   }
 
   /** Returns the field with {@code ordinal}, or null if no document has it. */

@@ -36,7 +36,8 @@ public final class StoredField implements FieldTerms, FieldLengths {
       FieldLayout layout,
       long lengthsOffset,
       int lengthBits,
-      TermDictionary.Description dictionary) {
+      TermDictionary.Description dictionary,
+ int maxLaterPositionCount) {
     void writeTo(RecordWriter output) {
       output.writeVarLong(ordinal);
       output.writeVarLong(documentCount);
@@ -47,6 +48,7 @@ public final class StoredField implements FieldTerms, FieldLengths {
       output.writeVarLong(dictionary.recordsEnd());
       output.writeVarLong(dictionary.termCount());
       output.writeVarLong(Integer.toUnsignedLong(dictionary.hashSeed()));
+      output.writeVarLong(maxLaterPositionCount);
     }
 
     static Description readFrom(RecordReader input) {
@@ -57,7 +59,9 @@ public final class StoredField implements FieldTerms, FieldLengths {
           input.readVarLong(),
           input.readByte(),
           new TermDictionary.Description(
-              input.readVarLong(), input.readVarLong(), input.readVarInt(), input.readVarInt()));
+              input.readVarLong(), input.readVarLong(), input.readVarInt(), input.readVarInt()),
+ // The last component is optional.
+ input.hasRemaining() ? input.readVarInt() : 0);
     }
   }
 

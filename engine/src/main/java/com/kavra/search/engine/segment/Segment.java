@@ -153,6 +153,11 @@ public final class Segment implements LeafContent, IdHashIndex {
         / getDocumentCount();
   }
 
+  /** Returns the most positions of one term that a merge holds beside those of each document. */
+  public int getMaxLaterPositionCount() {
+    return postings.getMaxLaterPositionCount();
+  }
+
   /** Returns the bytes that a merge writes for {@code currentCount} of the documents. */
   public long estimateMergeBytes(int currentCount) {
     double usedShare = estimateUsedShare(currentCount);

@@ -87,6 +87,13 @@ class SegmentPostingsTest {
       addRenumbered(models.get(input), permutation.getNewNumbers(input), expected);
     }
     verifyField(writeField(permutation, inputs), expected, keptNumbers.size(), random);
+    assertThat(segments.getLast().getMaxLaterPositionCount())
+        .isPositive()
+        .isEqualTo(
+            expected.terms.values().stream()
+                .mapToInt(term -> term.values().stream().mapToInt(positions -> positions.size() - 1).sum())
+                .max()
+                .orElseThrow());
   }
 
   @Test

@@ -7,9 +7,14 @@ import org.apache.lucene.util.BytesRef;
 public final class RecordReader {
   private byte[] bytes = BytesRef.EMPTY_BYTES;
   private int offset;
+  private int recordLength;
 
   public void seekOffset(int newOffset) {
     offset = newOffset;
+  }
+
+  public boolean hasRemaining() {
+    return offset < recordLength;
   }
 
   public int readByte() {
@@ -53,6 +58,7 @@ public final class RecordReader {
   /** Returns the array for a record of {@code length} bytes, with room for a word after them. */
   byte[] resetBuffer(int length) {
     offset = 0;
+    recordLength = length;
     if (bytes.length < length + Long.BYTES) {
       bytes = new byte[length + 2 * Long.BYTES];
     }

@@ -46,6 +46,9 @@ public final class MergeScheduler {
   /** The permutation and one sort or table at a time, beside the copy of the columns. */
   private static final int MERGE_HEAP_BYTES_PER_DOCUMENT = 20;
 
+  /** A merge sorts the positions of a term in two arrays, which need contiguous heap as they grow. */
+  private static final long MERGE_HEAP_BYTES_PER_POSITION = 16;
+
   /** So many segments cost searches more than merges do, so no merge sleeps for them. */
   private static final int MIN_URGENT_SEGMENT_COUNT = 7;
 
@@ -212,9 +215,10 @@ public final class MergeScheduler {
   private Candidate<OpenLeaf> createCandidate(OpenLeaf leaf) {
     Segment segment = (Segment) leaf.getContent();
     int currentCount = leaf.getCurrentCount();
-    long heapBytes =
+    long documentBytes =
         currentCount
             * (leaf.getMemoryBytes() / segment.getDocumentCount() + MERGE_HEAP_BYTES_PER_DOCUMENT);
+    long heapBytes = Math.max(documentBytes, MERGE_HEAP_BYTES_PER_POSITION * segment.getMaxLaterPositionCount());
     return new Candidate<>(
         leaf,
         currentCount,
