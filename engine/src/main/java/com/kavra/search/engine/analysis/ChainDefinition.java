@@ -70,7 +70,7 @@ record ChainDefinition(
       UnaryOperator<TokenStream> stage =
           TokenFilters.createFilter(
               filter, () -> new AnalysisChain(readers, tokenizerFactory, ruleStages, List.of()));
-      stages.add(stage);
+      stages.add(TokenFilters.boundMemory(filter.getType(), stage));
       String type = filter.getType();
       UnaryOperator<TokenStream> singleTokenStage =
           type.equals("asciifolding") ? ASCIIFoldingFilter::new : stage;

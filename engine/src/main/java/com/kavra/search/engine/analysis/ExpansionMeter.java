@@ -5,6 +5,7 @@ import com.kavra.search.scheduler.CurrentTask;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -28,6 +29,9 @@ final class ExpansionMeter {
   /** A character filter holds its output, and an offset correction for each character. */
   private static final int MAX_FILTERED_CHAR_COUNT = 4 << 20;
 
+  /** A filter that retains tokens needs over 100 bytes for each. */
+  private static final int MAX_RETAINED_CHAR_COUNT = 512 << 10;
+
   /** Takes about a second. */
   private static final int MAX_INTERMEDIATE_CHAR_COUNT = 64 << 20;
 
@@ -39,6 +43,7 @@ final class ExpansionMeter {
   private long charCountLimit;
   private long intermediateCharCount;
   private long filteredCharCount;
+  private long retainedCharCount;
 
   private ExpansionMeter() {}
 
@@ -63,6 +68,7 @@ final class ExpansionMeter {
             BASE_CHAR_COUNT + (long) MAX_EXPANSION_FACTOR * textLength);
     intermediateCharCount = 0;
     filteredCharCount = 0;
+    retainedCharCount = 0;
     return Reader.of(copy);
   }
 
@@ -110,12 +116,36 @@ final class ExpansionMeter {
 
   /** Counts the output of a tokenizer or token filter. */
   static TokenStream meterTokens(TokenStream stream) {
-    return new MeteringFilter(stream, 1);
+    return new MeteringFilter(stream, (meter, length) -> meter.addIntermediateChars(length + 1L));
+  }
+
+  /** Counts the input of a filter that may retain all of it. */
+  static TokenStream meterRetainedTokens(TokenStream stream) {
+    return new MeteringFilter(
+        stream,
+        (meter, length) -> {
+          meter.checkRetainedChars(length);
+          meter.retainedCharCount += length + 1;
+        });
+  }
+
+  /** Checks the input of a filter that retains the parts of one token. */
+  static TokenStream meterSplitTokens(TokenStream stream) {
+    return new MeteringFilter(stream, ExpansionMeter::checkRetainedChars);
   }
 
   /** Credits the output of a whole chain. */
   static TokenStream creditResult(TokenStream stream) {
-    return new MeteringFilter(stream, -CREDIT_PER_RESULT_CHAR);
+    return new MeteringFilter(
+        stream,
+        (meter, length) -> meter.addIntermediateChars(-CREDIT_PER_RESULT_CHAR * (length + 1L)));
+  }
+
+  private void checkRetainedChars(int charCount) {
+    checkLimit(
+        "the input of filters that retain tokens",
+        retainedCharCount + charCount,
+        MAX_RETAINED_CHAR_COUNT);
   }
 
   private void checkLimit(String subject, long charCount, long limit) {
@@ -129,11 +159,11 @@ final class ExpansionMeter {
   private static final class MeteringFilter extends TokenFilter {
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
     private final ExpansionMeter meter = getCurrent();
-    private final long weight;
+    private final ObjIntConsumer<ExpansionMeter> lengthConsumer;
 
-    MeteringFilter(TokenStream input, long weight) {
+    MeteringFilter(TokenStream input, ObjIntConsumer<ExpansionMeter> lengthConsumer) {
       super(input);
-      this.weight = weight;
+      this.lengthConsumer = lengthConsumer;
     }
 
     @Override
@@ -142,7 +172,7 @@ final class ExpansionMeter {
         return false;
       }
       meter.checkTokenLength(term.length());
-      meter.addIntermediateChars(weight * (1 + term.length()));
+      lengthConsumer.accept(meter, term.length());
       return true;
     }
   }

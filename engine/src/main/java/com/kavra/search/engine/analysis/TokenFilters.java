@@ -63,6 +63,17 @@ final class TokenFilters {
     return NORMALIZING_TYPE.matcher(type).matches();
   }
 
+  /** Returns {@code filter}, with a limit on its input if its {@code type} retains tokens. */
+  static UnaryOperator<TokenStream> boundMemory(String type, UnaryOperator<TokenStream> filter) {
+    return switch (type) {
+      case "flatten_graph", "unique", "remove_duplicates" ->
+          stream -> filter.apply(ExpansionMeter.meterRetainedTokens(stream));
+      case "word_delimiter", "word_delimiter_graph", "dictionary_decompounder" ->
+          stream -> filter.apply(ExpansionMeter.meterSplitTokens(stream));
+      default -> filter;
+    };
+  }
+
   static boolean stacksTokens(String type) {
     return STACKING_TYPE.matcher(type).matches();
   }

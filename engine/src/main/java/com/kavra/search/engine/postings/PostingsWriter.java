@@ -154,7 +154,8 @@ public final class PostingsWriter implements Closeable {
             field.layout,
             field.lengthsOffset,
             field.lengthBits,
-            field.dictionary.finishDictionary(), maxLaterPositionCount));
+            field.dictionary.finishDictionary(),
+            maxLaterPositionCount));
   }
 
   private ImpactTiers buildTiers(PostingsBuffer buffer, int[] norms, int normsOffset, Bm25 bm25) {

@@ -54,7 +54,11 @@ public final class SegmentPostings implements Closeable {
       descriptions.add(StoredField.Description.readFrom(record));
     }
     fieldOrdinals = descriptions.stream().mapToInt(StoredField.Description::ordinal).toArray();
-    maxLaterPositionCount = descriptions.stream().mapToInt(StoredField.Description::maxLaterPositionCount).max().orElse(0);
+    maxLaterPositionCount =
+        descriptions.stream()
+            .mapToInt(StoredField.Description::maxLaterPositionCount)
+            .max()
+            .orElse(0);
     fieldsByOrdinal = new StoredField[Arrays.stream(fieldOrdinals).max().orElse(-1) + 1];
     for (StoredField.Description description : descriptions) {
       fieldsByOrdinal[description.ordinal()] =

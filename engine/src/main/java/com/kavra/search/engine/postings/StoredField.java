@@ -37,7 +37,7 @@ public final class StoredField implements FieldTerms, FieldLengths {
       long lengthsOffset,
       int lengthBits,
       TermDictionary.Description dictionary,
- int maxLaterPositionCount) {
+      int maxLaterPositionCount) {
     void writeTo(RecordWriter output) {
       output.writeVarLong(ordinal);
       output.writeVarLong(documentCount);
@@ -60,8 +60,8 @@ public final class StoredField implements FieldTerms, FieldLengths {
           input.readByte(),
           new TermDictionary.Description(
               input.readVarLong(), input.readVarLong(), input.readVarInt(), input.readVarInt()),
- // The last component is optional.
- input.hasRemaining() ? input.readVarInt() : 0);
+          // The last component is optional.
+          input.hasRemaining() ? input.readVarInt() : 0);
     }
   }
 

@@ -89,7 +89,8 @@ class IndexAnalyzersTest {
           "char_filter": ["map", "copy"]; all character filters
           "char_filter": ["map", "map", "map"]; all character filters
           "filter": ["copy", "copy"]; one token
-          "filter": ["grams", "grams", "unique"]; intermediate tokens
+          "filter": ["grams", "grams", "fingerprint"]; intermediate tokens
+          "filter": ["grams", "flatten_graph"]; filters that retain tokens
           "filter": ["quadratic"]; regular expressions
           """)
   void refusesATextThatAnIndexAnalyzerExpandsTooMuch(String components, String expectedSubject) {

@@ -91,7 +91,9 @@ class SegmentPostingsTest {
         .isPositive()
         .isEqualTo(
             expected.terms.values().stream()
-                .mapToInt(term -> term.values().stream().mapToInt(positions -> positions.size() - 1).sum())
+                .mapToInt(
+                    term ->
+                        term.values().stream().mapToInt(positions -> positions.size() - 1).sum())
                 .max()
                 .orElseThrow());
   }

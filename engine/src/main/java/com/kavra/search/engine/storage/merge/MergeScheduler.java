@@ -46,7 +46,9 @@ public final class MergeScheduler {
   /** The permutation and one sort or table at a time, beside the copy of the columns. */
   private static final int MERGE_HEAP_BYTES_PER_DOCUMENT = 20;
 
-  /** A merge sorts the positions of a term in two arrays, which need contiguous heap as they grow. */
+  /**
+   * A merge sorts the positions of a term in two arrays, which need contiguous heap as they grow.
+   */
   private static final long MERGE_HEAP_BYTES_PER_POSITION = 16;
 
   /** So many segments cost searches more than merges do, so no merge sleeps for them. */
@@ -218,7 +220,8 @@ public final class MergeScheduler {
     long documentBytes =
         currentCount
             * (leaf.getMemoryBytes() / segment.getDocumentCount() + MERGE_HEAP_BYTES_PER_DOCUMENT);
-    long heapBytes = Math.max(documentBytes, MERGE_HEAP_BYTES_PER_POSITION * segment.getMaxLaterPositionCount());
+    long heapBytes =
+        Math.max(documentBytes, MERGE_HEAP_BYTES_PER_POSITION * segment.getMaxLaterPositionCount());
     return new Candidate<>(
         leaf,
         currentCount,
