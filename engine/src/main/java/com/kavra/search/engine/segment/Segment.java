@@ -222,8 +222,12 @@ public final class Segment implements LeafContent, IdHashIndex {
   }
 
   @Override
-  public long touchSourceRecord(int document) {
-    return rows.touchRecord(document);
+  public long touchSourcePage(int document) {
+return rows.touchRecord(document, 0);
+}
+
+@Override
+public long touchSourceRecord(int document) { return rows.touchRecord(document, Prefetch.RECORD_BYTES);
   }
 
   @Override

@@ -26,9 +26,13 @@ public final class BlockSet {
   private final int maxDocument;
 
   private BlockSet(int firstWord, long[] words, int maxDocument) {
+this(firstWord, words, DocumentSet.countBits(words, words.length), maxDocument);
+}
+
+private BlockSet(int firstWord, long[] words, int size, int maxDocument) {
     this.firstWord = firstWord;
     this.words = words;
-    this.size = DocumentSet.countBits(words, words.length);
+    this.size = size;
     this.maxDocument = maxDocument;
   }
 
@@ -82,7 +86,17 @@ public final class BlockSet {
     return END;
   }
 
-  /** Returns the member that follows the first {@code count} from {@code block} on, or END. */
+  /** Returns the block that follows the last member, or 0 if there is none. */
+public int findEnd() {
+for (int index = words.length - 1; index >= 0; index--) {
+if (words[index] != 0) {
+return (firstWord + index + 1) * Long.SIZE - Long.numberOfLeadingZeros(words[index]);
+}
+}
+return 0;
+}
+
+/** Returns the member that follows the first {@code count} from {@code block} on, or END. */
   public int skipBlocks(int block, int count) {
     if (count >= size) {
       return END;
@@ -139,8 +153,12 @@ public final class BlockSet {
     if (this == ALL || other == ALL) {
       return this == ALL ? other : this;
     }
-    return maskWords(
-        other, 0, Math.max(firstWord, other.firstWord), Math.min(getEndWord(), other.getEndWord()));
+    int count = countCommon(other);
+// Most results are this set or empty, and then need no array.
+if (count == 0 || count == size) {
+return count == 0 ? EMPTY : this;
+}
+return maskWords(other, 0, Math.max(firstWord, other.firstWord), Math.min(getEndWord(), other.getEndWord()), count);
   }
 
   /** Returns the members that {@code other} lacks. This set must not be {@link #ALL}. */
@@ -148,7 +166,11 @@ public final class BlockSet {
     if (other == ALL || other == EMPTY) {
       return other == ALL ? EMPTY : this;
     }
-    return maskWords(other, -1L, firstWord, getEndWord());
+    int count = size - countCommon(other);
+if (count == 0 || count == size) {
+return count == 0 ? EMPTY : this;
+}
+return maskWords(other, -1L, firstWord, getEndWord(), count);
   }
 
   public BlockSet unite(BlockSet other) {
@@ -168,23 +190,29 @@ public final class BlockSet {
     return new BlockSet(start, result, maxDocument);
   }
 
-  private BlockSet maskWords(BlockSet other, long inversion, int start, int end) {
-    // Most results are this set or empty, and then need no array.
-    int count = 0;
-    for (int index = start; index < end; index++) {
-      count += Long.bitCount(words[index - firstWord] & (other.getWord(index) ^ inversion));
-    }
-    if (count == 0 || count == size) {
-      return count == 0 ? EMPTY : this;
-    }
-    long[] result = new long[end - start];
-    for (int index = start; index < end; index++) {
-      result[index - start] = words[index - firstWord] & (other.getWord(index) ^ inversion);
-    }
-    return new BlockSet(start, result, maxDocument);
-  }
+  private int countCommon(BlockSet other) {
+int start = Math.max(firstWord, other.firstWord);
+int length = Math.min(getEndWord(), other.getEndWord()) - start;
+int offset = start - firstWord;
+int otherOffset = start - other.firstWord;
+int count = 0;
+for (int i = 0; i < length; i++) {
+count += Long.bitCount(words[offset + i] & other.words[otherOffset + i]);
+}
+return count;
+}
 
-  private long[] copyWords(int start, int end) {
+private BlockSet maskWords(BlockSet other, long inversion, int start, int end, int resultSize) {
+// The JIT vectorizes a loop that stores only if it uses one index for all arrays.
+long[] result = other.copyWords(start, end);
+long[] ownWords = firstWord == start ? words : copyWords(start, end);
+for (int i = 0; i < result.length; i++) {
+result[i] = ownWords[i] & (result[i] ^ inversion);
+}
+return new BlockSet(start, result, resultSize, maxDocument);
+}
+
+private long[] copyWords(int start, int end) {
     long[] copy = new long[end - start];
     int from = Math.max(start, firstWord);
     int to = Math.min(end, getEndWord());

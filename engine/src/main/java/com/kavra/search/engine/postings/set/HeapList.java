@@ -14,10 +14,21 @@ final class HeapList extends DocumentSet {
   private static final int MIN_FILTER_BITS_PER_MEMBER = 32;
   private static final int MAX_FILTER_BITS = 1 << 24;
 
-  static final HeapList EMPTY = new HeapList(new int[0], 0, 0);
+  /** A binary search of a longer array meets several cache misses, one after another. */
+private static final int MAX_SIZE_WITHOUT_DIRECTORY = 1024;
+
+private static final int MEAN_MEMBERS_PER_RANGE = 8;
+
+static final HeapList EMPTY = new HeapList(new int[0], 0, 0);
 
   private final int[] members;
   private final int maxDocument;
+
+/** A document's range is its number without this many low bits. */
+private final int rangeShift;
+
+/** The directory: the rank of the first member from each range on, and then the size. */
+private final int[] rangeRanks;
 
   // Built when first needed, since many lists are only copied. Racing threads store equal values.
   private volatile long @Nullable [] filter;
@@ -29,11 +40,18 @@ final class HeapList extends DocumentSet {
     super(size);
     this.members = members;
     this.maxDocument = maxDocument;
+if (size <= MAX_SIZE_WITHOUT_DIRECTORY) {
+rangeShift = Integer.SIZE - 1;
+rangeRanks = new int[] {0, size};
+} else {
+rangeShift = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(maxDocument / size * MEAN_MEMBERS_PER_RANGE);
+rangeRanks = buildDirectory();
+}
   }
 
   @Override
   public long getMemoryBytes() {
-    return (long) members.length * Integer.BYTES
+    return ((long) members.length + rangeRanks.length) * Integer.BYTES
         + (countFilterBits() + BlockSet.getBlock(maxDocument)) / Byte.SIZE;
   }
 
@@ -72,7 +90,7 @@ final class HeapList extends DocumentSet {
     int memberCount = 0;
     for (int i = 0; i < candidateCount; i++) {
       int document = documents[batchIndexes[i]];
-      int rank = findFloorRank(document);
+      int rank = findNearestRank(document);
       batchIndexes[memberCount] = batchIndexes[i];
       ranks[memberCount] = rank;
       memberCount += ((members[rank] ^ document) - 1) >>> 31;
@@ -84,10 +102,10 @@ final class HeapList extends DocumentSet {
   public void scanBlocks(BlockSet selected, Scratch scratch, BatchConsumer consumer) {
     int[] documents = scratch.borrowInts();
     int[] flags = scratch.borrowInts();
-    for (int rank = 0; rank < getSize(); ) {
-      int block = selected.findNext(BlockSet.getBlock(members[rank]));
+    int endRank = countBelow(selected.getFirstDocument(selected.findEnd()));
+for (int rank = 0; rank < endRank; ) { int block = selected.findNext(BlockSet.getBlock(members[rank]));
       rank = Math.max(rank, countBelow(selected.getFirstDocument(block)));
-      int count = Math.min(getSize() - rank, Scratch.BATCH_SIZE);
+      int count = Math.min(endRank - rank, Scratch.BATCH_SIZE);
       System.arraycopy(members, rank, documents, 0, count);
       rank += count;
       selected.flagDocuments(documents, count, flags);
@@ -113,7 +131,18 @@ final class HeapList extends DocumentSet {
     System.arraycopy(members, countBelow(fromDocument), target, offset, count);
   }
 
-  private Summary getSummary() {
+  private int[] buildDirectory() {
+int[] ranks = new int[(maxDocument >>> rangeShift) + 2];
+for (int i = 0; i < getSize(); i++) {
+ranks[(members[i] >>> rangeShift) + 1]++;
+}
+for (int range = 1; range < ranks.length; range++) {
+ranks[range] += ranks[range - 1];
+}
+return ranks;
+}
+
+private Summary getSummary() {
     Summary result = summary;
     if (result == null) {
       result = buildSummary();
@@ -167,17 +196,20 @@ final class HeapList extends DocumentSet {
   }
 
   private int countBelow(int document) {
-    if (document == 0 || document >= maxDocument) {
+    if (document == 0 || document >= maxDocument || getSize() == 0) {
       return document == 0 ? 0 : getSize();
     }
-    int rank = findFloorRank(document);
+    int rank = findNearestRank(document);
     return members[rank] < document ? rank + 1 : rank;
   }
 
-  /** Returns the rank of the last member up to {@code document}, or 0, without a branch on data. */
-  private int findFloorRank(int document) {
-    int rank = 0;
-    for (int length = getSize(); length > 1; length -= length >>> 1) {
+  /**
+* Returns, without a branch on data, the rank of the last member up to {@code document}, or of the member after that if {@code document} is no member.
+*/
+private int findNearestRank(int document) {
+int range = document >>> rangeShift;
+int rank = Math.min(rangeRanks[range], getSize() - 1);
+for (int length = rangeRanks[range + 1] - rank; length > 1; length -= length >>> 1) {
       int half = length >>> 1;
       rank += half & ~((document - members[rank + half]) >> 31);
     }

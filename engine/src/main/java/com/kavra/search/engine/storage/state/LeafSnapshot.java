@@ -94,12 +94,13 @@ public final class LeafSnapshot implements EngineSnapshot {
     }
     for (DocumentAddress hit : hits) {
       OpenLeaf leaf = views.get(hit.leafIndex()).getOpenLeaf();
-      sum += leaf.getContent().touchSourceRecord(hit.document());
+      sum += leaf.getContent().touchSourcePage(hit.document());
       sum += leaf.getColumns().touchLiteralFormats(hit.document());
     }
     for (DocumentAddress hit : hits) {
-      sum +=
-          views.get(hit.leafIndex()).getOpenLeaf().getColumns().touchUpdatedValues(hit.document());
+      OpenLeaf leaf = views.get(hit.leafIndex()).getOpenLeaf();
+sum += leaf.getContent().touchSourceRecord(hit.document());
+sum += leaf.getColumns().touchUpdatedValues(hit.document());
     }
     Prefetch.consume(sum);
   }
