@@ -46,12 +46,7 @@ public interface LeafContent {
     return 0;
   }
 
-  /** Loads the first byte of a source record, and so the translation of its page. */
-default long touchSourcePage(int document) {
-return 0;
-}
-
-/** Loads a source record into the cache. See {@link Prefetch}. */
+  /** Loads a source record into the cache. See {@link Prefetch}. */
   long touchSourceRecord(int document);
 
   byte[] getId(int document);

@@ -21,7 +21,8 @@ final class DocumentRows {
   private final RowLayout layout;
   private final int rowWidth;
 
-  
+  /** The mean length of a stored record, up to the length that is worth prefetching. */
+  private final int prefetchBytes;
 
   DocumentRows(SegmentMetadata metadata, MappedFile rows, List<MappedFile> sourceFiles) {
     this.rows = rows;
@@ -29,7 +30,9 @@ final class DocumentRows {
     this.dictionary = metadata.dictionary();
     this.layout = metadata.rowLayout();
     this.rowWidth = layout.getRowWidth();
-    
+    long sourceBytes = sourceFiles.stream().mapToLong(MappedFile::getBodyBytes).sum();
+    prefetchBytes =
+        Math.clamp(sourceBytes / Math.max(1, metadata.documentCount()), 0, Prefetch.RECORD_BYTES);
   }
 
   DocumentRow readRow(int document) {
@@ -67,12 +70,18 @@ final class DocumentRows {
     return (long) rows.readUnsignedByte(offset) + rows.readUnsignedByte(offset + rowWidth - 1);
   }
 
-  /** Loads the first {@code maxBytes} of a compressed record into the cache. See {@link Prefetch}. */
-long touchRecord(int document, int maxBytes) {
-long location = layout.readUnverifiedLocation(rows, document);
-MappedFile file = sourceFiles[Math.min(RowLayout.getFileNumber(location), sourceFiles.length - 1)];
-int length = maxBytes == 0 ? 0 : Math.min(maxBytes, layout.readUnverifiedLength(rows, document));
-return file.touchBytes(RowLayout.getOffset(location), length);
+  /** Loads a compressed record into the cache. See {@link Prefetch}. */
+  long touchRecord(int document) {
+    long location = layout.readUnverifiedLocation(rows, document);
+    MappedFile file =
+        sourceFiles[Math.min(RowLayout.getFileNumber(location), sourceFiles.length - 1)];
+    long start = RowLayout.getOffset(location);
+    long end = file.getBodyBytes();
+    long sum = 0;
+    for (int offset = 0; offset <= prefetchBytes; offset += Prefetch.LINE_BYTES) {
+      sum += file.readUnsignedByte(Math.min(start + offset, end));
+    }
+    return sum;
   }
 
   void prefaultPages() {

@@ -68,17 +68,7 @@ record MappedFile(
     }
   }
 
-  /** Loads a range, which may lie outside the file, into the cache. See {@link Prefetch}. */
-long touchBytes(long start, int length) {
-long last = Math.min(start + length, getBodyBytes());
-long sum = readUnsignedByte(last);
-for (long offset = start; offset < last; offset += Prefetch.LINE_BYTES) {
-sum += readUnsignedByte(offset);
-}
-return sum;
-}
-
-int readUnsignedByte(long offset) {
+  int readUnsignedByte(long offset) {
     try {
       return Byte.toUnsignedInt(body.readByte(offset));
     } catch (IOException e) {

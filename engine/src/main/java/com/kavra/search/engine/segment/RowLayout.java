@@ -94,12 +94,7 @@ record RowLayout(int idWidth, int lengthWidth) {
     return rows.readLong((long) document * getRowWidth() + LOCATION_OFFSET);
   }
 
-  /** Like {@link #readUnverifiedLocation}, for the low 16 bits of the stored record's length. */
-int readUnverifiedLength(MappedFile rows, int document) {
-return (char) rows.readInt((long) document * getRowWidth() + LENGTHS_OFFSET + lengthWidth);
-}
-
-private static int computeRowChecksum(byte[] bytes, int document) {
+  private static int computeRowChecksum(byte[] bytes, int document) {
     return Crc32c.computeChecksum(bytes, LOCATION_OFFSET, bytes.length - LOCATION_OFFSET)
         ^ document;
   }

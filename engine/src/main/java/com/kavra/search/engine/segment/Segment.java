@@ -222,12 +222,8 @@ public final class Segment implements LeafContent, IdHashIndex {
   }
 
   @Override
-  public long touchSourcePage(int document) {
-return rows.touchRecord(document, 0);
-}
-
-@Override
-public long touchSourceRecord(int document) { return rows.touchRecord(document, Prefetch.RECORD_BYTES);
+  public long touchSourceRecord(int document) {
+    return rows.touchRecord(document);
   }
 
   @Override

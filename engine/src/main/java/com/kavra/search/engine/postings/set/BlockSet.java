@@ -86,17 +86,7 @@ private BlockSet(int firstWord, long[] words, int size, int maxDocument) {
     return END;
   }
 
-  /** Returns the block that follows the last member, or 0 if there is none. */
-public int findEnd() {
-for (int index = words.length - 1; index >= 0; index--) {
-if (words[index] != 0) {
-return (firstWord + index + 1) * Long.SIZE - Long.numberOfLeadingZeros(words[index]);
-}
-}
-return 0;
-}
-
-/** Returns the member that follows the first {@code count} from {@code block} on, or END. */
+  /** Returns the member that follows the first {@code count} from {@code block} on, or END. */
   public int skipBlocks(int block, int count) {
     if (count >= size) {
       return END;

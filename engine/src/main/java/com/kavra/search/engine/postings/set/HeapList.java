@@ -102,10 +102,10 @@ rangeRanks = buildDirectory();
   public void scanBlocks(BlockSet selected, Scratch scratch, BatchConsumer consumer) {
     int[] documents = scratch.borrowInts();
     int[] flags = scratch.borrowInts();
-    int endRank = countBelow(selected.getFirstDocument(selected.findEnd()));
-for (int rank = 0; rank < endRank; ) { int block = selected.findNext(BlockSet.getBlock(members[rank]));
+    
+for (int rank = 0; rank < getSize(); ) { int block = selected.findNext(BlockSet.getBlock(members[rank]));
       rank = Math.max(rank, countBelow(selected.getFirstDocument(block)));
-      int count = Math.min(endRank - rank, Scratch.BATCH_SIZE);
+      int count = Math.min(getSize() - rank, Scratch.BATCH_SIZE);
       System.arraycopy(members, rank, documents, 0, count);
       rank += count;
       selected.flagDocuments(documents, count, flags);

@@ -1,5 +1,4 @@
 package com.kavra.search.engine.search.match;
-import java.util.Collections;
 
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
@@ -32,39 +31,21 @@ public final class WeightedUnion extends Matcher {
 
   private final Matcher[] matchers;
   private final int[] weights;
-  
-/** For each clause, the weight of the next one if that is a subset of it, and otherwise 0. */
-private final int[] subsetWeights;
-
-private final int leadCount;
+  private final int leadCount;
   private final int maxLoss;
   private @Nullable BlockSummary summary;
 
-  /**
-* A matcher, and what a document loses by not matching it.
-*
-* @param superset the matcher of another clause that has every match of this one, if there is one
-*/
-public record Clause(Matcher matcher, int weight, @Nullable Matcher superset) {
-public Clause(Matcher matcher, int weight) {
-this(matcher, weight, null);
-}
-}
+  /** A matcher, and what a document loses by not matching it. */
+  public record Clause(Matcher matcher, int weight) {}
 
-private WeightedUnion(List<Clause> clauses, int leadCount, int maxLoss, Matcher union) {
-super(estimateDensity(clauses, leadCount), union.getProbeNanos(), 1.5f * union.getWordNanos());
-this.matchers = listMatchers(clauses);
-this.weights = new int[matchers.length];
-this.subsetWeights = new int[matchers.length];
-this.leadCount = leadCount;
-this.maxLoss = maxLoss;
-for (int i = 0; i < matchers.length; i++) {
-weights[i] = clauses.get(i).weight;
-if (i > 0 && clauses.get(i).superset == matchers[i - 1]) {
-subsetWeights[i - 1] = weights[i];
-}
-}
-}
+  private WeightedUnion(
+      Matcher[] matchers, int[] weights, int leadCount, int maxLoss, float density, Matcher union) {
+    super(density, union.getProbeNanos(), 1.5f * union.getWordNanos());
+    this.matchers = matchers;
+    this.weights = weights;
+    this.leadCount = leadCount;
+    this.maxLoss = maxLoss;
+  }
 
   /** Returns the simplest matcher of the documents that lose at most {@code maxLoss}. */
   public static Matcher create(List<Clause> clauses, int maxLoss) {
@@ -92,80 +73,39 @@ subsetWeights[i - 1] = weights[i];
   }
 
   private static Matcher combineOptional(List<Clause> clauses, int maxLoss) {
-int totalWeight = 0;
-int minWeight = maxLoss;
-for (Clause clause : clauses) {
-totalWeight += clause.weight;
-minWeight = Math.min(minWeight, clause.weight);
-}
-if (totalWeight <= maxLoss) {
-return ALL;
-}
-Matcher union = Disjunction.unite(listMatchers(clauses));
-if (totalWeight - minWeight <= maxLoss) {
-return union;
-}
-int leadCount = moveLeadsFirst(clauses, maxLoss);
-moveSubsetsAfterSupersets(clauses.subList(0, leadCount));
-moveSubsetsAfterSupersets(clauses.subList(leadCount, clauses.size()));
-return new WeightedUnion(clauses, leadCount, maxLoss, union);
-}
+    clauses.sort(RAREST_FOR_WEIGHT_FIRST);
+    Matcher[] matchers = new Matcher[clauses.size()];
+    int[] weights = new int[clauses.size()];
+    int totalWeight = 0;
+    int minWeight = maxLoss;
+    int leadCount = 0;
+    float leadDensity = 0;
+    for (int i = 0; i < matchers.length; i++) {
+      matchers[i] = clauses.get(i).matcher;
+      weights[i] = clauses.get(i).weight;
+      if (totalWeight <= maxLoss) {
+        leadCount++;
+        leadDensity += matchers[i].getDensity();
+      }
+      totalWeight += weights[i];
+      minWeight = Math.min(minWeight, weights[i]);
+    }
+    if (totalWeight <= maxLoss) {
+      return ALL;
+    }
+    Matcher union = Disjunction.unite(matchers);
+    return totalWeight - minWeight <= maxLoss
+        ? union
+        : new WeightedUnion(
+            matchers,
+            weights,
+            leadCount,
+            maxLoss,
+            Math.min(1, leadDensity) * MATCHING_LEAD_SHARE,
+            union);
+  }
 
-/** Returns the number of leads. */
-private static int moveLeadsFirst(List<Clause> clauses, int maxLoss) {
-clauses.sort(RAREST_FOR_WEIGHT_FIRST);
-int leadCount = 0;
-int leadWeight = 0;
-while (leadWeight <= maxLoss) {
-leadWeight += clauses.get(leadCount++).weight;
-}
-// The last lead may weigh so much that earlier ones are not needed.
-for (int i = leadCount - 2; i >= 0; i--) {
-Clause lead = clauses.get(i);
-if (leadWeight - lead.weight > maxLoss && findSuperset(clauses.subList(0, leadCount), lead) < 0) {
-leadWeight -= lead.weight;
-Collections.swap(clauses, i, --leadCount);
-}
-}
-return leadCount;
-}
-
-/** A subset in that position is never enumerated, and few documents are left to probe it with. */
-private static void moveSubsetsAfterSupersets(List<Clause> clauses) {
-for (int i = clauses.size() - 2; i >= 0; i--) {
-int supersetIndex = findSuperset(clauses, clauses.get(i));
-if (supersetIndex > i) {
-clauses.add(supersetIndex, clauses.remove(i));
-}
-}
-}
-
-/** Returns the index of the superset of {@code subset}, or -1. */
-private static int findSuperset(List<Clause> clauses, Clause subset) {
-int index = clauses.size() - 1;
-while (index >= 0 && clauses.get(index).matcher != subset.superset) {
-index--;
-}
-return index;
-}
-
-private static Matcher[] listMatchers(List<Clause> clauses) {
-Matcher[] matchers = new Matcher[clauses.size()];
-for (int i = 0; i < matchers.length; i++) {
-matchers[i] = clauses.get(i).matcher;
-}
-return matchers;
-}
-
-private static float estimateDensity(List<Clause> clauses, int leadCount) {
-float leadDensity = 0;
-for (int i = 0; i < leadCount; i++) {
-leadDensity += clauses.get(i).matcher.getDensity();
-}
-return Math.min(1, leadDensity) * MATCHING_LEAD_SHARE;
-}
-
-@Override
+  @Override
   BlockSummary getSummary() {
     if (summary == null) {
       summary = BlockSummary.unite(matchers, leadCount);
@@ -181,10 +121,7 @@ return Math.min(1, leadDensity) * MATCHING_LEAD_SHARE;
   @Override
   void scanSparse(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
     for (int i = 0, earlierWeight = 0; i < leadCount; earlierWeight += weights[i++]) {
-      if (i > 0 && subsetWeights[i - 1] > 0) {
-continue;
-}
-int lead = i;
+      int lead = i;
       int allowedLoss = maxLoss - earlierWeight;
       matchers[lead].scan(
           blocks,
@@ -262,11 +199,9 @@ int lead = i;
     for (int clause = firstClause; clause < matchers.length && keptCount > 0; clause++) {
       matchers[clause].flagMatches(documents, keptCount, flags, scratch);
       int weight = weights[clause];
-int subsetWeight = subsetWeights[clause];
-for (int i = 0; i < keptCount; i++) {
-int missMask = flags[i] - 1;
-allowances[i] -= weight & missMask;
-flags[i] = ~(allowances[i] - (subsetWeight & missMask)) >>> 31;
+      for (int i = 0; i < keptCount; i++) {
+        allowances[i] -= weight & (flags[i] - 1);
+        flags[i] = ~allowances[i] >>> 31;
       }
       Compaction.retainFlagged(allowances, flags, keptCount);
       keptCount = Compaction.retainFlagged(documents, flags, keptCount);

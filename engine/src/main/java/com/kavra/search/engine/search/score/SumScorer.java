@@ -188,7 +188,7 @@ public final class SumScorer extends Scorer {
     if (clause instanceof TermScorer term && matches == term.getMatcher()) {
       repeatLoss = roundLoss(bound - term.getSingleBound(), slack);
       if (repeatLoss > 0) {
-        conditions.add(new WeightedUnion.Clause(term.getRepeatingMatcher(), repeatLoss, matches));
+        conditions.add(new WeightedUnion.Clause(term.getRepeatingMatcher(), repeatLoss));
       }
     }
     conditions.add(

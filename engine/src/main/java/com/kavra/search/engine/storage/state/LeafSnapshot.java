@@ -94,13 +94,12 @@ public final class LeafSnapshot implements EngineSnapshot {
     }
     for (DocumentAddress hit : hits) {
       OpenLeaf leaf = views.get(hit.leafIndex()).getOpenLeaf();
-      sum += leaf.getContent().touchSourcePage(hit.document());
+      sum += leaf.getContent().touchSourceRecord(hit.document());
       sum += leaf.getColumns().touchLiteralFormats(hit.document());
     }
     for (DocumentAddress hit : hits) {
-      OpenLeaf leaf = views.get(hit.leafIndex()).getOpenLeaf();
-sum += leaf.getContent().touchSourceRecord(hit.document());
-sum += leaf.getColumns().touchUpdatedValues(hit.document());
+      sum +=
+          views.get(hit.leafIndex()).getOpenLeaf().getColumns().touchUpdatedValues(hit.document());
     }
     Prefetch.consume(sum);
   }
