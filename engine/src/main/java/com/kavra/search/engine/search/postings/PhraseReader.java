@@ -1,4 +1,5 @@
 package com.kavra.search.engine.search.postings;
+import com.kavra.search.engine.search.cache.LeafContext;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.FieldTerms;
@@ -42,8 +43,9 @@ final class PhraseReader implements FrequencyReader {
     this.steps = new StepCursor(maxDocument);
   }
 
-  static FrequencyReader open(PostingsKey.Phrase phrase, FieldTerms terms, int maxDocument) {
-    int lastIndex = phrase.slots().size() - 1;
+  static FrequencyReader open(PostingsKey.Phrase phrase, FieldTerms terms, LeafContext context) {
+int maxDocument = context.getLeaf().getMaxDocument();
+int lastIndex = phrase.slots().size() - 1;
     // A buffer chunk decodes the postings at each lookup, and a phrase may repeat a term.
     Map<String, TermPostings> postingsByTerm = new HashMap<>();
     List<List<TermPostings>> slots = new ArrayList<>();
@@ -51,7 +53,7 @@ final class PhraseReader implements FrequencyReader {
       List<TermPostings> alternatives = new ArrayList<>();
       for (String term : slot.terms()) {
         TermPostings postings =
-            postingsByTerm.computeIfAbsent(term, _ -> terms.findPostings(new BytesRef(term)));
+            postingsByTerm.computeIfAbsent(term, _ -> ResidentTerm.findCopy(new PostingsKey.SingleTerm(phrase.field(), term), terms.findPostings(new BytesRef(term)), context));
         if (postings.getDocumentCount() > 0) {
           alternatives.add(postings);
         }

@@ -118,7 +118,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
       return terms == null
           ? _ -> getEmptyValue()
           : new PostingsLoader(
-              PhraseReader.open(this, terms, leaf.getMaxDocument()), context, field);
+              PhraseReader.open(this, terms, context), context, field);
     }
 
     @Override

@@ -1,4 +1,5 @@
 package com.kavra.search.engine.search.postings;
+import com.kavra.search.engine.search.cache.LeafValue;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,7 +19,7 @@ import org.apache.lucene.util.BytesRef;
  * The key of a verified copy on the heap of a segment's frequent term. Such terms get most probes,
  * and a checked read of the file costs several times a read of the copy.
  */
-record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<Postings> {
+record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm.Copy> {
   private static final int MIN_DOCUMENT_COUNT = 1024;
 
   /** A rarer term's bitmap would be mostly empty cache lines. */
@@ -27,9 +28,7 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<Postings> {
   /** More repeating documents take too long to copy in one step. */
   private static final int MAX_COPIED_REPEATING_COUNT = 1 << 17;
 
-  private record Frequencies(
-      TermFrequencies stored, DocumentSet documents, DocumentSet repeatingDocuments)
-      implements TermFrequencies {
+  record Copy(TermPostings stored, DocumentSet documents, DocumentSet repeatingDocuments, IntSequence laterStarts) implements TermPostings, LeafValue {
     @Override
     public DocumentSet getDocuments() {
       return documents;
@@ -47,8 +46,18 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<Postings> {
 
     @Override
     public IntSequence getLaterStarts() {
-      return stored.getLaterStarts();
-    }
+      return laterStarts;
+}
+
+@Override
+public IntSequence getFirstPositions() {
+return stored.getFirstPositions();
+}
+
+@Override
+public IntSequence getLaterPositions() {
+return stored.getLaterPositions();
+}
 
     @Override
     public ImpactTiers getTiers(Bm25 bm25) {
@@ -57,7 +66,7 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<Postings> {
 
     @Override
     public long getMemoryBytes() {
-      return documents.getMemoryBytes() + repeatingDocuments.getMemoryBytes();
+      return documents.getMemoryBytes() + repeatingDocuments.getMemoryBytes() + (long) Math.min(getRepeatingCount(), MAX_COPIED_REPEATING_COUNT) * Integer.BYTES;
     }
   }
 
@@ -65,25 +74,28 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<Postings> {
    * Returns the copy of {@code stored} if it has or now deserves one, and else {@code stored}
    * itself.
    */
-  static Postings resolvePostings(
-      PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
-    int maxDocument = context.getLeaf().getMaxDocument();
-    int count = stored.getDocumentCount();
-    if (count < MIN_DOCUMENT_COUNT || count * MAX_INVERSE_DENSITY < maxDocument) {
-      return new IndexedPostings(stored);
-    }
-    ResidentTerm key = new ResidentTerm(term);
-    Postings cached = context.findOptionalValue(key);
-    if (cached != null) {
-      return cached;
-    }
-    return context.isRecurring(key) && context.hasSpareCapacity(key, maxDocument / Byte.SIZE)
-        ? context.getValue(key)
-        : new IndexedPostings(stored);
-  }
+  static TermPostings resolvePostings(PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
+TermPostings postings = findCopy(term, stored, context);
+if (postings instanceof Copy || !isFrequent(stored, context)) {
+return postings;
+}
+ResidentTerm key = new ResidentTerm(term);
+return context.isRecurring(key) && context.hasSpareCapacity(key, context.getLeaf().getMaxDocument() / Byte.SIZE) ? context.getValue(key) : stored;
+}
 
-  @Override
-  public Loader<Postings> createLoader(LeafContext context) {
+/** Like {@link #resolvePostings}, but it makes no copy, and so never suspends {@code context}. */
+static TermPostings findCopy(PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
+Copy copy = isFrequent(stored, context) ? context.findOptionalValue(new ResidentTerm(term)) : null;
+return copy != null ? copy : stored;
+}
+
+private static boolean isFrequent(TermPostings stored, LeafContext context) {
+int count = stored.getDocumentCount();
+return count >= MIN_DOCUMENT_COUNT && count * MAX_INVERSE_DENSITY >= context.getLeaf().getMaxDocument();
+}
+
+@Override
+public Loader<Copy> createLoader(LeafContext context) {
     int maxDocument = context.getLeaf().getMaxDocument();
     TermPostings stored =
         requireNonNull(context.getLeaf().getTerms(term.field()))
@@ -99,25 +111,26 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<Postings> {
         scratch.release(words);
         return null;
       }
-      DocumentSet repeating = stored.getRepeatingDocuments();
-      return new IndexedPostings(
-          new Frequencies(
-              stored,
-              documents.withBitmap(bitmap),
-              repeating.getSize() > MAX_COPIED_REPEATING_COUNT
-                  ? repeating
-                  : repeating.copyToHeap(maxDocument)));
-    };
+      return createCopy(stored, documents.withBitmap(bitmap), maxDocument);
+};
+}
+
+private static Copy createCopy(TermPostings stored, DocumentSet documents, int maxDocument) {
+DocumentSet repeating = stored.getRepeatingDocuments();
+if (repeating.getSize() > MAX_COPIED_REPEATING_COUNT) {
+return new Copy(stored, documents, repeating, stored.getLaterStarts());
+}
+int[] laterStarts = new int[repeating.getSize() + 1];
+stored.getLaterStarts().copyTo(0, laterStarts, 0, laterStarts.length);
+return new Copy(stored, documents, repeating.copyToHeap(maxDocument), IntSequence.wrap(laterStarts));
+}
+
+  @Override
+  public Class<Copy> getValueType() { return Copy.class;
   }
 
   @Override
-  public Class<Postings> getValueType() {
-    return Postings.class;
-  }
-
-  @Override
-  public Postings getEmptyValue() {
-    return Postings.EMPTY;
+  public Copy getEmptyValue() { return createCopy(TermPostings.EMPTY, DocumentSet.getEmptySet(), 0);
   }
 
   @Override

@@ -50,7 +50,7 @@ public final class TermResolver {
     if (key instanceof PostingsKey.SingleTerm term) {
       TermPostings stored = findLookup(term).getPostings(context.getLeafIndex());
       if (stored != null) {
-        return ResidentTerm.resolvePostings(term, stored, context);
+        return new IndexedPostings(ResidentTerm.resolvePostings(term, stored, context));
       }
     }
     if (key instanceof PostingsKey.Phrase phrase
@@ -74,9 +74,10 @@ public final class TermResolver {
     for (PhraseSlot slot : phrase.slots()) {
       PostingsKey.SingleTerm term =
           new PostingsKey.SingleTerm(phrase.field(), slot.terms().getFirst());
-      TermPostings postings = requireNonNull(findLookup(term).getPostings(context.getLeafIndex()));
+      TermPostings stored = requireNonNull(findLookup(term).getPostings(context.getLeafIndex()));
+TermPostings postings = ResidentTerm.resolvePostings(term, stored, context);
       slots.add(List.of(postings));
-      terms.add(ResidentTerm.resolvePostings(term, postings, context));
+      terms.add(new IndexedPostings(postings));
       minDocumentCount = Math.min(minDocumentCount, postings.getDocumentCount());
     }
     return minDocumentCount <= MAX_CACHED_PHRASE_CANDIDATES && context.isRecurring(phrase)
