@@ -91,12 +91,15 @@ public record CheckedFile(
 
   /** Copies the line at {@code offset} to {@code target}. */
   public void readLine(long offset, long[] target) {
-    MemorySegment.copy(bytes, LONG, offset, target, 0, LINE_WORDS);
+    // Word by word: loads that follow a bulk copy wait until its stores have retired.
+    MemorySegment line = bytes.asSlice(offset, LINE_BYTES);
     long state = Checksums.createState(seed, offset);
     for (int i = 0; i < LINE_WORDS - 1; i++) {
+      target[i] = line.getAtIndex(LONG, i);
       state = Checksums.addWord(state, target[i]);
     }
-    long lastWord = target[LINE_WORDS - 1];
+    long lastWord = line.getAtIndex(LONG, LINE_WORDS - 1);
+    target[LINE_WORDS - 1] = lastWord;
     if (Checksums.finishChecksum(state, (int) lastWord) != (int) (lastWord >>> Integer.SIZE)) {
       throw recordDamage(offset);
     }

@@ -26,10 +26,10 @@ public final class BlockSet {
   private final int maxDocument;
 
   private BlockSet(int firstWord, long[] words, int maxDocument) {
-this(firstWord, words, DocumentSet.countBits(words, words.length), maxDocument);
-}
+    this(firstWord, words, DocumentSet.countBits(words, words.length), maxDocument);
+  }
 
-private BlockSet(int firstWord, long[] words, int size, int maxDocument) {
+  private BlockSet(int firstWord, long[] words, int size, int maxDocument) {
     this.firstWord = firstWord;
     this.words = words;
     this.size = size;
@@ -144,11 +144,16 @@ private BlockSet(int firstWord, long[] words, int size, int maxDocument) {
       return this == ALL ? other : this;
     }
     int count = countCommon(other);
-// Most results are this set or empty, and then need no array.
-if (count == 0 || count == size) {
-return count == 0 ? EMPTY : this;
-}
-return maskWords(other, 0, Math.max(firstWord, other.firstWord), Math.min(getEndWord(), other.getEndWord()), count);
+    // Most results are this set or empty, and then need no array.
+    if (count == 0 || count == size) {
+      return count == 0 ? EMPTY : this;
+    }
+    return maskWords(
+        other,
+        0,
+        Math.max(firstWord, other.firstWord),
+        Math.min(getEndWord(), other.getEndWord()),
+        count);
   }
 
   /** Returns the members that {@code other} lacks. This set must not be {@link #ALL}. */
@@ -157,10 +162,10 @@ return maskWords(other, 0, Math.max(firstWord, other.firstWord), Math.min(getEnd
       return other == ALL ? EMPTY : this;
     }
     int count = size - countCommon(other);
-if (count == 0 || count == size) {
-return count == 0 ? EMPTY : this;
-}
-return maskWords(other, -1L, firstWord, getEndWord(), count);
+    if (count == 0 || count == size) {
+      return count == 0 ? EMPTY : this;
+    }
+    return maskWords(other, -1L, firstWord, getEndWord(), count);
   }
 
   public BlockSet unite(BlockSet other) {
@@ -181,28 +186,28 @@ return maskWords(other, -1L, firstWord, getEndWord(), count);
   }
 
   private int countCommon(BlockSet other) {
-int start = Math.max(firstWord, other.firstWord);
-int length = Math.min(getEndWord(), other.getEndWord()) - start;
-int offset = start - firstWord;
-int otherOffset = start - other.firstWord;
-int count = 0;
-for (int i = 0; i < length; i++) {
-count += Long.bitCount(words[offset + i] & other.words[otherOffset + i]);
-}
-return count;
-}
+    int start = Math.max(firstWord, other.firstWord);
+    int length = Math.min(getEndWord(), other.getEndWord()) - start;
+    int offset = start - firstWord;
+    int otherOffset = start - other.firstWord;
+    int count = 0;
+    for (int i = 0; i < length; i++) {
+      count += Long.bitCount(words[offset + i] & other.words[otherOffset + i]);
+    }
+    return count;
+  }
 
-private BlockSet maskWords(BlockSet other, long inversion, int start, int end, int resultSize) {
-// The JIT vectorizes a loop that stores only if it uses one index for all arrays.
-long[] result = other.copyWords(start, end);
-long[] ownWords = firstWord == start ? words : copyWords(start, end);
-for (int i = 0; i < result.length; i++) {
-result[i] = ownWords[i] & (result[i] ^ inversion);
-}
-return new BlockSet(start, result, resultSize, maxDocument);
-}
+  private BlockSet maskWords(BlockSet other, long inversion, int start, int end, int resultSize) {
+    // The JIT vectorizes a loop that stores only if it uses one index for all arrays.
+    long[] result = other.copyWords(start, end);
+    long[] ownWords = firstWord == start ? words : copyWords(start, end);
+    for (int i = 0; i < result.length; i++) {
+      result[i] = ownWords[i] & (result[i] ^ inversion);
+    }
+    return new BlockSet(start, result, resultSize, maxDocument);
+  }
 
-private long[] copyWords(int start, int end) {
+  private long[] copyWords(int start, int end) {
     long[] copy = new long[end - start];
     int from = Math.max(start, firstWord);
     int to = Math.min(end, getEndWord());

@@ -15,20 +15,20 @@ final class HeapList extends DocumentSet {
   private static final int MAX_FILTER_BITS = 1 << 24;
 
   /** A binary search of a longer array meets several cache misses, one after another. */
-private static final int MAX_SIZE_WITHOUT_DIRECTORY = 1024;
+  private static final int MAX_SIZE_WITHOUT_DIRECTORY = 1024;
 
-private static final int MEAN_MEMBERS_PER_RANGE = 8;
+  private static final int MEAN_MEMBERS_PER_RANGE = 8;
 
-static final HeapList EMPTY = new HeapList(new int[0], 0, 0);
+  static final HeapList EMPTY = new HeapList(new int[0], 0, 0);
 
   private final int[] members;
   private final int maxDocument;
 
-/** A document's range is its number without this many low bits. */
-private final int rangeShift;
+  /** A document's range is its number without this many low bits. */
+  private final int rangeShift;
 
-/** The directory: the rank of the first member from each range on, and then the size. */
-private final int[] rangeRanks;
+  /** The directory: the rank of the first member from each range on, and then the size. */
+  private final int[] rangeRanks;
 
   // Built when first needed, since many lists are only copied. Racing threads store equal values.
   private volatile long @Nullable [] filter;
@@ -40,13 +40,16 @@ private final int[] rangeRanks;
     super(size);
     this.members = members;
     this.maxDocument = maxDocument;
-if (size <= MAX_SIZE_WITHOUT_DIRECTORY) {
-rangeShift = Integer.SIZE - 1;
-rangeRanks = new int[] {0, size};
-} else {
-rangeShift = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(maxDocument / size * MEAN_MEMBERS_PER_RANGE);
-rangeRanks = buildDirectory();
-}
+    if (size <= MAX_SIZE_WITHOUT_DIRECTORY) {
+      rangeShift = Integer.SIZE - 1;
+      rangeRanks = new int[] {0, size};
+    } else {
+      rangeShift =
+          Integer.SIZE
+              - 1
+              - Integer.numberOfLeadingZeros(maxDocument / size * MEAN_MEMBERS_PER_RANGE);
+      rangeRanks = buildDirectory();
+    }
   }
 
   @Override
@@ -102,8 +105,9 @@ rangeRanks = buildDirectory();
   public void scanBlocks(BlockSet selected, Scratch scratch, BatchConsumer consumer) {
     int[] documents = scratch.borrowInts();
     int[] flags = scratch.borrowInts();
-    
-for (int rank = 0; rank < getSize(); ) { int block = selected.findNext(BlockSet.getBlock(members[rank]));
+
+    for (int rank = 0; rank < getSize(); ) {
+      int block = selected.findNext(BlockSet.getBlock(members[rank]));
       rank = Math.max(rank, countBelow(selected.getFirstDocument(block)));
       int count = Math.min(getSize() - rank, Scratch.BATCH_SIZE);
       System.arraycopy(members, rank, documents, 0, count);
@@ -132,17 +136,17 @@ for (int rank = 0; rank < getSize(); ) { int block = selected.findNext(BlockSet.
   }
 
   private int[] buildDirectory() {
-int[] ranks = new int[(maxDocument >>> rangeShift) + 2];
-for (int i = 0; i < getSize(); i++) {
-ranks[(members[i] >>> rangeShift) + 1]++;
-}
-for (int range = 1; range < ranks.length; range++) {
-ranks[range] += ranks[range - 1];
-}
-return ranks;
-}
+    int[] ranks = new int[(maxDocument >>> rangeShift) + 2];
+    for (int i = 0; i < getSize(); i++) {
+      ranks[(members[i] >>> rangeShift) + 1]++;
+    }
+    for (int range = 1; range < ranks.length; range++) {
+      ranks[range] += ranks[range - 1];
+    }
+    return ranks;
+  }
 
-private Summary getSummary() {
+  private Summary getSummary() {
     Summary result = summary;
     if (result == null) {
       result = buildSummary();
@@ -204,12 +208,13 @@ private Summary getSummary() {
   }
 
   /**
-* Returns, without a branch on data, the rank of the last member up to {@code document}, or of the member after that if {@code document} is no member.
-*/
-private int findNearestRank(int document) {
-int range = document >>> rangeShift;
-int rank = Math.min(rangeRanks[range], getSize() - 1);
-for (int length = rangeRanks[range + 1] - rank; length > 1; length -= length >>> 1) {
+   * Returns, without a branch on data, the rank of the last member up to {@code document}, or of
+   * the member after that if {@code document} is no member.
+   */
+  private int findNearestRank(int document) {
+    int range = document >>> rangeShift;
+    int rank = Math.min(rangeRanks[range], getSize() - 1);
+    for (int length = rangeRanks[range + 1] - rank; length > 1; length -= length >>> 1) {
       int half = length >>> 1;
       rank += half & ~((document - members[rank + half]) >> 31);
     }

@@ -27,9 +27,9 @@ final class LineSet extends DocumentSet {
   private static final int CELL_FLAGS_MASK = (1 << Containers.CELLS_PER_BLOCK) - 1;
 
   /** Below this mean, dense and sparse blocks alternate by chance, and share their containers. */
-private static final int MIN_MEAN_DENSE_BLOCK_SIZE = 24;
+  private static final int MIN_MEAN_DENSE_BLOCK_SIZE = 24;
 
-private final CheckedFile file;
+  private final CheckedFile file;
   private final BlockSet blocks;
   private final BlockSet denseBlocks;
   private final long[] startBlocks;
@@ -64,11 +64,11 @@ private final CheckedFile file;
     long counts = summary.readLong();
     containerCount = (int) counts;
     int sparseMemberCount = (int) (counts >>> Integer.SIZE);
-if (size - sparseMemberCount < denseCount * MIN_MEAN_DENSE_BLOCK_SIZE) {
-denseCount = 0;
-sparseMemberCount = size;
-}
-sparseBlockSize = (float) sparseMemberCount / Math.max(1, blockCount - denseCount);
+    if (size - sparseMemberCount < denseCount * MIN_MEAN_DENSE_BLOCK_SIZE) {
+      denseCount = 0;
+      sparseMemberCount = size;
+    }
+    sparseBlockSize = (float) sparseMemberCount / Math.max(1, blockCount - denseCount);
     hasFewBlocks = blockCount < BlockSet.getBlock(maxDocument) / 2;
     blocks = BlockSet.fromWords(blockWords);
     denseBlocks = denseCount == 0 ? BlockSet.EMPTY : BlockSet.fromWords(denseWords);

@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The members of a {@link DocumentSet}. Not thread-safe. */
 public final class SetMatcher extends Matcher {
-  private static final float PROBE_NANOS = 3;
+  /** A set with at least one document in this many usually has a bitmap on the heap. */
+  public static final long MAX_BITMAP_INVERSE_DENSITY = 160;
+
+  private static final float BITMAP_PROBE_NANOS = 3;
+  private static final float LIST_PROBE_NANOS = 4.5f;
 
   private final Supplier<DocumentSet> opener;
   private final int size;
@@ -18,7 +22,10 @@ public final class SetMatcher extends Matcher {
   private @Nullable BlockSummary summary;
 
   private SetMatcher(Supplier<DocumentSet> opener, int size, int maxDocument) {
-    super((float) size / maxDocument, PROBE_NANOS, BLOCK_BITMAP_NANOS);
+    super(
+        (float) size / maxDocument,
+        size * MAX_BITMAP_INVERSE_DENSITY >= maxDocument ? BITMAP_PROBE_NANOS : LIST_PROBE_NANOS,
+        BLOCK_BITMAP_NANOS);
     this.opener = opener;
     this.size = size;
   }

@@ -1,10 +1,10 @@
 package com.kavra.search.engine.search.postings;
-import com.kavra.search.engine.search.cache.LeafContext;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
@@ -44,8 +44,8 @@ final class PhraseReader implements FrequencyReader {
   }
 
   static FrequencyReader open(PostingsKey.Phrase phrase, FieldTerms terms, LeafContext context) {
-int maxDocument = context.getLeaf().getMaxDocument();
-int lastIndex = phrase.slots().size() - 1;
+    int maxDocument = context.getLeaf().getMaxDocument();
+    int lastIndex = phrase.slots().size() - 1;
     // A buffer chunk decodes the postings at each lookup, and a phrase may repeat a term.
     Map<String, TermPostings> postingsByTerm = new HashMap<>();
     List<List<TermPostings>> slots = new ArrayList<>();
@@ -53,7 +53,13 @@ int lastIndex = phrase.slots().size() - 1;
       List<TermPostings> alternatives = new ArrayList<>();
       for (String term : slot.terms()) {
         TermPostings postings =
-            postingsByTerm.computeIfAbsent(term, _ -> ResidentTerm.findCopy(new PostingsKey.SingleTerm(phrase.field(), term), terms.findPostings(new BytesRef(term)), context));
+            postingsByTerm.computeIfAbsent(
+                term,
+                _ ->
+                    ResidentTerm.findCopy(
+                        new PostingsKey.SingleTerm(phrase.field(), term),
+                        terms.findPostings(new BytesRef(term)),
+                        context));
         if (postings.getDocumentCount() > 0) {
           alternatives.add(postings);
         }

@@ -117,8 +117,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
       FieldTerms terms = leaf.getTerms(field);
       return terms == null
           ? _ -> getEmptyValue()
-          : new PostingsLoader(
-              PhraseReader.open(this, terms, context), context, field);
+          : new PostingsLoader(PhraseReader.open(this, terms, context), context, field);
     }
 
     @Override

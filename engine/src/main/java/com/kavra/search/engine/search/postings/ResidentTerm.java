@@ -1,11 +1,9 @@
 package com.kavra.search.engine.search.postings;
-import com.kavra.search.engine.search.cache.LeafValue;
 
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.ImpactTiers;
-import com.kavra.search.engine.postings.TermFrequencies;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.postings.file.IntSequence;
 import com.kavra.search.engine.postings.set.BlockSet;
@@ -13,6 +11,8 @@ import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
+import com.kavra.search.engine.search.cache.LeafValue;
+import com.kavra.search.engine.search.match.SetMatcher;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -22,13 +22,15 @@ import org.apache.lucene.util.BytesRef;
 record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm.Copy> {
   private static final int MIN_DOCUMENT_COUNT = 1024;
 
-  /** A rarer term's bitmap would be mostly empty cache lines. */
-  private static final long MAX_INVERSE_DENSITY = 160;
-
   /** More repeating documents take too long to copy in one step. */
   private static final int MAX_COPIED_REPEATING_COUNT = 1 << 17;
 
-  record Copy(TermPostings stored, DocumentSet documents, DocumentSet repeatingDocuments, IntSequence laterStarts) implements TermPostings, LeafValue {
+  record Copy(
+      TermPostings stored,
+      DocumentSet documents,
+      DocumentSet repeatingDocuments,
+      IntSequence laterStarts)
+      implements TermPostings, LeafValue {
     @Override
     public DocumentSet getDocuments() {
       return documents;
@@ -47,17 +49,17 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm
     @Override
     public IntSequence getLaterStarts() {
       return laterStarts;
-}
+    }
 
-@Override
-public IntSequence getFirstPositions() {
-return stored.getFirstPositions();
-}
+    @Override
+    public IntSequence getFirstPositions() {
+      return stored.getFirstPositions();
+    }
 
-@Override
-public IntSequence getLaterPositions() {
-return stored.getLaterPositions();
-}
+    @Override
+    public IntSequence getLaterPositions() {
+      return stored.getLaterPositions();
+    }
 
     @Override
     public ImpactTiers getTiers(Bm25 bm25) {
@@ -66,7 +68,9 @@ return stored.getLaterPositions();
 
     @Override
     public long getMemoryBytes() {
-      return documents.getMemoryBytes() + repeatingDocuments.getMemoryBytes() + (long) Math.min(getRepeatingCount(), MAX_COPIED_REPEATING_COUNT) * Integer.BYTES;
+      return documents.getMemoryBytes()
+          + repeatingDocuments.getMemoryBytes()
+          + (long) Math.min(getRepeatingCount(), MAX_COPIED_REPEATING_COUNT) * Integer.BYTES;
     }
   }
 
@@ -74,28 +78,36 @@ return stored.getLaterPositions();
    * Returns the copy of {@code stored} if it has or now deserves one, and else {@code stored}
    * itself.
    */
-  static TermPostings resolvePostings(PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
-TermPostings postings = findCopy(term, stored, context);
-if (postings instanceof Copy || !isFrequent(stored, context)) {
-return postings;
-}
-ResidentTerm key = new ResidentTerm(term);
-return context.isRecurring(key) && context.hasSpareCapacity(key, context.getLeaf().getMaxDocument() / Byte.SIZE) ? context.getValue(key) : stored;
-}
+  static TermPostings resolvePostings(
+      PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
+    TermPostings postings = findCopy(term, stored, context);
+    if (postings instanceof Copy || !isFrequent(stored, context)) {
+      return postings;
+    }
+    ResidentTerm key = new ResidentTerm(term);
+    return context.isRecurring(key)
+            && context.hasSpareCapacity(key, context.getLeaf().getMaxDocument() / Byte.SIZE)
+        ? context.getValue(key)
+        : stored;
+  }
 
-/** Like {@link #resolvePostings}, but it makes no copy, and so never suspends {@code context}. */
-static TermPostings findCopy(PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
-Copy copy = isFrequent(stored, context) ? context.findOptionalValue(new ResidentTerm(term)) : null;
-return copy != null ? copy : stored;
-}
+  /** Like {@link #resolvePostings}, but it makes no copy, and so never suspends {@code context}. */
+  static TermPostings findCopy(
+      PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
+    Copy copy =
+        isFrequent(stored, context) ? context.findOptionalValue(new ResidentTerm(term)) : null;
+    return copy != null ? copy : stored;
+  }
 
-private static boolean isFrequent(TermPostings stored, LeafContext context) {
-int count = stored.getDocumentCount();
-return count >= MIN_DOCUMENT_COUNT && count * MAX_INVERSE_DENSITY >= context.getLeaf().getMaxDocument();
-}
+  /** A rarer term's bitmap would be mostly empty cache lines. */
+  private static boolean isFrequent(TermPostings stored, LeafContext context) {
+    int count = stored.getDocumentCount();
+    return count >= MIN_DOCUMENT_COUNT
+        && count * SetMatcher.MAX_BITMAP_INVERSE_DENSITY >= context.getLeaf().getMaxDocument();
+  }
 
-@Override
-public Loader<Copy> createLoader(LeafContext context) {
+  @Override
+  public Loader<Copy> createLoader(LeafContext context) {
     int maxDocument = context.getLeaf().getMaxDocument();
     TermPostings stored =
         requireNonNull(context.getLeaf().getTerms(term.field()))
@@ -112,25 +124,28 @@ public Loader<Copy> createLoader(LeafContext context) {
         return null;
       }
       return createCopy(stored, documents.withBitmap(bitmap), maxDocument);
-};
-}
+    };
+  }
 
-private static Copy createCopy(TermPostings stored, DocumentSet documents, int maxDocument) {
-DocumentSet repeating = stored.getRepeatingDocuments();
-if (repeating.getSize() > MAX_COPIED_REPEATING_COUNT) {
-return new Copy(stored, documents, repeating, stored.getLaterStarts());
-}
-int[] laterStarts = new int[repeating.getSize() + 1];
-stored.getLaterStarts().copyTo(0, laterStarts, 0, laterStarts.length);
-return new Copy(stored, documents, repeating.copyToHeap(maxDocument), IntSequence.wrap(laterStarts));
-}
-
-  @Override
-  public Class<Copy> getValueType() { return Copy.class;
+  private static Copy createCopy(TermPostings stored, DocumentSet documents, int maxDocument) {
+    DocumentSet repeating = stored.getRepeatingDocuments();
+    if (repeating.getSize() > MAX_COPIED_REPEATING_COUNT) {
+      return new Copy(stored, documents, repeating, stored.getLaterStarts());
+    }
+    int[] laterStarts = new int[repeating.getSize() + 1];
+    stored.getLaterStarts().copyTo(0, laterStarts, 0, laterStarts.length);
+    return new Copy(
+        stored, documents, repeating.copyToHeap(maxDocument), IntSequence.wrap(laterStarts));
   }
 
   @Override
-  public Copy getEmptyValue() { return createCopy(TermPostings.EMPTY, DocumentSet.getEmptySet(), 0);
+  public Class<Copy> getValueType() {
+    return Copy.class;
+  }
+
+  @Override
+  public Copy getEmptyValue() {
+    return createCopy(TermPostings.EMPTY, DocumentSet.getEmptySet(), 0);
   }
 
   @Override

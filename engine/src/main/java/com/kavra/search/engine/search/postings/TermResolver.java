@@ -75,7 +75,7 @@ public final class TermResolver {
       PostingsKey.SingleTerm term =
           new PostingsKey.SingleTerm(phrase.field(), slot.terms().getFirst());
       TermPostings stored = requireNonNull(findLookup(term).getPostings(context.getLeafIndex()));
-TermPostings postings = ResidentTerm.resolvePostings(term, stored, context);
+      TermPostings postings = ResidentTerm.resolvePostings(term, stored, context);
       slots.add(List.of(postings));
       terms.add(new IndexedPostings(postings));
       minDocumentCount = Math.min(minDocumentCount, postings.getDocumentCount());
