@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * of single terms, and then the blocks of the weightiest field's shortest documents.
  */
 public final class ScorePruning implements Pruning {
+  /** So few matches seldom fill the page, and each stratum would be planned for nothing. */
+  private static final float MIN_DENSITY_FOR_STRATA = 1e-4f;
+
   private final Scorer scorer;
   private final HitCollector collector;
   private final @Nullable TierSource cachedRanking;
@@ -45,7 +48,7 @@ public final class ScorePruning implements Pruning {
 
   @Override
   public @Nullable BlockSet startBlocks(int index) {
-    if (index == 0) {
+    if (index == 0 && scorer.getMatcher().getDensity() >= MIN_DENSITY_FOR_STRATA) {
       chooseLeadingField();
     }
     if (index == strata.size()) {
