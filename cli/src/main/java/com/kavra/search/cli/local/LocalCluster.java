@@ -138,9 +138,12 @@ public final class LocalCluster {
                 .valueStream()
                 .filter(node -> names.contains(node.path("name").asString()))
                 .allMatch(node -> node.path("drained").asBoolean()));
-    stopNodes(nodes);
-    for (LocalNode node : nodes) {
-      MoreFiles.deleteRecursively(node.directory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    // Like a starting JVM, a stopping one takes CPU from the nodes that keep serving.
+    for (List<LocalNode> batch : Lists.partition(nodes, computeJobLimit(CORES_PER_STARTING_NODE))) {
+      stopNodes(batch);
+      for (LocalNode node : batch) {
+        MoreFiles.deleteRecursively(node.directory(), RecursiveDeleteOption.ALLOW_INSECURE);
+      }
     }
   }
 
