@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -26,12 +27,16 @@ final class ReplicaSelector {
   /** The queue delay that is worth enduring for a replica that may have cached the ranking. */
   private static final long AFFINITY_BONUS_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** Above the local bonus, so that such a voter passes on the searches of its own clients too. */
+  private static final long SPARED_VOTER_PENALTY_NANOS = Duration.ofMillis(5).toNanos();
+
   private static final long SHARED_NODE_BONUS_NANOS = Duration.ofMillis(16).toNanos();
   private static final long LAGGING_PENALTY_NANOS = Duration.ofMillis(16).toNanos();
   private static final long UNREADY_PENALTY_NANOS = Duration.ofMillis(64).toNanos();
   private static final long OVERLOADED_PENALTY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long UNREACHABLE_PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final int DEFAULT_COPY_COUNT = 3;
+private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   private final Transport transport;
   private final SerialExecutor clock;
@@ -64,8 +69,10 @@ final class ReplicaSelector {
                     ? HashCommon.murmurHash3(affinityKey + claim.getTarget().shardId().value())
                     : tieCounter.getAndIncrement())
             >>> 1;
-    for (int i = 0; i < replicas.size(); i++) {
-      NodeId nodeId = replicas.get((offset % replicas.size() + i) % replicas.size());
+    List<NodeId> sparedVoters = findSparedVoters(claim, map);
+    // The voters are listed first.
+    int firstIndex = sparedVoters.size() + offset % Math.max(1, replicas.size() - sparedVoters.size());
+    for (int i = 0; i < replicas.size(); i++) { NodeId nodeId = replicas.get((firstIndex + i) % replicas.size());
       PeerState peer = getPeer(nodeId, nowNanos);
       if (peer.isSuspected()) {
         probeForRecovery(peer, nowNanos);
@@ -74,6 +81,7 @@ final class ReplicaSelector {
         long cost = estimateCost(peer, map, nowNanos);
         cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
         cost -= hasAffinity && i == 0 ? AFFINITY_BONUS_NANOS : 0;
+cost += sparedVoters.contains(nodeId) ? SPARED_VOTER_PENALTY_NANOS : 0;
         if (peer.isReplicaUnavailable(claim.getTarget().shardId(), nowNanos)) {
           cost += 2 * UNREADY_PENALTY_NANOS;
         } else if (!isLocal(peer) && peer.shouldSpareNextRead()) {
@@ -100,6 +108,16 @@ final class ReplicaSelector {
   /** Forgets the nodes that have left the cluster. */
   void retainNodes(ClusterMap map) {
     peers.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
+  }
+
+  /**
+   * Returns the voters of a shard that has more search replicas than voters. They send the log to all
+   * of those and answer their read barriers, and every write waits for them. See journal/search-replicas.md.
+   */
+  private static List<NodeId> findSparedVoters(Claim claim, ClusterMap map) {
+    int replicaCount = claim.getReplicas().size();
+    ShardInfo shard = replicaCount > DEFAULT_COPY_COUNT ? map.findShard(claim.getTarget().shardId()) : null;
+    return shard != null && replicaCount > 2 * shard.getVoters().size() ? shard.getVoters() : List.of();
   }
 
   private long estimateCost(PeerState peer, ClusterMap map, long nowNanos) {
