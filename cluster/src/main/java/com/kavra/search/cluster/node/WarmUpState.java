@@ -7,11 +7,14 @@ import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.search.query.SearchSample;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ShardInfo;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -72,11 +75,9 @@ public final class WarmUpState {
         .executor()
         .submit(
             () ->
-                streamHostedShards()
-                    .flatMap(shard -> shard.getVoters().stream())
-                    .filter(node -> !node.equals(environment.getLocalNodeId()))
-                    .distinct()
-                    .limit(MAX_SAMPLED_PEERS)
+                Stream.concat(
+                        selectPeers(ShardInfo::getVoters),
+                        selectPeers(shard -> shard.membership().searchReplicas().serving()))
                     .map(peer -> searchService.getReplay().fetchSample(peer, maxCount))
                     .reduce(
                         completedFuture(SearchSample.EMPTY),
@@ -85,6 +86,22 @@ public final class WarmUpState {
                                 second,
                                 BinaryOperator.maxBy(
                                     Comparator.comparingDouble(SearchSample::searchesPerSecond)))));
+  }
+
+  /** Runs {@code sample} on the replicas of this node, and on no other. */
+  public CompletableFuture<Void> replayLocally(SearchSample sample) {
+    return CompletableFuture.allOf(
+        streamHostedShards()
+            .map(shard -> searchService.getReplay().replayLocally(sample, shard))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Counts the search replicas of the shards that a search of this node reads from other nodes. */
+  public int countRemoteSearchReplicas() {
+    return mapSource.getMap().getShards().stream()
+        .filter(shard -> !shard.membership().isHostedBy(environment.getLocalNodeId()))
+        .mapToInt(shard -> shard.membership().searchReplicas().hosts().size())
+        .sum();
   }
 
   public boolean hostsSearchReplica() {
@@ -113,6 +130,14 @@ public final class WarmUpState {
     } else {
       environment.executor().schedule(stepDuration, () -> runRampStep(step + 1, stepDuration));
     }
+  }
+
+  private Stream<NodeId> selectPeers(Function<ShardInfo, List<NodeId>> getHosts) {
+    return streamHostedShards()
+        .flatMap(shard -> getHosts.apply(shard).stream())
+        .filter(node -> !node.equals(environment.getLocalNodeId()))
+        .distinct()
+        .limit(MAX_SAMPLED_PEERS);
   }
 
   private Stream<ShardInfo> streamHostedShards() {

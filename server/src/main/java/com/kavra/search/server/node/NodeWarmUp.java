@@ -12,6 +12,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -181,16 +182,31 @@ final class NodeWarmUp implements Closeable {
     return stopwatch.elapsed();
   }
 
-  /** Keeps to half of a peer's rate, because a search also visits the shards of other nodes. */
+  /**
+   * Keeps to half of a peer's rate, because a search also visits the shards of other nodes. Search
+   * replicas join many at a time, so they share that rate, and run the rest on their own shards.
+   */
   private void sendSample(WarmUpClient client, SearchSample sample)
       throws ExecutionException, InterruptedException {
-    RateLimiter limiter =
-        RateLimiter.create(
-            Math.clamp(
-                sample.searchesPerSecond() / 2,
-                MIN_SEARCHES_PER_SECOND,
-                MAX_SEARCHES_PER_CORE_SECOND * scheduler.getWorkerCount()));
-    Queue<SearchSample.Search> pending = new ConcurrentLinkedQueue<>(sample.searches());
+    double rate =
+        Math.clamp(
+            sample.searchesPerSecond() / 2,
+            MIN_SEARCHES_PER_SECOND,
+            MAX_SEARCHES_PER_CORE_SECOND * scheduler.getWorkerCount());
+    int nodeCount = 1 + (state.hostsSearchReplica() ? state.countRemoteSearchReplicas() : 0);
+    Future<Void> localReplay = state.replayLocally(nodeCount == 1 ? SearchSample.EMPTY : sample);
+    List<SearchSample.Search> searches = sample.searches();
+    sendSearches(
+        client,
+        searches.subList(0, Math.ceilDiv(searches.size(), nodeCount)),
+        RateLimiter.create(rate / nodeCount));
+    localReplay.get();
+  }
+
+  private void sendSearches(
+      WarmUpClient client, List<SearchSample.Search> searches, RateLimiter limiter)
+      throws ExecutionException, InterruptedException {
+    Queue<SearchSample.Search> pending = new ConcurrentLinkedQueue<>(searches);
     Callable<Boolean> sender =
         () -> {
           for (SearchSample.Search search; (search = pending.poll()) != null; ) {

@@ -1,8 +1,5 @@
 package com.kavra.search.simulation.scenario;
 
-import java.util.Set;
-import java.util.HashSet;
-import com.kavra.search.cluster.search.protocol.ReadRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.model.NodeId;
@@ -86,24 +83,6 @@ final class SearchReplicaScenarioTest {
 
     scenario.assertInvariantsAndNoClientError();
     assertThat(checkpointRequests.getHeldCount()).isZero();
-  }
-
-  @Test
-  void votersServeNoSearchOnceSearchReplicasOutnumberThem() {
-    cluster.addNode();
-    cluster.waitUntilSettled();
-    setReplicaCount(6);
-    Set<String> queriedHosts = new HashSet<>();
-    cluster.getNetwork().addListener(message -> {
-      if (message.typeName().equals("search.query") && message.body() instanceof ReadRequest<?> request
-          && request.targets().stream().anyMatch(target -> target.shardId().equals(scenario.source))) {
-        queriedHosts.add(message.toHost());
-      }
-    });
-
-    cluster.getNodes().forEach(node -> scenario.simulator.waitFor(scenario.workload.searchAll(node)));
-
-    assertThat(queriedHosts).isNotEmpty().isSubsetOf(getSearchReplicas().stream().map(SimulatedNode::getName).toList());
   }
 
   private void setReplicaCount(int replicaCount) {

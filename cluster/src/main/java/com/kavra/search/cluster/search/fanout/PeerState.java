@@ -31,6 +31,8 @@ final class PeerState {
   /** Reads that do not fit expire with their lease. */
   private static final int MAX_PENDING_RELEASE_COUNT = 1024;
 
+  private static final int UNKNOWN_PERCENT = -1;
+
   private final NodeId nodeId;
   private final AtomicInteger outstandingCount = new AtomicInteger();
   private final AtomicInteger responseCount = new AtomicInteger();
@@ -43,7 +45,8 @@ final class PeerState {
   private volatile long overloadExpiryNanos;
   private volatile long lagExpiryNanos;
   private volatile int responseCountAtLag = -1;
-  private volatile int servingPercent = 100;
+  private volatile int servingPercent = UNKNOWN_PERCENT;
+  private volatile long nextPercentRequestNanos;
   private final AtomicInteger selectionCount = new AtomicInteger();
 
   /** For the replicas that recently failed to serve, the time until which they are avoided. */
@@ -56,6 +59,7 @@ final class PeerState {
     this.nodeId = nodeId;
     nextRecoveryProbeNanos = nowNanos;
     reportExpiryNanos = nowNanos;
+    nextPercentRequestNanos = nowNanos;
     overloadExpiryNanos = nowNanos;
     lagExpiryNanos = nowNanos;
   }
@@ -131,12 +135,27 @@ final class PeerState {
   }
 
   /**
-   * Returns whether the node has asked to be spared this read. Some reads always pass, to get a new
-   * report.
+   * Returns whether the node accepts no read. A search replica usually starts with a warm-up, so it
+   * gets none before its first report.
    */
+  boolean isCold(boolean isSearchReplica) {
+    return servingPercent == 0 || (servingPercent == UNKNOWN_PERCENT && isSearchReplica);
+  }
+
+  /** Returns whether the caller should ask this cold node for its serving percent. */
+  boolean tryBeginPercentRequest(long nowNanos) {
+    boolean isDue = nowNanos - nextPercentRequestNanos >= 0;
+    if (isDue) {
+      nextPercentRequestNanos = nowNanos + REPORT_LIFETIME_NANOS;
+    }
+    return isDue;
+  }
+
+  /** Returns whether the node accepts only a share of the reads, which excludes this one. */
   boolean shouldSpareNextRead() {
-    return servingPercent < 100
-        && Math.floorMod(HashCommon.mix(selectionCount.incrementAndGet()), 100) > servingPercent;
+    return servingPercent > 0
+        && servingPercent < 100
+        && Math.floorMod(HashCommon.mix(selectionCount.incrementAndGet()), 100) >= servingPercent;
   }
 
   void markReplicaUnavailable(ShardId shardId, long nowNanos) {

@@ -1,9 +1,9 @@
 package com.kavra.search.cluster.search.fanout;
 
-import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
@@ -27,8 +27,11 @@ final class ReplicaSelector {
   /** The queue delay that is worth enduring for a replica that may have cached the ranking. */
   private static final long AFFINITY_BONUS_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** Above the local bonus, so that such a voter passes on the searches of its own clients too. */
-  private static final long SPARED_VOTER_PENALTY_NANOS = Duration.ofMillis(5).toNanos();
+  /**
+   * For the voters of a shard that has more search replicas. They send the log to all of those and
+   * answer their read barriers, and every write waits for them. See journal/search-replicas.md.
+   */
+  private static final long SPARED_VOTER_PENALTY_NANOS = Duration.ofMillis(3).toNanos();
 
   private static final long SHARED_NODE_BONUS_NANOS = Duration.ofMillis(16).toNanos();
   private static final long LAGGING_PENALTY_NANOS = Duration.ofMillis(16).toNanos();
@@ -36,7 +39,7 @@ final class ReplicaSelector {
   private static final long OVERLOADED_PENALTY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long UNREACHABLE_PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int DEFAULT_COPY_COUNT = 3;
-private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   private final Transport transport;
   private final SerialExecutor clock;
@@ -69,11 +72,12 @@ private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
                     ? HashCommon.murmurHash3(affinityKey + claim.getTarget().shardId().value())
                     : tieCounter.getAndIncrement())
             >>> 1;
-    List<NodeId> sparedVoters = findSparedVoters(claim, map);
-    // The voters are listed first.
-    int firstIndex = sparedVoters.size() + offset % Math.max(1, replicas.size() - sparedVoters.size());
-    for (int i = 0; i < replicas.size(); i++) { NodeId nodeId = replicas.get((firstIndex + i) % replicas.size());
-      PeerState peer = getPeer(nodeId, nowNanos);
+    int voterCount = countVoters(claim, map);
+    int sparedCount = replicas.size() > 2 * voterCount ? voterCount : 0;
+    int firstIndex = sparedCount + offset % Math.max(1, replicas.size() - sparedCount);
+    for (int i = 0; i < replicas.size(); i++) {
+      int index = (firstIndex + i) % replicas.size();
+      PeerState peer = getPeer(replicas.get(index), nowNanos);
       if (peer.isSuspected()) {
         probeForRecovery(peer, nowNanos);
       }
@@ -81,10 +85,10 @@ private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
         long cost = estimateCost(peer, map, nowNanos);
         cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
         cost -= hasAffinity && i == 0 ? AFFINITY_BONUS_NANOS : 0;
-cost += sparedVoters.contains(nodeId) ? SPARED_VOTER_PENALTY_NANOS : 0;
+        cost += index < sparedCount && !isLocal(peer) ? SPARED_VOTER_PENALTY_NANOS : 0;
         if (peer.isReplicaUnavailable(claim.getTarget().shardId(), nowNanos)) {
           cost += 2 * UNREADY_PENALTY_NANOS;
-        } else if (!isLocal(peer) && peer.shouldSpareNextRead()) {
+        } else if (!isLocal(peer) && shouldSpare(peer, index >= voterCount, nowNanos)) {
           cost += UNREADY_PENALTY_NANOS;
         }
         if (cost < bestCost) {
@@ -110,14 +114,25 @@ cost += sparedVoters.contains(nodeId) ? SPARED_VOTER_PENALTY_NANOS : 0;
     peers.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
   }
 
-  /**
-   * Returns the voters of a shard that has more search replicas than voters. They send the log to all
-   * of those and answer their read barriers, and every write waits for them. See journal/search-replicas.md.
-   */
-  private static List<NodeId> findSparedVoters(Claim claim, ClusterMap map) {
+  /** Returns how many of the claim's first replicas are voters. The others are search replicas. */
+  private static int countVoters(Claim claim, ClusterMap map) {
     int replicaCount = claim.getReplicas().size();
-    ShardInfo shard = replicaCount > DEFAULT_COPY_COUNT ? map.findShard(claim.getTarget().shardId()) : null;
-    return shard != null && replicaCount > 2 * shard.getVoters().size() ? shard.getVoters() : List.of();
+    ShardInfo shard =
+        replicaCount > DEFAULT_COPY_COUNT ? map.findShard(claim.getTarget().shardId()) : null;
+    return shard == null ? replicaCount : shard.getVoters().size();
+  }
+
+  private boolean shouldSpare(PeerState peer, boolean isSearchReplica, long nowNanos) {
+    if (!peer.isCold(isSearchReplica)) {
+      return peer.shouldSpareNextRead();
+    }
+    if (peer.tryBeginPercentRequest(nowNanos)) {
+      var _ =
+          transport
+              .send(peer.getNodeId(), ReadMessages.SERVING_PERCENT, true, RECOVERY_PROBE_TIMEOUT)
+              .thenAccept(peer::recordServingPercent);
+    }
+    return true;
   }
 
   private long estimateCost(PeerState peer, ClusterMap map, long nowNanos) {

@@ -51,6 +51,13 @@ public final class ReadMessages {
   public static final MessageType<List<Long>, List<Long>> PROBE =
       new MessageType<>("read.probe", REQUEST_IDS_CODEC, REQUEST_IDS_CODEC);
 
+  /** Asks for the share of the reads that a node accepts. The request has no content. */
+  public static final MessageType<Boolean, Integer> SERVING_PERCENT =
+      new MessageType<>(
+          "read.serving_percent",
+          Codec.of((_, _) -> {}, _ -> true),
+          Codec.of(BinaryWriter::writeVarInt, BinaryReader::readVarInt));
+
   /** Cancels reads of the sender and releases their snapshots. */
   public static final OneWayMessageType<List<Long>> RELEASE =
       new OneWayMessageType<>("read.release", REQUEST_IDS_CODEC);

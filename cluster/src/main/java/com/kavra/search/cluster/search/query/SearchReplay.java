@@ -2,8 +2,10 @@ package com.kavra.search.cluster.search.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.protocol.PartitionSet;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -53,6 +55,9 @@ public final class SearchReplay {
 
   /** For the first partition of a shard, whose nodes may never have run a search. */
   private static final int FIRST_PARTITION_SEARCH_COUNT = 256;
+
+  /** A sample is divided among replays, because each waits for a read barrier at every search. */
+  private static final int SEARCHES_PER_LOCAL_REPLAY = 32;
 
   private static final int MAX_FETCHED_HIT_COUNT = 4;
 
@@ -120,10 +125,40 @@ public final class SearchReplay {
             .filter(search -> search != null && search.indexId().equals(shard.indexId()))
             .limit(computeSearchCount(partitionBytes, ownedCount))
             .toList();
-    Replay replay =
-        new Replay(node, ShardTarget.createForWarmUp(target, partition), selected.iterator());
-    replay.sendNextSearch();
-    return replay.completion;
+    return new Replay(node, ShardTarget.createForWarmUp(target, partition), selected.iterator())
+        .start();
+  }
+
+  /**
+   * Runs the searches of {@code sample} on this node's replica of {@code shard} alone. Never fails.
+   */
+  public CompletableFuture<Void> replayLocally(SearchSample sample, ShardInfo shard) {
+    ClusterMap map = environment.mapSource().getMap();
+    IndexMetadata index = map.findIndex(shard.indexId());
+    List<PartitionId> partitions =
+        index == null ? null : map.getRouting(index.id()).getPartitionsByShard().get(shard.id());
+    if (index == null || partitions == null) {
+      return completedFuture(null);
+    }
+    ShardTarget target =
+        new ShardTarget(shard.id(), PartitionSet.copyOf(partitions), ShardTarget.NO_FENCE);
+    List<RecordedSearch> selected =
+        sample.searches().stream()
+            .filter(search -> search.indexName().equals(index.name()))
+            .map(
+                search ->
+                    new RecordedSearch(
+                        index.id(),
+                        search.schemaEpoch(),
+                        QueryRequest.CODEC.read(new BinaryReader(search.encodedRequest()))))
+            .toList();
+    return CompletableFuture.allOf(
+        Lists.partition(selected, SEARCHES_PER_LOCAL_REPLAY).stream()
+            .map(
+                part ->
+                    new Replay(environment.transport().getLocalNodeId(), target, part.iterator())
+                        .start())
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   void recordSearch(ActiveRead read, QueryRequest request) {
@@ -153,7 +188,11 @@ public final class SearchReplay {
       spanMillis = Math.max(spanMillis, nowMillis - search.request().nowMillis());
       IndexMetadata index = map.findIndex(search.indexId());
       if (index != null) {
-        sampled.add(new SearchSample.Search(index.name(), search.request().json()));
+        BinaryWriter writer = new BinaryWriter();
+        QueryRequest.CODEC.write(writer, search.request());
+        sampled.add(
+            new SearchSample.Search(
+                index.name(), search.request().json(), search.schemaEpoch(), writer.toByteArray()));
       }
     }
     return new SearchSample(sampled, 1000.0 * sampled.size() / spanMillis);
@@ -184,7 +223,12 @@ public final class SearchReplay {
       this.remainingSearches = remainingSearches;
     }
 
-    void sendNextSearch() {
+    CompletableFuture<Void> start() {
+      sendNextSearch();
+      return completion;
+    }
+
+    private void sendNextSearch() {
       Duration timeout =
           Duration.ofNanos(deadlineNanos - environment.executor().getMonotonicNanos());
       if (!remainingSearches.hasNext() || !timeout.isPositive()) {

@@ -12,5 +12,5 @@ public record SearchSample(List<Search> searches, double searchesPerSecond) {
 
   /** The body of one search, and the name of its index. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  public record Search(String indexName, byte[] json) {}
+  public record Search(String indexName, byte[] json, long schemaEpoch, byte[] encodedRequest) {}
 }

@@ -67,6 +67,8 @@ public final class ReadServer {
     this.scheduler = scheduler;
     this.replicas = replicas;
     transport.register(ReadMessages.PROBE, this::handleProbe);
+    transport.register(
+        ReadMessages.SERVING_PERCENT, (_, _) -> CompletableFuture.completedFuture(servingPercent));
     transport.registerOneWay(ReadMessages.RELEASE, this::releaseReads);
   }
 

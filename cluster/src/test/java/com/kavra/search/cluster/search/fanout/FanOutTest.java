@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +145,26 @@ class FanOutTest {
 
     // Its full share is a third of the reads.
     assertThat(node.sliceCount).isBetween(7, 20);
+  }
+
+  @Test
+  void searchReplicasTakeOverTheReadsOfTheVotersOnceTheyAreWarm() {
+    FakeShard shard = cluster.addShard(0, /* voterCount= */ 1, /* searchReplicaCount= */ 5);
+    for (int slot = 0; slot < ReadCluster.SLOT_COUNT; slot++) {
+      cluster.startMove(new PartitionId(0, slot), shard).forEach(Runnable::run);
+    }
+    coordinator.refreshMap();
+    List<ReadNode> searchReplicas = cluster.nodes.subList(1, 6);
+    searchReplicas.forEach(node -> node.server.setServingShare(0));
+    IntStream.range(0, 200).forEach(_ -> readAndCheck(coordinator));
+    assertThat(searchReplicas).allMatch(node -> node.sliceCount == 0);
+
+    searchReplicas.forEach(node -> node.server.setServingShare(1));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    IntStream.range(0, 200).forEach(_ -> readAndCheck(coordinator));
+
+    assertThat(searchReplicas).allMatch(node -> node.sliceCount > 20);
+    assertThat(cluster.nodes.getFirst().sliceCount).isEqualTo(201);
   }
 
   @Test

@@ -14,6 +14,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.SearchReplicas;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -86,15 +87,25 @@ final class ReadCluster {
     return addShard(firstNode, 3);
   }
 
-  FakeShard addShard(int firstNode, int replicaCount) {
+  FakeShard addShard(int firstNode, int voterCount) {
+    return addShard(firstNode, voterCount, /* searchReplicaCount= */ 0);
+  }
+
+  FakeShard addShard(int firstNode, int voterCount, int searchReplicaCount) {
     ShardId shardId = new ShardId(shards.size());
-    List<NodeId> voters =
-        IntStream.range(firstNode, firstNode + replicaCount).mapToObj(NodeId::new).toList();
-    shards.add(new FakeShard(new ShardLocation(shardId, voters), map.getIndex(INDEX_ID).schema()));
+    List<NodeId> hosts =
+        IntStream.range(firstNode, firstNode + voterCount + searchReplicaCount)
+            .mapToObj(NodeId::new)
+            .toList();
+    List<NodeId> voters = hosts.subList(0, voterCount);
+    List<NodeId> searchReplicas = hosts.subList(voterCount, hosts.size());
+    shards.add(new FakeShard(new ShardLocation(shardId, hosts), map.getIndex(INDEX_ID).schema()));
+    GroupMembership membership =
+        GroupMembership.create(voters)
+            .withSearchReplicas(new SearchReplicas(searchReplicas, searchReplicas));
     changeMap(
         new MapChange.PutShard(
-            new ShardInfo(
-                shardId, INDEX_ID, ShardState.ACTIVE, GroupMembership.create(voters), voters)));
+            new ShardInfo(shardId, INDEX_ID, ShardState.ACTIVE, membership, voters)));
     return shards.getLast();
   }
 
