@@ -16,8 +16,7 @@ import java.time.Duration;
 public final class LoadShedder {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final int SURGE_MULTIPLE_OF_BASELINE = 2;
-  private static final int SURGE_MULTIPLE_OF_TARGET_DELAY = 4;
+  private static final int SURGE_MULTIPLE_OF_TARGET_DELAY = 3;
 
   /** Beside less traffic than this, any burst would count as a surge. */
   private static final int MIN_SURGE_BASELINE_PER_SECOND = 100;
@@ -71,6 +70,6 @@ public final class LoadShedder {
     double baselinePerSecond = arrivalRate.getBaselinePerSecond();
     return expectedDelayNanos > SURGE_MULTIPLE_OF_TARGET_DELAY * targetDelayNanos
         && baselinePerSecond >= MIN_SURGE_BASELINE_PER_SECOND
-        && arrivalRate.getRecentPerSecond() > SURGE_MULTIPLE_OF_BASELINE * baselinePerSecond;
+        && arrivalRate.isSurging();
   }
 }

@@ -14,8 +14,11 @@ final class EventLoopLoad {
   /** An iteration with fewer requests is slow for a reason that refusing them cannot cure. */
   static final int MIN_OVERLOAD_REQUEST_COUNT = 64;
 
+  private static final int MAX_BATCH_SIZE = 32;
+
   private final LoadShedder loadShedder;
   private int requestCount;
+  private int admittedCount;
   private long firstRequestNanos;
   private long previousIterationNanos;
 
@@ -28,6 +31,19 @@ final class EventLoopLoad {
     previousIterationNanos =
         requestCount < MIN_OVERLOAD_REQUEST_COUNT ? 0 : nowNanos - firstRequestNanos;
     requestCount = 0;
+    admittedCount = 0;
+  }
+
+  void recordAdmission() {
+    admittedCount++;
+  }
+
+  /**
+   * Returns whether this iteration has admitted all that an overloaded node may. The workers' queue
+   * shows those requests only after their barrier.
+   */
+  boolean isBatchFull() {
+    return admittedCount >= MAX_BATCH_SIZE;
   }
 
   /** Counts a request, and returns whether the loop is too busy for it. */

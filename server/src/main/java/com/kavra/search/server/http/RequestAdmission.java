@@ -36,7 +36,7 @@ final class RequestAdmission {
                           || scheduler.isSheddingLoad()
                           || nowNanos - readSheddingEndNanos < 0,
                       nowNanos);
-          case SEARCH -> isLoopOverloaded && !route.isMonitoring();
+          case SEARCH -> !route.isMonitoring() && (isLoopOverloaded || (eventLoopLoad.isBatchFull() && scheduler.isSheddingLoad()));
           default -> false;
         };
     if (isRefused) {
@@ -45,5 +45,7 @@ final class RequestAdmission {
       }
       throw new KavraException(ErrorType.BUSY, "the node has more requests than it can serve");
     }
+    route.admissionCheck().run();
+    eventLoopLoad.recordAdmission();
   }
 }

@@ -16,11 +16,11 @@ public record Route(
     List<String> paths,
     Set<String> parameters,
     boolean acceptsBody,
-    boolean isMonitoring) {
+    boolean isMonitoring, Runnable admissionCheck) {
 
   /** Returns a route without parameters or body; {@code methods} is like {@code "GET POST"}. */
   public static Route of(Role role, String methods, String... paths) {
-    return new Route(role, List.of(methods.split(" ", -1)), List.of(paths), Set.of(), false, false);
+    return new Route(role, List.of(methods.split(" ", -1)), List.of(paths), Set.of(), false, false, () -> {});
   }
 
   /** Returns this route with more URL parameters. */
@@ -32,16 +32,21 @@ public record Route(
   public Route withParameters(List<String> names) {
     Set<String> combined = new HashSet<>(parameters);
     combined.addAll(names);
-    return new Route(role, methods, paths, Set.copyOf(combined), acceptsBody, isMonitoring);
+    return new Route(role, methods, paths, Set.copyOf(combined), acceptsBody, isMonitoring, admissionCheck);
   }
 
   /** Returns this route with an optional JSON body. */
   public Route withBody() {
-    return new Route(role, methods, paths, parameters, true, isMonitoring);
+    return new Route(role, methods, paths, parameters, true, isMonitoring, admissionCheck);
+  }
+
+  /** Returns this route with a check that may throw a 429 before the body is stored. */
+  public Route withAdmissionCheck(Runnable check) {
+    return new Route(role, methods, paths, parameters, acceptsBody, isMonitoring, check);
   }
 
   /** Returns this route as one that answers even when the node's request memory is exhausted. */
   public Route asMonitoring() {
-    return new Route(role, methods, paths, parameters, acceptsBody, true);
+    return new Route(role, methods, paths, parameters, acceptsBody, true, admissionCheck);
   }
 }

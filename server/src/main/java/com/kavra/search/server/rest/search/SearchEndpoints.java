@@ -65,16 +65,16 @@ public final class SearchEndpoints {
         this::searchMany);
   }
 
-  private static Route createRoute(String name) {
+  private Route createRoute(String name) {
     return Route.of(Role.SEARCH, "GET POST", "/" + name, "/{index}/" + name)
         .withParameters(IndexSelector.PARAMETERS)
         .withParameters("preference")
-        .withBody();
+        .withBody().withAdmissionCheck(coordinator::checkAdmission);
   }
 
   private CompletableFuture<RestResponse> search(RestRequest request) {
     long startNanos = System.nanoTime();
-    admitRequest(request);
+    checkParameters(request);
     ResponseFormat format = ResponseFormat.read(request);
     ParsedSearch search = SearchBodies.parseSearch(request.getBody(), request, format);
     if (request.findParameter("scroll") != null) {
@@ -101,7 +101,7 @@ public final class SearchEndpoints {
   }
 
   private CompletableFuture<RestResponse> count(RestRequest request) {
-    admitRequest(request);
+    checkParameters(request);
     ParsedSearch search = SearchBodies.parseCount(request.getBody(), request);
     return startSearch(request, IndexSelector.of(request), search)
         .thenApply(
@@ -117,7 +117,7 @@ public final class SearchEndpoints {
   }
 
   private CompletableFuture<RestResponse> searchMany(RestRequest request) {
-    admitRequest(request);
+    checkParameters(request);
     return new MultiSearch(
             request,
             mapSource.getMap(),
@@ -125,8 +125,7 @@ public final class SearchEndpoints {
         .start();
   }
 
-  private void admitRequest(RestRequest request) {
-    coordinator.checkAdmission();
+  private static void checkParameters(RestRequest request) {
     if (request.hasParameters()) {
       Parameters.checkPreference(request);
       Parameters.checkChoice(request, "search_type", "query_then_fetch", "dfs_query_then_fetch");
