@@ -19,6 +19,8 @@ final class Libc {
   static final MethodHandle GET_THREAD_ID = link("gettid");
   static final MethodHandle SET_PRIORITY = link("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
   static final MethodHandle SET_SCHEDULER = link("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
+  static final MethodHandle GET_AFFINITY = link("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+  static final MethodHandle SET_AFFINITY = link("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
   static final MethodHandle OPEN = link("open", ADDRESS, JAVA_INT);
   static final MethodHandle CLOSE = link("close", JAVA_INT);
   static final MethodHandle ADVISE_FILE =

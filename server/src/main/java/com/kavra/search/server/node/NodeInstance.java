@@ -9,7 +9,7 @@ import com.kavra.search.cluster.node.NodeResources;
 import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.LeafEngineFactory;
-import com.kavra.search.scheduler.CompilerThreads;
+import com.kavra.search.scheduler.JvmThreads;
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.server.admin.ClusterEndpoints;
 import com.kavra.search.server.admin.RecoveryEndpoints;
@@ -76,7 +76,7 @@ final class NodeInstance implements Closeable {
     IdleMemoryReleaser.startIfEnabled(executors);
     CoreScheduler scheduler = CoreScheduler.start(config.scheduler());
     closer.register(scheduler::close);
-    CompilerThreads.lowerPriority();
+    JvmThreads.configureScheduling();
     NettyTransport sockets =
         NettyTransport.start(
             directory.getNodeId(),
