@@ -1,5 +1,10 @@
 package com.kavra.search.server.http;
 
+import java.util.List;
+import com.google.common.collect.ImmutableList;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -22,13 +27,28 @@ final class BatchingEventLoopGroup extends MultiThreadIoEventLoopGroup {
   /** Keeps the workers busy while the requests that are read after a pause pass their barrier. */
   private static final long RESERVED_QUEUE_NANOS = 500_000;
 
+  private final List<EventExecutor> loops = ImmutableList.copyOf(this);
+  private final AtomicInteger nextIndex = new AtomicInteger();
+  private final BooleanSupplier isOverloaded;
+
+  /**
+   * Refusing a surge can take more than {@code threadCount} loops, so as many again share the
+   * connections that open while {@code isOverloaded} holds.
+   */
   BatchingEventLoopGroup(
       int threadCount,
       ThreadFactory threadFactory,
       IoHandlerFactory ioHandlerFactory,
-      LongSupplier queueDelayNanos) {
+      LongSupplier queueDelayNanos, BooleanSupplier isOverloaded) {
     // The superclass creates the loops before a field of this class could be set.
-    super(threadCount, threadFactory, ioHandlerFactory, queueDelayNanos);
+    super(2 * threadCount, threadFactory, ioHandlerFactory, queueDelayNanos);
+    this.isOverloaded = isOverloaded;
+  }
+
+  @Override
+  public IoEventLoop next() {
+    int loopCount = isOverloaded.getAsBoolean() ? loops.size() : loops.size() / 2;
+    return (IoEventLoop) loops.get(Math.floorMod(nextIndex.getAndIncrement(), loopCount));
   }
 
   @Override

@@ -55,13 +55,14 @@ public final class HttpServer implements AutoCloseable {
     acceptor =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http-accept", /* daemon= */ true), ioHandlerFactory);
+    largeWriteExecutor = new LargeWriteExecutor(halfOfCores);
+    RequestAdmission admission = new RequestAdmission(scheduler, largeWriteExecutor);
     eventLoops =
         new BatchingEventLoopGroup(
             Math.min(halfOfCores, MAX_EVENT_LOOP_COUNT),
             new DefaultThreadFactory("http", /* daemon= */ true),
             ioHandlerFactory,
-            scheduler::estimateQueueDelayNanos);
-    largeWriteExecutor = new LargeWriteExecutor(halfOfCores);
+            scheduler::estimateQueueDelayNanos, () -> admission.isSheddingReads(System.nanoTime()));
     context =
         new ServerContext(
             config,
@@ -69,7 +70,7 @@ public final class HttpServer implements AutoCloseable {
             scheduler.getMemoryBudget(),
             scheduler,
             largeWriteExecutor,
-            new RequestAdmission(scheduler, largeWriteExecutor),
+            admission,
             new AtomicBoolean(),
             responseCounts);
     connections = new DefaultChannelGroup(eventLoops.next());

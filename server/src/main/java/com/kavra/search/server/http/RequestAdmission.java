@@ -21,6 +21,11 @@ final class RequestAdmission {
     this.largeWriteExecutor = largeWriteExecutor;
   }
 
+  /** Returns whether a read has been refused within the last second. */
+  boolean isSheddingReads(long nowNanos) {
+    return scheduler.isSheddingLoad() || nowNanos - readSheddingEndNanos < 0;
+  }
+
   /** Throws a 429 unless the request with {@code head} on the calling event loop is admitted. */
   void checkRequest(RequestHead head, EventLoopLoad eventLoopLoad) {
     Route route = head.endpoint().route();
@@ -33,9 +38,7 @@ final class RequestAdmission {
                   || writeShedder.shouldReject(
                       head.bodyLength(),
                       isLoopOverloaded
-                          || scheduler.isSheddingLoad()
-                          || nowNanos - readSheddingEndNanos < 0,
-                      nowNanos);
+                          || isSheddingReads(nowNanos), nowNanos);
           case SEARCH -> !route.isMonitoring() && (isLoopOverloaded || (eventLoopLoad.isBatchFull() && scheduler.isSheddingLoad()));
           default -> false;
         };

@@ -15,7 +15,7 @@ class RequestAdmissionTest {
   void overloadedNodeKeepsTheUsualWritesAndRefusesASurge() {
     assertThat(countAcceptedWrites(200, false)).isEqualTo(2000);
     assertThat(countAcceptedWrites(200, true)).isEqualTo(2000);
-    assertThat(countAcceptedWrites(2000, true)).isBetween(3800, 4500);
+    assertThat(countAcceptedWrites(2000, true)).isBetween(2900, 3200);
     assertThat(countAcceptedWrites(2000, false)).isEqualTo(20_000);
   }
 
