@@ -101,7 +101,10 @@ public final class ArrivalRate {
     double gapSeconds = seconds - arrivedSeconds;
     // Traffic that does not follow its gap soon is not late, but lost.
     delayedSeconds =
-        Math.clamp(Math.max(gapSeconds, delayedSeconds - lateSeconds - seconds / 4), 0, MAX_SAMPLE_SECONDS);
+        Math.clamp(
+            Math.max(gapSeconds, delayedSeconds - lateSeconds - seconds / 4),
+            0,
+            MAX_SAMPLE_SECONDS);
     excessSeconds =
         Math.clamp(
             excessSeconds + arrivedSeconds - lateSeconds - SURGE_MULTIPLE_OF_BASELINE * seconds,

@@ -44,7 +44,9 @@ public final class JvmThreads {
       MemorySegment allowed = arena.allocate(JAVA_LONG, CPU_MASK_WORD_COUNT);
       int status = (int) Libc.GET_AFFINITY.invokeExact(0, allowed.byteSize(), allowed);
       int[] cpus = BitSet.valueOf(allowed.toArray(JAVA_LONG)).stream().toArray();
-      for (int threadIndex = 0; threadIndex < Math.min(threadIds.size(), cpus.length); threadIndex++) {
+      for (int threadIndex = 0;
+          threadIndex < Math.min(threadIds.size(), cpus.length);
+          threadIndex++) {
         BitSet assigned = new BitSet();
         for (int i = threadIndex; i < cpus.length; i += threadIds.size()) {
           assigned.set(cpus[i]);

@@ -126,7 +126,8 @@ final class WorkerThread extends Thread {
     }
     KavraException error = evictionError;
     if (error != null) {
-      throw error;
+      // A resource that polls while it closes must not throw the same instance again.
+      throw new KavraException(error.getType(), error.getMessage());
     }
     if (runningTask.isCancelled() || stepCancellation.getAsBoolean()) {
       throw new CancellationException("the search was cancelled");

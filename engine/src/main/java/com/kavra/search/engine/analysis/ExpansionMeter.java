@@ -38,12 +38,16 @@ final class ExpansionMeter {
   /** The intermediate characters that each character of the result, which has limits, permits. */
   private static final int CREDIT_PER_RESULT_CHAR = 16;
 
+  private static final int BYTES_PER_HELD_CHAR = 64;
+  private static final int RESERVATION_STEP_BYTES = 64 << 10;
+
   private final char[] readBuffer = new char[1024];
   private int textLength;
   private long charCountLimit;
   private long intermediateCharCount;
   private long filteredCharCount;
   private long retainedCharCount;
+  private long reservedBytes;
 
   private ExpansionMeter() {}
 
@@ -69,6 +73,7 @@ final class ExpansionMeter {
     intermediateCharCount = 0;
     filteredCharCount = 0;
     retainedCharCount = 0;
+    reservedBytes = 0;
     return Reader.of(copy);
   }
 
@@ -91,6 +96,7 @@ final class ExpansionMeter {
         "all character filters",
         filteredCharCount + charCount,
         Math.min(charCountLimit, MAX_FILTERED_CHAR_COUNT));
+    reserveMemory(charCount);
   }
 
   /** Counts the output of a character filter. */
@@ -146,6 +152,17 @@ final class ExpansionMeter {
         "the input of filters that retain tokens",
         retainedCharCount + charCount,
         MAX_RETAINED_CHAR_COUNT);
+    reserveMemory(charCount);
+  }
+
+  /** Charges a search for what the filters hold, with {@code pendingCharCount} more. */
+  private void reserveMemory(long pendingCharCount) {
+    long byteCount =
+        BYTES_PER_HELD_CHAR * (filteredCharCount + retainedCharCount + pendingCharCount);
+    if (byteCount > reservedBytes + RESERVATION_STEP_BYTES) {
+      CurrentTask.reserveMemory(byteCount - reservedBytes);
+      reservedBytes = byteCount;
+    }
   }
 
   private void checkLimit(String subject, long charCount, long limit) {
@@ -174,6 +191,15 @@ final class ExpansionMeter {
       meter.checkTokenLength(term.length());
       lengthConsumer.accept(meter, term.length());
       return true;
+    }
+
+    @Override
+    public void close() throws IOException {
+      super.close();
+      if (meter.reservedBytes > 0) {
+        CurrentTask.releaseMemory(meter.reservedBytes);
+        meter.reservedBytes = 0;
+      }
     }
   }
 }

@@ -1,19 +1,19 @@
 package com.kavra.search.server.http;
 
-import java.util.List;
 import com.google.common.collect.ImmutableList;
-import io.netty.util.concurrent.EventExecutor;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -39,7 +39,8 @@ final class BatchingEventLoopGroup extends MultiThreadIoEventLoopGroup {
       int threadCount,
       ThreadFactory threadFactory,
       IoHandlerFactory ioHandlerFactory,
-      LongSupplier queueDelayNanos, BooleanSupplier isOverloaded) {
+      LongSupplier queueDelayNanos,
+      BooleanSupplier isOverloaded) {
     // The superclass creates the loops before a field of this class could be set.
     super(2 * threadCount, threadFactory, ioHandlerFactory, queueDelayNanos);
     this.isOverloaded = isOverloaded;

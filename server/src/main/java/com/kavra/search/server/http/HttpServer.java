@@ -62,7 +62,8 @@ public final class HttpServer implements AutoCloseable {
             Math.min(halfOfCores, MAX_EVENT_LOOP_COUNT),
             new DefaultThreadFactory("http", /* daemon= */ true),
             ioHandlerFactory,
-            scheduler::estimateQueueDelayNanos, () -> admission.isSheddingReads(System.nanoTime()));
+            scheduler::estimateQueueDelayNanos,
+            () -> admission.isSheddingReads(System.nanoTime()));
     context =
         new ServerContext(
             config,

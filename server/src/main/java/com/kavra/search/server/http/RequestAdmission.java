@@ -36,10 +36,11 @@ final class RequestAdmission {
           case WRITE ->
               largeWriteExecutor.isOverloaded(nowNanos)
                   || writeShedder.shouldReject(
-                      head.bodyLength(),
-                      isLoopOverloaded
-                          || isSheddingReads(nowNanos), nowNanos);
-          case SEARCH -> !route.isMonitoring() && (isLoopOverloaded || (eventLoopLoad.isBatchFull() && scheduler.isSheddingLoad()));
+                      head.bodyLength(), isLoopOverloaded || isSheddingReads(nowNanos), nowNanos);
+          case SEARCH ->
+              !route.isMonitoring()
+                  && (isLoopOverloaded
+                      || (eventLoopLoad.isBatchFull() && scheduler.isSheddingLoad()));
           default -> false;
         };
     if (isRefused) {

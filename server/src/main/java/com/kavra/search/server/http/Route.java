@@ -16,11 +16,13 @@ public record Route(
     List<String> paths,
     Set<String> parameters,
     boolean acceptsBody,
-    boolean isMonitoring, Runnable admissionCheck) {
+    boolean isMonitoring,
+    Runnable admissionCheck) {
 
   /** Returns a route without parameters or body; {@code methods} is like {@code "GET POST"}. */
   public static Route of(Role role, String methods, String... paths) {
-    return new Route(role, List.of(methods.split(" ", -1)), List.of(paths), Set.of(), false, false, () -> {});
+    return new Route(
+        role, List.of(methods.split(" ", -1)), List.of(paths), Set.of(), false, false, () -> {});
   }
 
   /** Returns this route with more URL parameters. */
@@ -32,7 +34,8 @@ public record Route(
   public Route withParameters(List<String> names) {
     Set<String> combined = new HashSet<>(parameters);
     combined.addAll(names);
-    return new Route(role, methods, paths, Set.copyOf(combined), acceptsBody, isMonitoring, admissionCheck);
+    return new Route(
+        role, methods, paths, Set.copyOf(combined), acceptsBody, isMonitoring, admissionCheck);
   }
 
   /** Returns this route with an optional JSON body. */

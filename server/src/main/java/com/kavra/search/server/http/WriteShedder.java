@@ -55,8 +55,13 @@ final class WriteShedder {
       return false;
     }
     double bytesPerSecond =
-        Math.max(minGuaranteedBytesPerSecond, GUARANTEED_MULTIPLE_OF_BASELINE * acceptedRate.getBaselinePerSecond());
-    guaranteeUsedUntilNanos = nowNanos + usedNanos + Math.min(MAX_REQUEST_NANOS, (long) (1e9 * byteCount / bytesPerSecond));
+        Math.max(
+            minGuaranteedBytesPerSecond,
+            GUARANTEED_MULTIPLE_OF_BASELINE * acceptedRate.getBaselinePerSecond());
+    guaranteeUsedUntilNanos =
+        nowNanos
+            + usedNanos
+            + Math.min(MAX_REQUEST_NANOS, (long) (1e9 * byteCount / bytesPerSecond));
     return true;
   }
 }

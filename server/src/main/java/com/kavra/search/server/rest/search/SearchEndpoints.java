@@ -69,7 +69,8 @@ public final class SearchEndpoints {
     return Route.of(Role.SEARCH, "GET POST", "/" + name, "/{index}/" + name)
         .withParameters(IndexSelector.PARAMETERS)
         .withParameters("preference")
-        .withBody().withAdmissionCheck(coordinator::checkAdmission);
+        .withBody()
+        .withAdmissionCheck(coordinator::checkAdmission);
   }
 
   private CompletableFuture<RestResponse> search(RestRequest request) {
