@@ -43,6 +43,19 @@ made the move hang instead: Smile encodes byte arrays in 7 bits, so the entry wa
 checked, and the target refused it for ever. Byte arrays are now written raw. `PartitionMoveIT` covers both the
 document that fits and the one that partial updates have grown too far.
 
+## Catching up with a bulk load
+
+One 128 KB batch for each round trip carried about 8,000 small listings a second, because it queued behind up to 3 MB of client writes.
+[Four moves of the full-size run](full-size.md#what-went-wrong) never reached their fence.
+
+| Option | Outcome |
+|---|---|
+| Several batches in flight | Rejected: a batch applies only at the target's exact position, so one reordered message discards those after it. |
+| Always send larger batches | Rejected: a batch occupies both writer threads, and the last one is the cutover. |
+| Fence after a time limit | Rejected: the partition's writes would wait for the whole backlog. |
+| Batches grow to 1 MB while the source writes over half of what the target applies | Chosen |
+| The source's writes wait unless the lag falls by a quarter of what the target applies | Chosen, as the guarantee. It delays the whole shard, because a write batch mixes partitions. |
+
 ## Measurements
 
 `kavra bench partition` with one partition, 300 searches and 2,000 writes a second, and one manual move. All nodes and the load generator shared 8 cores and one disk, on a machine that other work also used. Each row is one run; no run gave a wrong answer. Latencies are of the whole run.
@@ -63,4 +76,4 @@ document that fits and the one that partial updates have grown too far.
 
 **Against the hardware.** In run 5 the copy took 51 s at the default throttle of 200 MiB/s. The disk wrote 996 MB/s with `dd`, which would allow 11 s. Loading the files took about 2 s, the warm-up about 6 s, and catching up 8 s. With three copies on that one disk (runs 1 to 3) the same throttle means 630 MB/s, and write p99 rose to between 170 and 280 ms, mostly during the copy; `replication.copy_mb_per_second` should be lowered where nodes share a disk.
 
-**Still missed.** In run 5 the fence took 27 ms, but the slowest write of the two seconds around the cutover took 164 ms, and 249 ms when the target loaded the files. Neither was profiled.
+In run 5 the fence took 27 ms, but the slowest write of the two seconds around the cutover took 164 ms, and 249 ms when the target loaded the files. [file-copies.md](file-copies.md) has the later runs with three copies on separate machines.

@@ -28,8 +28,8 @@ just did not fit in memory.
 
 - The load resumed with four moves in their catch-up phase. They ship about as many changes a second as the load made (8,000), so they
   never reached the fence, and their source's nodes limited the load to 2.1M a second. After pauses of 26 and 12 s they ended, and it
-  reached 2.6M. A move should slow its partition's writes when it cannot converge; that is not built.
-- One follower of 160 nodes still fell out of the log. Its copy took 6.5 minutes, and catching up about 4 more. The cause is unknown.
+  reached 2.6M. Moves now [converge](cutover.md#catching-up-with-a-bulk-load).
+- One follower of 160 nodes still fell out of the log. Its copy took 6.5 minutes, and catching up about 4 more. [One possible cause](slow-followers.md#a-change-of-leader) is fixed.
 - The first 75 s of traffic after the load had a write p99 of up to 3.7 s, and some 429s.
 - The leader's kill came during the warm-up steps of the fault run, at the full update rate but under 3,000 searches a second. Its disk
   kept unsynced writes, so this was a crash without closed connections, not a test of fsync.

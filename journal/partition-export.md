@@ -46,7 +46,7 @@ their safepoint, in 20 of 22 cases for a starved low-priority search thread.
 A written page starts on the kernel's inactive list, and a second read promotes it. Three downloads of each export
 therefore made it compete with the searched data. An export is now read once, and when under 8% of memory is free its
 pages are dropped after each 8 MB that is synced or sent. Dropping them always would make every copy read the disk.
-The effect under memory pressure was not measured.
+[file-copies.md](file-copies.md) has the measurement, and what replaced the relay through one replica.
 
 ## Not built
 

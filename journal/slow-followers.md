@@ -35,3 +35,10 @@ so its size suggests; that was not traced. Health turned yellow for a few second
 | After SIGTERM | 16 s |
 | After SIGKILL, with the page cache dropped before the kill | 31 s |
 | With an emptied disk | About 210 s, at 43 MB/s through a user-space tunnel |
+
+## A change of leader
+
+One follower of the [full-size run](full-size.md#what-went-wrong) still fell out of the log. Its logs were not kept, so the cause is
+inferred: a voter may lag by 128 MiB, but only the leader kept that much. The other follower kept 32 MiB before its checkpoint, and
+had nothing to send if it became the leader. The leader now tells every voter the first entry that some member lacks.
+`GroupReplicaTest.nextLeaderHasTheEntriesThatAnAbsentFollowerLacks` has the sequence.
