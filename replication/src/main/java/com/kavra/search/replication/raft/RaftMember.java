@@ -1,5 +1,6 @@
 package com.kavra.search.replication.raft;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.log.LogCheckpoint;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +46,7 @@ final class RaftMember implements LogStore.Listener {
   private final LogListener listener;
   private final StallDetector stallDetector;
   private final PeerCatchUp peerCatchUp;
+  private final Executor catchUpExecutor;
   private final long startNanos;
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
 
@@ -64,6 +67,7 @@ final class RaftMember implements LogStore.Listener {
     this.context = context;
     this.store = store;
     this.listener = listener;
+    this.catchUpExecutor = MoreExecutors.newSequentialExecutor(context.diskExecutor());
     this.startNanos = context.getMonotonicNanos();
     this.stallDetector = new StallDetector(store, listener);
     this.peerCatchUp = new PeerCatchUp(this);
@@ -203,6 +207,11 @@ final class RaftMember implements LogStore.Listener {
         store.hasCatchUpSpace()
             ? Math.min(firstUnreleasedIndex, firstNeededIndex)
             : firstUnreleasedIndex);
+  }
+
+  /** Runs one read for a lagging member at a time, because appends wait for the same lock. */
+  Executor getCatchUpExecutor() {
+    return catchUpExecutor;
   }
 
   /** See {@link RaftMessage.LeaderHeader#firstNeededIndex}. */

@@ -216,8 +216,8 @@ final class Replicator {
     isReadingDisk = true;
     long firstIndex = nextIndex;
     long lastIndex = Math.min(store.getFirstCachedIndex() - 1, getLastSendableIndex());
-    context
-        .diskExecutor()
+    member
+        .getCatchUpExecutor()
         .execute(
             () -> {
               try {
