@@ -32,7 +32,21 @@ node is lost, its shards are searched again and the passes start over.
 A top 10 over 2,870,666 sellers on four shards equalled a separate count. It took 15 s, on a busy machine with the C1
 compiler and heaps of 1.2 GB, and an immediate repeat got 429 for lack of heap.
 
+## No buckets for rare values
+
+A shard with over a million distinct values stopped collecting, so even a skewed facet needed nine scans. A plain keyword
+facet now keeps each leaf's counts by term id until the end. The highest tenth count of any leaf is a lower bound of the
+shard's. That bound, or a quarter of it on one of several shards, is divided among the leaves by their sizes, and a term that
+reaches it must exceed its share in some leaf. Only those terms get a bucket, and one hash probe for each other term
+completes their counts.
+
+Top 10 of 2,643,378 sellers in 4 million listings on two shards of one node, on shared cores: 5.5 to 8.8 s before and
+0.11 to 0.15 s after, in five searches each. The first search after a start took 2.1 s, since it builds the ordinals.
+
+A threshold from each leaf's own tenth count would be higher. It was rejected because sellers upload their listings together,
+so each leaf has other frequent sellers, and the sum of the thresholds can exceed the shard's tenth count.
+
 ## Left open
 
-A shard with over a million distinct values stops collecting, so even a skewed facet needs nine scans there. Keeping
-the counts of each segment by ordinal, and merging the sorted dictionaries into a heap, would need one.
+Over a million values on a shard still need nine scans if they are numbers, are about equally frequent, or have
+sub-aggregations.

@@ -24,11 +24,6 @@ abstract sealed class TermKeys {
   /** Returns the id of a value of the current leaf, or {@link KeyedAggregator#EXCLUDED}. */
   abstract int getKeyId(long value);
 
-  /** Like {@link #getKeyId}, for a caller that asks once for each value of the leaf. */
-  int lookUpKeyId(long value) {
-    return getKeyId(value);
-  }
-
   abstract SortValue getKey(int keyId);
 
   /** Compares two keys without creating them. */
@@ -72,7 +67,7 @@ abstract sealed class TermKeys {
     }
   }
 
-  private static final class OfKeywords extends TermKeys {
+  static final class OfKeywords extends TermKeys {
     private final Predicate<BytesRef> selector;
     private final ByteStringTable terms = new ByteStringTable();
     private final BytesRef leftTerm = new BytesRef();
@@ -107,7 +102,7 @@ abstract sealed class TermKeys {
         idsByOrdinal = new int[idCount];
       }
       if (idsByOrdinal[ordinal] == 0) {
-        idsByOrdinal[ordinal] = lookUpKeyId(ordinal) + 2;
+        idsByOrdinal[ordinal] = addTerm(requireNonNull(reader).getTerm(ordinal, leftTerm)) + 2;
       }
       return idsByOrdinal[ordinal] - 2;
     }
@@ -122,9 +117,14 @@ abstract sealed class TermKeys {
       return terms.get(leftId, leftTerm).compareTo(terms.get(rightId, rightTerm));
     }
 
-    @Override
-    int lookUpKeyId(long value) {
-      BytesRef term = requireNonNull(reader).getTerm((int) value, leftTerm);
+    /** Returns the id of {@code term}, or {@link KeyedAggregator#EXCLUDED} if it has none. */
+    int findKeyId(BytesRef term) {
+      int keyId = terms.find(term.bytes, term.offset, term.length);
+      return keyId == ByteStringTable.NOT_FOUND ? KeyedAggregator.EXCLUDED : keyId;
+    }
+
+    /** Returns the id of {@code term}, which may be new, or {@link KeyedAggregator#EXCLUDED}. */
+    int addTerm(BytesRef term) {
       if (!selector.test(term)) {
         return KeyedAggregator.EXCLUDED;
       }

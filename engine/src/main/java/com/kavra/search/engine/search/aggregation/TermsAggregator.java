@@ -12,18 +12,25 @@ import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.BucketOrder;
-import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Keys a value by itself. A root aggregator stops collecting when it has too many buckets. */
 final class TermsAggregator extends KeyedAggregator {
   private static final int IDS_PER_STEP = 1024;
+
+  /**
+   * Creating a bucket takes about as long as the extra scans of this many counts of a deferred
+   * leaf.
+   */
+  private static final int IDS_PER_BUCKET_COST = 16;
 
   /** By chance alone, a key with this count on one shard hardly has a quarter of it on another. */
   private static final int MIN_RELIABLE_DOC_COUNT = 24;
@@ -37,8 +44,11 @@ final class TermsAggregator extends KeyedAggregator {
   /** Null unless this is a root terms aggregation. */
   private final @Nullable TermsSelection selection;
 
-  /** By term id of the current leaf, the documents of parent 0 that are not yet in a bucket. */
-  private int[] leafCounts = new int[0];
+  /** The counts of parent 0 in the current leaf. */
+  private @Nullable LeafTermCounts leafCounts;
+
+  /** The finished leaves with many terms, of which only the frequent ones get a bucket. */
+  private final List<LeafTermCounts> deferredLeaves = new ArrayList<>();
 
   private int keyedIdCount;
 
@@ -82,40 +92,87 @@ final class TermsAggregator extends KeyedAggregator {
       super.collect(documents, parents, count, scratch);
       return;
     }
-    if (leafCounts.length == 0) {
-      CurrentTask.reserveMemory((long) keywords.getIdCount() * Integer.BYTES);
-      leafCounts = new int[keywords.getIdCount()];
+    if (leafCounts == null) {
+      leafCounts = new LeafTermCounts(keywords);
     }
-    int[] counts = leafCounts;
-    reader.readValues(
-        documents,
-        parents,
-        count,
-        scratch,
-        (_, _, ids, idCount) -> {
-          for (int i = 0; i < idCount; i++) {
-            counts[(int) ids[i]]++;
-          }
-        });
+    leafCounts.addDocuments(documents, count, scratch);
   }
 
   @Override
   boolean finishLeaf() {
-    int end = Math.min(leafCounts.length, keyedIdCount + IDS_PER_STEP);
-    for (int id = keyedIdCount; id < end; id++) {
-      int keyId = leafCounts[id] == 0 ? EXCLUDED : keys.lookUpKeyId(id);
-      if (keyId != EXCLUDED) {
-        addDocCount(getOrCreateBucket(0, keyId), leafCounts[id]);
+    LeafTermCounts counts = leafCounts;
+    if (counts == null) {
+      return true;
+    }
+    if (canOmitRareTerms(counts)) {
+      deferredLeaves.add(counts);
+    } else {
+      int end = Math.min(counts.getIdCount(), keyedIdCount + IDS_PER_STEP);
+      counts.drainCounts(keyedIdCount, end, 0, this::addToBucket);
+      keyedIdCount = end;
+      if (end < counts.getIdCount() && !hasOverflowed()) {
+        return false;
       }
+      counts.releaseMemory();
     }
-    keyedIdCount = end;
-    if (end < leafCounts.length && !hasOverflowed()) {
-      return false;
-    }
-    CurrentTask.releaseMemory((long) leafCounts.length * Integer.BYTES);
-    leafCounts = new int[0];
+    leafCounts = null;
     keyedIdCount = 0;
     return true;
+  }
+
+  private boolean canOmitRareTerms(LeafTermCounts counts) {
+    return selection != null
+        && selection.path().isEmpty()
+        && counts.getIdCount() > Math.min(IDS_PER_STEP, selection.bucketLimit())
+        && counts.getTotalCount() > counts.getIdCount() / IDS_PER_BUCKET_COST
+        && isOrderedByFrequency()
+        && definition.minDocCount() > 0
+        && definition.missing() == null
+        && definition.include() == null
+        && definition.exclude() == null;
+  }
+
+  private boolean isOrderedByFrequency() {
+    return definition.order().getFirst() instanceof BucketOrder.Count order && order.descending();
+  }
+
+  private boolean addToBucket(BytesRef term, int docCount) {
+    return !hasOverflowed() && addKeyCount(((TermKeys.OfKeywords) keys).addTerm(term), docCount);
+  }
+
+  private boolean addToExistingBucket(BytesRef term, int docCount) {
+    return addKeyCount(((TermKeys.OfKeywords) keys).findKeyId(term), docCount);
+  }
+
+  private boolean addKeyCount(int keyId, int docCount) {
+    if (keyId != EXCLUDED) {
+      addDocCount(getOrCreateBucket(0, keyId), docCount);
+    }
+    return keyId != EXCLUDED;
+  }
+
+  /**
+   * Gives an exact bucket to each term of the deferred leaves that may be in the response, and
+   * returns a count that no other term reaches.
+   */
+  private long addFrequentTerms(boolean isOnlyResult) {
+    long lastDocCount = 0;
+    long totalCount = 0;
+    for (LeafTermCounts leaf : deferredLeaves) {
+      lastDocCount = Math.max(lastDocCount, leaf.findCountAtRank(definition.size()));
+      totalCount += leaf.getTotalCount();
+    }
+    long minDocCount =
+        Math.max(1, isOnlyResult ? lastDocCount : computeNegligibleDocCount(lastDocCount));
+    // The thresholds sum to less than minDocCount, so a term that reaches it exceeds one of them.
+    for (LeafTermCounts leaf : deferredLeaves) {
+      long threshold = (minDocCount - 1) * leaf.getTotalCount() / totalCount;
+      leaf.drainCounts(0, leaf.getIdCount(), threshold, this::addToBucket);
+    }
+    for (LeafTermCounts leaf : deferredLeaves) {
+      leaf.drainCounts(0, hasOverflowed() ? 0 : leaf.getIdCount(), 0, this::addToExistingBucket);
+    }
+    return minDocCount;
   }
 
   @Override
@@ -162,6 +219,32 @@ final class TermsAggregator extends KeyedAggregator {
 
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
+    if (deferredLeaves.isEmpty()) {
+      return buildFromBuckets(parent, isOnlyResult);
+    }
+    long minDocCount = addFrequentTerms(isOnlyResult);
+    long rareDocCount = 0;
+    long rareTermCount = 0;
+    for (LeafTermCounts leaf : deferredLeaves) {
+      rareDocCount += leaf.getTotalCount();
+      rareTermCount = isOnlyResult ? 0 : Math.max(rareTermCount, leaf.countRemainingTerms());
+      leaf.releaseMemory();
+    }
+    deferredLeaves.clear();
+    PartialAggregation.Buckets frequent = buildFromBuckets(parent, isOnlyResult);
+    MissingBuckets missing = frequent.missing();
+    return new PartialAggregation.Buckets(
+        frequent.format(),
+        frequent.omittedDocCount() + rareDocCount,
+        frequent.buckets(),
+        rareTermCount == 0
+            ? missing
+            : new MissingBuckets(
+                missing.bucketCount() + rareTermCount,
+                Math.max(missing.maxDocCount(), minDocCount - 1)));
+  }
+
+  private PartialAggregation.Buckets buildFromBuckets(int parent, boolean isOnlyResult) {
     if (hasOverflowed()) {
       return buildWithoutBuckets(budget.getBucketCount());
     }
@@ -173,8 +256,7 @@ final class TermsAggregator extends KeyedAggregator {
       return buildFirstBuckets(buckets, definition.size(), definition.minDocCount(), isOnlyResult);
     }
     int limit = selection == null ? Integer.MAX_VALUE : selection.bucketLimit();
-    BucketOrder criterion = definition.order().getFirst();
-    if (selection != null && criterion instanceof BucketOrder.Count && criterion.descending()) {
+    if (selection != null && isOrderedByFrequency()) {
       return buildFrequentBuckets(buckets, selection, isOnlyResult);
     }
     return buckets.size() > (long) TermsSelection.UNRANKED_LIMIT_FACTOR * limit
@@ -182,7 +264,7 @@ final class TermsAggregator extends KeyedAggregator {
         : buildBuckets(buckets, 0, isOnlyResult);
   }
 
-  private PartialAggregation buildFrequentBuckets(
+  private PartialAggregation.Buckets buildFrequentBuckets(
       IntArrayList buckets, TermsSelection rootSelection, boolean isOnlyResult) {
     int bucketCount = buckets.size();
     // Only the first pass guesses, since a later one follows a guess that failed.
@@ -225,16 +307,18 @@ final class TermsAggregator extends KeyedAggregator {
         highestCounts.enqueue(docCount);
       }
     }
-    return highestCounts.firstLong() < MIN_RELIABLE_DOC_COUNT
-        ? 0
-        : highestCounts.firstLong() / NEGLIGIBLE_COUNT_DIVISOR;
+    return computeNegligibleDocCount(highestCounts.firstLong());
+  }
+
+  private static long computeNegligibleDocCount(long lastDocCount) {
+    return lastDocCount < MIN_RELIABLE_DOC_COUNT ? 0 : lastDocCount / NEGLIGIBLE_COUNT_DIVISOR;
   }
 
   private boolean hasOverflowed() {
     return selection != null && budget.isPastLimit();
   }
 
-  private PartialAggregation buildWithoutBuckets(long missingCount) {
+  private PartialAggregation.Buckets buildWithoutBuckets(long missingCount) {
     return new PartialAggregation.Buckets(
         plan.values().format(),
         0,
