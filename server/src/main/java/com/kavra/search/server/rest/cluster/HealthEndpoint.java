@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** {@code _cluster/health}. With a {@code wait_for} parameter it polls the controller. */
 public final class HealthEndpoint {
@@ -32,6 +33,12 @@ public final class HealthEndpoint {
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
   private static final Pattern NODE_COUNT =
       Pattern.compile("(>=|<=|>|<|ge\\(|le\\(|gt\\(|lt\\(|)(\\d{1,9})\\)?");
+
+  /** Load balancers ask often, and each status polls every node. */
+  private static final long STATUS_MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private record RecentStatus(
+      long mapVersion, long requestNanos, CompletableFuture<ClusterStatus> status) {}
 
   private record Wait(
       IndexSelector selector,
@@ -42,6 +49,7 @@ public final class HealthEndpoint {
 
   private final ClusterMapSource mapSource;
   private final ClusterAdmin admin;
+  private volatile @Nullable RecentStatus recentStatus;
 
   public HealthEndpoint(ClusterMapSource mapSource, ClusterAdmin admin) {
     this.mapSource = mapSource;
@@ -115,8 +123,7 @@ public final class HealthEndpoint {
     if (wait.response().isDone()) {
       return;
     }
-    admin
-        .fetchStatus()
+    (wait.conditions().isEmpty() ? fetchRecentStatus() : admin.fetchStatus())
         .thenApply(status -> createReport(status, wait.selector()))
         .whenComplete(
             (report, failure) -> {
@@ -134,6 +141,19 @@ public final class HealthEndpoint {
                 AFTER_POLL_INTERVAL.execute(() -> pollStatus(wait));
               }
             });
+  }
+
+  private CompletableFuture<ClusterStatus> fetchRecentStatus() {
+    long mapVersion = mapSource.getMap().getVersion();
+    long nowNanos = System.nanoTime();
+    RecentStatus recent = recentStatus;
+    if (recent == null
+        || recent.mapVersion() != mapVersion
+        || nowNanos - recent.requestNanos() > STATUS_MAX_AGE_NANOS) {
+      recent = new RecentStatus(mapVersion, nowNanos, admin.fetchStatus());
+      recentStatus = recent;
+    }
+    return recent.status();
   }
 
   private static boolean isSatisfied(Wait wait, HealthReport report) {
