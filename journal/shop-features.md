@@ -26,7 +26,8 @@ Components come from Lucene's factories by name. Only translated parameters reac
 from memory, since the factories would otherwise read files and load classes for whoever may call `_analyze`.
 
 Lucene's pattern components use `java.util.regex`, where `(a|b)*` overflows the stack on a long value. On a replica
-that would be a committed entry that cannot be applied, so they are written over RE2/J. Users lose lookaround.
+that would be a committed entry that cannot be applied, so they are written over RE2/J. Shopware and Spryker need
+lookaround, so `java.util.regex` runs the expressions that have it, if they repeat no group and branch little.
 
 Thirty `keyword_repeat` filters followed by `unique` return one token after 2^30 steps. A limit on the result does not
 see that, so a chain from a request is limited after each stage.
@@ -75,6 +76,10 @@ excluded.
 A page in that order first read the hash of every match, so a whole scroll was quadratic. A segment's id table is
 open addressing on the high bits of the same hash, so it is nearly sorted already, and a page now reads only its part.
 
+With `search_after` on a price, an update could move a document across the cursor, which repeated or skipped it. A sorted
+scroll now lists the ids of all hits at its first page and carries them in the scroll id. That needs no state on a node,
+and limits such a scroll to `max_result_window` hits.
+
 ## Speed
 
 Mean µs for one request in `FeatureTimingIT`, one run before and one after, on 3 cores of a busy machine. Other
@@ -88,9 +93,17 @@ changes to the leaf search fell between the runs, so a row does not isolate its 
 | `terms` query with three numbers | 2,378 | 645 | 1,098 | Three ranges, which use the range index |
 | First page of a scroll | 9,515 | 8,588 | 9,902 | The id table. The gain is small at 194,060 documents, and larger leaves were not timed |
 
-## Not built: `nested`
+## The literal requests of shop systems
 
-A leaf has no child documents, and a multi-valued column is sorted, so it does not know which element a value came
-from. The options were child documents in every storage path (updates in place, merges, topic order, moves), or a
-hidden element column with a second evaluator for queries and aggregations. Reading the sources of candidates is
-simple but far slower than OpenSearch. None was started.
+Searchkick's test suite found the most. Magento, Shopware and Spryker were not installed, so their requests were
+transcribed from their sources, and a running shop may send more.
+
+| Request | Choice | Rejected |
+|---|---|---|
+| `max_expansions: 3` | Ignored, so the hits are a superset | Three on each shard makes the answer depend on placement. The best three of the cluster need another round trip. |
+| `_source.excludes` in a mapping | Applied to reads | Dropping the fields, as OpenSearch does, loses them at the next update |
+| `similarity` | Applied when scoring, so it can change on an open index | |
+| Suggesters | The coordinator computes them from cluster-wide counts | Candidates chosen on each shard, which depend on placement |
+| `docvalue_fields` | Derived from the source | A second fetch path |
+
+Scripts are the largest gap: Shopware sorts and filters advanced prices with Painless.

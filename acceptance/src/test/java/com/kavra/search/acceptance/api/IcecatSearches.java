@@ -49,7 +49,9 @@ final class IcecatSearches {
       // Jackson's YAML parser does not expand anchors.
       templates =
           Json.MAPPER.valueToTree(
-              new Load(LoadSettings.builder().build()).loadFromInputStream(input));
+              new Load(
+                      LoadSettings.builder().setMaxAliasesForCollections(Integer.MAX_VALUE).build())
+                  .loadFromInputStream(input));
     }
     Map<String, List<ObjectNode>> bodies = new LinkedHashMap<>();
     templates.forEachEntry(

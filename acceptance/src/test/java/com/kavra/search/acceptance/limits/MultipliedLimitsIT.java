@@ -29,7 +29,8 @@ class MultipliedLimitsIT {
   private static final int READS_PER_ROUND = 4;
 
   static Stream<Function<Random, RequestGenerator>> listGenerators() {
-    return Stream.of(CoreRequestGenerator::new, ShopRequestGenerator::new);
+    return Stream.of(
+        CoreRequestGenerator::new, ShopRequestGenerator::new, NestedRequestGenerator::new);
   }
 
   @ParameterizedTest
