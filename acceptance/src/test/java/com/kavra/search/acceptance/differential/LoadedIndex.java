@@ -81,7 +81,7 @@ final class LoadedIndex implements AutoCloseable {
 
   JsonNode sendRead(JsonNode read) {
     RestResponse response =
-        await()
+        await(name + " " + read)
             .pollInSameThread()
             .pollDelay(Duration.ZERO)
             .until(

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -55,7 +56,8 @@ class RandomRequestsIT {
   private final AtomicInteger moveCount = new AtomicInteger();
 
   @BeforeAll
-  static void startCluster(@TempDir Path directory) throws IOException {
+  static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws IOException {
     cluster = TestCluster.start(directory, 3);
   }
 

@@ -41,9 +41,13 @@ final class RangeAggregator extends BucketAggregator {
 
   @Override
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
-    if (parents == AggregationSet.ROOT_PARENTS
-        && children.isEmpty()
-        && countSingleValues(documents, count, scratch)) {
+    if (parents == AggregationSet.ROOT_PARENTS && children.isEmpty() && reader.isSingleValued()) {
+      reader.readValues(
+          documents,
+          parents,
+          count,
+          scratch,
+          (_, _, values, valueCount) -> countValues(values, valueCount, scratch));
       return;
     }
     RowBatch rows = openBucketRows(scratch);
@@ -65,26 +69,22 @@ final class RangeAggregator extends BucketAggregator {
     return buildIndexedBuckets(parent, lowerBounds.length, isOnlyResult);
   }
 
-  /** Counts a batch without a branch for each value, unless a document has none or several. */
-  private boolean countSingleValues(int[] documents, int count, Scratch scratch) {
-    long[] values = scratch.borrowLongs();
-    boolean isSingleValued = reader.gatherSingleValues(documents, count, values, scratch);
-    if (isSingleValued) {
-      ensureBucketCount(lowerBounds.length);
-      FieldMapping field = plan.values().field();
-      for (int i = 0; i < count; i++) {
-        values[i] = Double.doubleToRawLongBits(field.decodeValue(values[i]));
-      }
-      for (int range = 0; range < lowerBounds.length; range++) {
-        CurrentTask.pollPreemption();
-        long inRangeCount =
-            countBelow(values, count, upperBounds[range])
-                - countBelow(values, count, lowerBounds[range]);
-        addDocCount(range, Math.max(0, inRangeCount));
-      }
+  /** Counts the values of distinct documents, without a branch for each. */
+  private void countValues(long[] values, int count, Scratch scratch) {
+    ensureBucketCount(lowerBounds.length);
+    long[] doubleBits = scratch.borrowLongs();
+    FieldMapping field = plan.values().field();
+    for (int i = 0; i < count; i++) {
+      doubleBits[i] = Double.doubleToRawLongBits(field.decodeValue(values[i]));
     }
-    scratch.release(values);
-    return isSingleValued;
+    for (int range = 0; range < lowerBounds.length; range++) {
+      CurrentTask.pollPreemption();
+      long inRangeCount =
+          countBelow(doubleBits, count, upperBounds[range])
+              - countBelow(doubleBits, count, lowerBounds[range]);
+      addDocCount(range, Math.max(0, inRangeCount));
+    }
+    scratch.release(doubleBits);
   }
 
   private static long countBelow(long[] doubleBits, int count, double bound) {

@@ -20,21 +20,44 @@ abstract sealed class ValueReader {
   /** Passes every value of a batch to {@code consumer}, which must not change the arrays. */
   final void readValues(
       int[] documents, int[] parents, int count, Scratch scratch, FieldValues.Consumer consumer) {
+    if (!isSingleValued()) {
+      RowBatch rows = new RowBatch(scratch, consumer);
+      for (int i = 0; i < count; i++) {
+        addDocumentRows(documents[i], parents[i], rows);
+      }
+      rows.finish();
+      return;
+    }
     long[] values = scratch.borrowLongs();
-    if (gatherSingleValues(documents, count, values, scratch)) {
+    if (gatherValues(documents, count, values, scratch)) {
       consumer.accept(documents, parents, values, count);
     } else {
-      RowBatch rows = new RowBatch(scratch, consumer);
-      addRows(documents, parents, count, rows, scratch);
-      rows.finish();
+      int[] presentDocuments = scratch.borrowInts();
+      int[] presentParents = scratch.borrowInts();
+      int presentCount = 0;
+      for (int i = 0; i < count; i++) {
+        long value = values[i];
+        presentDocuments[presentCount] = documents[i];
+        presentParents[presentCount] = parents[i];
+        values[presentCount] = value;
+        presentCount += value == NumericColumn.ABSENT ? 0 : 1;
+      }
+      consumer.accept(presentDocuments, presentParents, values, presentCount);
+      scratch.release(presentParents);
+      scratch.release(presentDocuments);
     }
     scratch.release(values);
   }
 
-  /** Fills {@code values} and returns true if each document has exactly one value. */
-  abstract boolean gatherSingleValues(int[] documents, int count, long[] values, Scratch scratch);
+  /**
+   * Returns whether {@link #gatherValues} can read the field. Then no document has several values.
+   */
+  abstract boolean isSingleValued();
 
-  abstract void addRows(int[] documents, int[] parents, int count, RowBatch rows, Scratch scratch);
+  /** Fills {@code values}. Unless it returns true, some may be {@link NumericColumn#ABSENT}. */
+  abstract boolean gatherValues(int[] documents, int count, long[] values, Scratch scratch);
+
+  abstract void addDocumentRows(int document, int parent, RowBatch rows);
 
   /** The encoded values of a numeric field, duplicates included. */
   static final class OfColumn extends ValueReader {
@@ -58,39 +81,21 @@ abstract sealed class ValueReader {
     }
 
     @Override
-    boolean gatherSingleValues(int[] documents, int count, long[] values, Scratch scratch) {
-      if (column == null || column.isMultiValued() || convertedField != null) {
-        return false;
-      }
-      column.gather(documents, count, values);
-      for (int i = 0; i < count && !column.isDense(); i++) {
-        if (values[i] == NumericColumn.ABSENT) {
-          return false;
-        }
-      }
-      return true;
+    boolean isSingleValued() {
+      return column != null && !column.isMultiValued() && convertedField == null;
     }
 
     @Override
-    void addRows(int[] documents, int[] parents, int count, RowBatch rows, Scratch scratch) {
-      if (column == null || column.isMultiValued() || convertedField != null) {
-        for (int i = 0; i < count; i++) {
-          addDocumentRows(documents[i], parents[i], rows);
-        }
-        return;
+    boolean gatherValues(int[] documents, int count, long[] values, Scratch scratch) {
+      requireNonNull(column).gather(documents, count, values);
+      for (int i = 0; hasMissingValue && i < count; i++) {
+        values[i] = values[i] == NumericColumn.ABSENT ? missingValue : values[i];
       }
-      long[] values = scratch.borrowLongs();
-      column.gather(documents, count, values);
-      for (int i = 0; i < count; i++) {
-        boolean hasValue = values[i] != NumericColumn.ABSENT;
-        if (hasValue || hasMissingValue) {
-          rows.addRow(documents[i], parents[i], hasValue ? values[i] : missingValue);
-        }
-      }
-      scratch.release(values);
+      return hasMissingValue || column.isDense();
     }
 
-    private void addDocumentRows(int document, int parent, RowBatch rows) {
+    @Override
+    void addDocumentRows(int document, int parent, RowBatch rows) {
       int valueCount = column == null ? 0 : column.getValueCount(document);
       for (int i = 0; column != null && i < valueCount; i++) {
         long value = column.getValue(document, i);
@@ -131,35 +136,35 @@ abstract sealed class ValueReader {
     }
 
     @Override
-    boolean gatherSingleValues(int[] documents, int count, long[] values, Scratch scratch) {
-      if (multipleValues != null) {
-        return false;
-      }
+    boolean isSingleValued() {
+      return multipleValues == null;
+    }
+
+    @Override
+    boolean gatherValues(int[] documents, int count, long[] values, Scratch scratch) {
       int[] ids = scratch.borrowInts();
       termIds.gatherIds(documents, count, ids);
+      long substitute = missingTerm == null ? NumericColumn.ABSENT : termCount;
       int signBits = 0;
       for (int i = 0; i < count; i++) {
         values[i] = ids[i];
         signBits |= ids[i];
       }
+      for (int i = 0; signBits < 0 && i < count; i++) {
+        values[i] = ids[i] == TermIds.NONE ? substitute : ids[i];
+      }
       scratch.release(ids);
-      return signBits >= 0;
+      return signBits >= 0 || missingTerm != null;
     }
 
     @Override
-    void addRows(int[] documents, int[] parents, int count, RowBatch rows, Scratch scratch) {
-      int[] ids = scratch.borrowInts();
-      termIds.gatherIds(documents, count, ids);
-      for (int i = 0; i < count; i++) {
-        int document = documents[i];
-        int parent = parents[i];
-        if (multipleValues != null && ids[i] != TermIds.NONE) {
-          multipleValues.visitOrdinals(document, ordinal -> rows.addRow(document, parent, ordinal));
-        } else if (ids[i] != TermIds.NONE || missingTerm != null) {
-          rows.addRow(document, parent, ids[i] != TermIds.NONE ? ids[i] : termCount);
-        }
+    void addDocumentRows(int document, int parent, RowBatch rows) {
+      if (requireNonNull(multipleValues).getOrdinal(document, /* isHighest= */ true)
+          != TermIds.NONE) {
+        multipleValues.visitOrdinals(document, ordinal -> rows.addRow(document, parent, ordinal));
+      } else if (missingTerm != null) {
+        rows.addRow(document, parent, termCount);
       }
-      scratch.release(ids);
     }
   }
 }

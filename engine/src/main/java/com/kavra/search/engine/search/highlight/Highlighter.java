@@ -20,13 +20,17 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.BytesRef;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Highlights the fields of one request by analyzing their source text again, so the index needs no
@@ -44,6 +48,9 @@ public final class Highlighter {
   private final Map<String, Target> targets = new LinkedHashMap<>();
 
   private final int pathPrefixLength;
+
+  /** The first parts of the targets' paths in a source. */
+  private final Set<String> rootNames = new HashSet<>();
 
   /** A field to highlight, with the terms and phrases to mark in it. */
   private record Target(
@@ -64,6 +71,7 @@ public final class Highlighter {
         if (!field.type().isNumeric()
             && NestedLevels.isBelow(field.name(), level)
             && (!fieldKeys.isEmpty() || options.noMatchSize() > 0)) {
+          rootNames.add(getRootName(field.getSourcePath().substring(pathPrefixLength)));
           targets.put(
               field.name(),
               new Target(field, options, analyzers.getIndexAnalyzer(field), fieldKeys));
@@ -88,7 +96,7 @@ public final class Highlighter {
         PARSED_BYTES_PER_SOURCE_BYTE * source.length
             + TOKEN_BYTES_PER_CHAR * Math.min(source.length, MAX_ANALYZED_LENGTH);
     CurrentTask.reserveMemory(reservedBytes);
-    JsonNode document = Json.MAPPER.readTree(source);
+    JsonNode document = readTargetMembers(source);
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
     for (Target target : targets.values()) {
       CurrentTask.pollPreemption();
@@ -103,6 +111,27 @@ public final class Highlighter {
     }
     CurrentTask.releaseMemory(reservedBytes);
     return fragmentsByField;
+  }
+
+  private JsonNode readTargetMembers(byte[] source) {
+    ObjectNode members = Json.MAPPER.createObjectNode();
+    try (JsonParser parser = Json.MAPPER.createParser(source)) {
+      parser.nextToken();
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        parser.nextToken();
+        if (rootNames.contains(getRootName(name))) {
+          members.set(name, parser.readValueAsTree());
+        } else {
+          parser.skipChildren();
+        }
+      }
+    }
+    return members;
+  }
+
+  private static String getRootName(String path) {
+    int dotIndex = path.indexOf('.');
+    return dotIndex < 0 ? path : path.substring(0, dotIndex);
   }
 
   private static Fragmenter findFragments(Target target, List<String> values) {

@@ -138,7 +138,7 @@ record FixedOrderScroll(
         error.getType() != ErrorType.ILLEGAL_ARGUMENT
             ? error
             : ErrorType.VALIDATION.createException(
-                "a scroll with [sort] fixes the order of all its hits, which must fit index.max_result_window; a scroll without it has no limit: %s",
+                "a scroll with [sort] fixes the order of all its hits, which must fit index.max_result_window; for more, remove [sort] or use [search_after]: %s",
                 error.getMessage()));
   }
 }
