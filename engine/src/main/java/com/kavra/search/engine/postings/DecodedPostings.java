@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Postings on the heap, over the arrays that a {@link PostingsBuffer} had when this was created.
  */
 final class DecodedPostings implements TermPostings {
+  static final TermPostings EMPTY =
+      new PostingsBuffer(/* hasPositions= */ true).createView(1, _ -> 0);
+
   private final DocumentSet documents;
   private final DocumentSet repeatingDocuments;
   private final int maxFrequency;

@@ -13,6 +13,6 @@ public interface FieldTerms {
   /** Returns the postings of {@code term}, which are empty if the leaf lacks it. */
   default TermPostings findPostings(BytesRef term) {
     TermIterator iterator = openIterator();
-    return iterator.seekExact(term) ? iterator.openPostings() : TermPostings.EMPTY;
+    return iterator.seekExact(term) ? iterator.openPostings() : TermPostings.getEmptyPostings();
   }
 }

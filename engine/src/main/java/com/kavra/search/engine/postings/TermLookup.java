@@ -36,7 +36,7 @@ public final class TermLookup {
         postings[i] =
             cursor.seekExact(term, hashes[i])
                 ? field.openPostings(cursor.getRecord())
-                : TermPostings.EMPTY;
+                : TermPostings.getEmptyPostings();
       }
     }
     for (TermPostings found : postings) {

@@ -11,8 +11,10 @@ import com.kavra.search.engine.postings.file.IntSequence;
  * The terms of a keyword field have only {@link #getDocuments}.
  */
 public interface TermPostings extends TermFrequencies {
-  /** The postings of a term that no document has. */
-  TermPostings EMPTY = new PostingsBuffer(/* hasPositions= */ true).createView(1, _ -> 0);
+  /** Returns the postings of a term that no document has. */
+  static TermPostings getEmptyPostings() {
+    return DecodedPostings.EMPTY;
+  }
 
   /** Returns the lowest position in each document, by its rank in {@link #getDocuments}. */
   IntSequence getFirstPositions();

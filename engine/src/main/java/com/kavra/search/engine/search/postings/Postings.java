@@ -12,7 +12,7 @@ import com.kavra.search.engine.search.match.Matcher;
  * needs to score them. Thread-safe, if a loader returned it.
  */
 public interface Postings extends LeafValue {
-  Postings EMPTY = new IndexedPostings(TermPostings.EMPTY);
+  Postings EMPTY = new IndexedPostings(TermPostings.getEmptyPostings());
 
   /** Returns a new matcher of the documents, in a leaf of {@code maxDocument}. */
   Matcher matchDocuments(int maxDocument);

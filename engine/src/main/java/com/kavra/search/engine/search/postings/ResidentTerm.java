@@ -145,7 +145,7 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm
 
   @Override
   public Copy getEmptyValue() {
-    return createCopy(TermPostings.EMPTY, DocumentSet.getEmptySet(), 0);
+    return createCopy(TermPostings.getEmptyPostings(), DocumentSet.getEmptySet(), 0);
   }
 
   @Override

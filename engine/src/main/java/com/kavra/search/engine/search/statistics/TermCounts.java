@@ -224,7 +224,7 @@ final class TermCounts implements FieldTerms {
 
       @Override
       public TermPostings openPostings() {
-        return TermPostings.EMPTY;
+        return TermPostings.getEmptyPostings();
       }
 
       @Override

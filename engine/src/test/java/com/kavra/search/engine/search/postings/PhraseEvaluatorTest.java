@@ -37,7 +37,7 @@ class PhraseEvaluatorTest {
     PhraseEvaluator evaluator =
         new PhraseEvaluator(
             new PostingsKey.Phrase("text", slots, 0, /* isPrefix= */ false),
-            Collections.nCopies(TERM_COUNT, List.of(TermPostings.EMPTY)));
+            Collections.nCopies(TERM_COUNT, List.of(TermPostings.getEmptyPostings())));
 
     for (int batchSize : new int[] {100, 800, 300}) {
       int[] documents = IntStream.range(0, batchSize).toArray();
