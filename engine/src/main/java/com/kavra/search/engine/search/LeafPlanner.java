@@ -17,6 +17,7 @@ import com.kavra.search.engine.search.pass.LeafPlan;
 import com.kavra.search.engine.search.pass.RankingPass;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.rank.ElementValuePruning;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.Pruning;
 import com.kavra.search.engine.search.rank.ScorePruning;
@@ -24,6 +25,7 @@ import com.kavra.search.engine.search.rank.TieKeyTierSource;
 import com.kavra.search.engine.search.rank.ValuePruning;
 import com.kavra.search.engine.search.rank.ValueTierSource;
 import com.kavra.search.engine.search.score.Scorer;
+import com.kavra.search.engine.search.sort.CombinedSortColumn;
 import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
 import com.kavra.search.engine.search.sort.SortPlan;
@@ -176,6 +178,10 @@ final class LeafPlanner {
         && !descending) {
       return TieKeyTierSource.createPruning(leaf, scorer, collector);
     }
+    if (!sort.needsAllScores()
+        && sort.columns().getFirst() instanceof CombinedSortColumn combined) {
+      return chooseElementPruning(combined, collector, scorer);
+    }
     if (sort.needsAllScores() || !(sort.columns().getFirst() instanceof NumericSortColumn order)) {
       return Pruning.keepAll(scorer);
     }
@@ -196,6 +202,20 @@ final class LeafPlanner {
                 hitDensity,
                 state.search().getSortedRange());
     return new ValuePruning(column, order, scorer, collector, tiers);
+  }
+
+  private Pruning chooseElementPruning(
+      CombinedSortColumn sort, HitCollector collector, @Nullable Scorer scorer) {
+    NumericSortColumn order = sort.findBoundingOrder();
+    if (order == null) {
+      return Pruning.keepAll(scorer);
+    }
+    LeafBinder binder = state.createBinder(context, visibleDocuments);
+    LeafBinder level = sort.openValueLevel(binder);
+    NumericColumn column = level.getContext().getLeaf().getColumn(order.getFieldName());
+    return column == null
+        ? Pruning.keepAll(scorer)
+        : new ElementValuePruning(column, level.joinFrom(binder), order, scorer, collector);
   }
 
   private void addPasses(

@@ -40,16 +40,25 @@ public final class ParentMatcher extends Matcher {
 
   /** Returns the parents of {@code elements}. */
   public static Matcher matchParents(Matcher elements, ElementJoin join) {
+    return matchParents(elements, join, StepCursor.STEP_NANOS / 8);
+  }
+
+  private static Matcher matchParents(Matcher elements, ElementJoin join, float maxListingNanos) {
     int elementCount = join.getElementCount();
     if (elements == NONE || elementCount == 0) {
       return NONE;
     }
     float scanNanos = new StepCursor(elementCount).estimateNanos(elements, JOIN_NANOS);
     // As a set, a few parents have a summary, which spares the other clauses most blocks.
-    return scanNanos <= StepCursor.STEP_NANOS / 8
+    return scanNanos <= maxListingNanos
         ? listParents(elements, join)
         : new ParentMatcher(
             elements, join, (float) elementCount / join.getParentCount(), scanNanos);
+  }
+
+  /** Like {@link #matchParents(Matcher, ElementJoin)}, for a matcher that is soon replaced. */
+  public static Matcher matchParentsLazily(Matcher elements, ElementJoin join) {
+    return matchParents(elements, join, 0);
   }
 
   /** Returns the elements of {@code parents}. */

@@ -43,6 +43,10 @@ public record ValuePruning(
         || (!column.isDense() && order.getMissingKey() <= threshold)) {
       return Matcher.ALL;
     }
+    return matchKeysUpTo(column, order, threshold);
+  }
+
+  static Matcher matchKeysUpTo(NumericColumn column, NumericSortColumn order, long threshold) {
     long lastValue = order.toKey(threshold);
     return order.isDescending()
         ? ColumnMatcher.matchExtremeRange(column, lastValue, Long.MAX_VALUE)

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *     values
  * @param maxElementCount only the first elements that have a value count
  */
-record CombinedSortColumn(
+public record CombinedSortColumn(
     FieldMapping field,
     SortKey.Mode mode,
     FieldSortColumn column,
@@ -87,6 +87,16 @@ record CombinedSortColumn(
     }
     return new CombiningReader(
         this, column.openFieldReader(binder.getContext()), binder.joinFrom(hitBinder), selected);
+  }
+
+  /** Returns the order of single values if no document's key precedes those of all its values. */
+  public @Nullable NumericSortColumn findBoundingOrder() {
+    return mode.isExtreme() && column instanceof NumericSortColumn order ? order : null;
+  }
+
+  /** Returns the binder of the level that has the values. */
+  public LeafBinder openValueLevel(LeafBinder binder) {
+    return filters.isEmpty() ? binder : binder.openLevel(filters.getLast().path());
   }
 
   @Override
