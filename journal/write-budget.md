@@ -91,3 +91,6 @@ a replica answered 413 to an update which its peer applied in place. Each field 
 
 The test of that case took 38 s: the check for late fields opened a column for each value, and each opening scanned the document's values. It now
 checks each field once. Any document with a long numeric array could hold a shard's writer that way.
+
+Later, analyzers got limits that throw a 413. A moved change is analysed under the newest mapping, so a sub-field that was added during the move could throw
+inside a log entry, and stop every replica of the target at each replay. Such a field is now omitted too.

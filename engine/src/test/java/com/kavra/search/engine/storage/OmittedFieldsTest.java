@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteBudget;
@@ -16,7 +17,10 @@ import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica that cannot index a committed document has its peers' outcomes and no wrong answer. */
@@ -145,6 +150,40 @@ final class OmittedFieldsTest {
         .isEqualTo(new OperationOutcome.Success(WriteResult.UPDATED, 2, 1));
     assertThat(countHits(largeHeap, "{\"query\":{\"term\":{\"stock\":2}}}")).isEqualTo(1);
     assertUnavailable(largeHeap, "{\"query\":{\"term\":{\"sizes\":2}}}", "sizes");
+  }
+
+  /** Neither a moved document nor one in a log entry of release 0.1.0 can be refused. */
+  @ParameterizedTest
+  @CsvSource({"true, 200", "true, 300000", "false, 300000"})
+  void fieldPastTheLimitsOfItsAnalyzerIsOmitted(boolean isMoved, int wordCount) {
+    String replacement =
+        "{\"type\":\"pattern_replace\",\"pattern\":\"w\",\"replacement\":\"%s\"}"
+            .formatted("w".repeat(60));
+    String settings =
+        """
+        {"analysis": {"char_filter": {"grow": %s},
+          "analyzer": {"default": {"tokenizer": "standard", "char_filter": ["grow", "grow"]}}}}"""
+            .formatted(replacement);
+    largeHeap.setSchema(
+        new IndexSchema(
+            2,
+            EngineHarness.SCHEMA.mapping(),
+            IndexSettings.parse(Json.MAPPER.readTree(settings)).getAnalysis()));
+    String source = "{\"title\":\"%s\",\"brand\":\"a\"}".formatted("w ".repeat(wordCount));
+    assertThat(largeHeap.index("large", source)).isInstanceOf(OperationOutcome.Failure.class);
+
+    if (isMoved) {
+      largeHeap
+          .getEngine()
+          .putDocumentState(
+              EngineHarness.PARTITION, new DocumentState("large", 1, 0, source.getBytes(UTF_8), 0));
+    } else {
+      largeHeap.applyEntry(
+          List.of(EngineHarness.createIndex("large", source)), WriteBudget.UNLIMITED);
+    }
+
+    assertThat(countHits(largeHeap, "{\"query\":{\"term\":{\"brand\":\"a\"}}}")).isEqualTo(1);
+    assertUnavailable(largeHeap, TITLE_SEARCH, "title");
   }
 
   private static void assertUnavailable(EngineHarness harness, String search, String fieldName) {

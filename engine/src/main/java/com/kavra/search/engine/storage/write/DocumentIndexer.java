@@ -2,8 +2,10 @@ package com.kavra.search.engine.storage.write;
 
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.ParsedDocument;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Analyses documents on the writer thread and passes them to the store, in bounded memory. A node
@@ -24,11 +26,12 @@ final class DocumentIndexer {
 
   /**
    * Passes the analysed form of {@code parsed} to {@code store}, or throws a 413 if that needs more
-   * than {@code maxMemoryBytes}.
+   * than {@code maxMemoryBytes} or exceeds a limit of an analyzer. With {@link
+   * TokenCounter#UNLIMITED} it omits such fields instead.
    */
   void indexDocument(
       String id, ParsedDocument parsed, long maxMemoryBytes, Consumer<PreparedDocument> store) {
-    PreparedDocument ordinary = preparer.prepareOrdinary(parsed);
+    PreparedDocument ordinary = tryPrepareOrdinary(parsed, maxMemoryBytes);
     if (ordinary != null) {
       store.accept(ordinary);
       return;
@@ -36,6 +39,18 @@ final class DocumentIndexer {
     synchronized (LARGE_DOCUMENT_LOCK) {
       store.accept(prepareLarge(id, parsed, maxMemoryBytes));
       context.tokenPipeline().finishTasks();
+    }
+  }
+
+  private @Nullable PreparedDocument tryPrepareOrdinary(
+      ParsedDocument parsed, long maxMemoryBytes) {
+    try {
+      return preparer.prepareOrdinary(parsed);
+    } catch (KavraException e) {
+      if (maxMemoryBytes != TokenCounter.UNLIMITED) {
+        throw e;
+      }
+      return null;
     }
   }
 

@@ -9,6 +9,7 @@ import com.kavra.search.engine.buffer.TokenLimitException;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.engine.storage.write.PreparedDocument.OverflowField;
 import com.kavra.search.engine.storage.write.TokenCounter.FieldCount;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -78,8 +79,16 @@ public final class DocumentPreparer {
    * Passes the tokens of {@code parsed} to {@code counter}, and returns whether they fit its limit.
    */
   boolean tryCountTokens(ParsedDocument parsed, TokenCounter counter) {
-    return !counter.isOverLimit()
-        && tryAnalyzeFields(groupByField(parsed), counter, new ArrayList<>());
+    for (List<FieldValue> values : groupByField(parsed)) {
+      try {
+        if (!tryAnalyzeFields(List.of(values), counter, new ArrayList<>())) {
+          return false;
+        }
+      } catch (KavraException e) {
+        counter.finishRefusedField(values.getFirst().field().ordinal(), e);
+      }
+    }
+    return !counter.isOverLimit();
   }
 
   /**

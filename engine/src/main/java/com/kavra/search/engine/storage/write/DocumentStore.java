@@ -232,7 +232,7 @@ public final class DocumentStore {
       indexer.indexDocument(
           state.id(),
           DocumentParser.parseStored(getMapping(), source),
-          Long.MAX_VALUE,
+          TokenCounter.UNLIMITED,
           prepared ->
               addDocument(
                   key, partitionOrdinal, prepared, state.version(), state.sequenceNumber()));

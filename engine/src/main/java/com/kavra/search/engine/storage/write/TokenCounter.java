@@ -1,16 +1,20 @@
 package com.kavra.search.engine.storage.write;
 
 import com.google.common.primitives.Ints;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.buffer.DocumentTokens;
 import com.kavra.search.engine.buffer.FieldTokenSink;
 import com.kavra.search.engine.buffer.TokenLimitException;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.ParsedDocument;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.util.StringHelper;
 
 /**
@@ -18,6 +22,9 @@ import org.apache.lucene.util.StringHelper;
  * the same on every replica. Not thread-safe.
  */
 final class TokenCounter implements FieldTokenSink {
+  /** The limit of a document that cannot be refused. */
+  static final long UNLIMITED = WriteBudget.UNLIMITED.documentMemoryBytes();
+
   /** A token in {@link DocumentTokens}, in the unindexed tail and in its postings list. */
   private static final int BYTES_PER_TOKEN = 48;
 
@@ -35,6 +42,8 @@ final class TokenCounter implements FieldTokenSink {
 
   private final BitSet termHashes = new BitSet(HASH_COUNT);
   private final List<FieldCount> fields = new ArrayList<>();
+  private final Set<Integer> refusedOrdinals = new HashSet<>();
+  private final boolean isUnlimited;
   private final long sourceMemoryBytes;
 
   /** What the finished fields leave of the limit. */
@@ -50,6 +59,7 @@ final class TokenCounter implements FieldTokenSink {
     sourceMemoryBytes =
         (long) JSON_COPY_COUNT * parsed.source().length
             + (long) BYTES_PER_VALUE * parsed.values().size();
+    isUnlimited = maxBytes == UNLIMITED;
     remainingBytes = maxBytes - sourceMemoryBytes;
   }
 
@@ -66,15 +76,19 @@ final class TokenCounter implements FieldTokenSink {
     return indexingBytes;
   }
 
-  /** Returns the largest fields, by ordinal, without which the document fits {@code maxBytes}. */
+  /**
+   * Returns, by ordinal, the refused fields and the largest ones, without which the document fits
+   * {@code maxBytes}.
+   */
   Map<Integer, FieldCount> selectExcessFields(long maxBytes) {
     Map<Integer, FieldCount> excessFields = new HashMap<>();
     long memoryBytes = sourceMemoryBytes;
     for (FieldCount field :
         fields.stream().sorted(Comparator.comparingLong(FieldCount::memoryBytes)).toList()) {
-      memoryBytes += field.memoryBytes;
-      if (memoryBytes > maxBytes) {
+      if (refusedOrdinals.contains(field.ordinal) || memoryBytes + field.memoryBytes > maxBytes) {
         excessFields.put(field.ordinal, field);
+      } else {
+        memoryBytes += field.memoryBytes;
       }
     }
     return excessFields;
@@ -95,6 +109,18 @@ final class TokenCounter implements FieldTokenSink {
     fieldTokenCount++;
     fieldLength += positionIncrement > 0 ? 1 : 0;
     indexingBytes += Long.BYTES + DocumentTokens.estimateTextBytes(length);
+  }
+
+  /**
+   * Ends a field whose analyzer threw {@code refusal}, and throws that unless the limit is {@link
+   * #UNLIMITED}.
+   */
+  void finishRefusedField(int fieldOrdinal, KavraException refusal) {
+    if (!isUnlimited) {
+      throw refusal;
+    }
+    refusedOrdinals.add(fieldOrdinal);
+    finishField(fieldOrdinal, /* hasPositions= */ false);
   }
 
   @Override
