@@ -62,6 +62,6 @@ final class AnalysisChain extends Analyzer {
     for (UnaryOperator<TokenStream> filter : filters) {
       output = filter.apply(ExpansionMeter.meterTokens(output));
     }
-    return ExpansionMeter.creditResult(output);
+    return new FailureTranslatingFilter(ExpansionMeter.creditResult(output));
   }
 }

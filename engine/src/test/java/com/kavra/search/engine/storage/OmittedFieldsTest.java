@@ -164,12 +164,28 @@ final class OmittedFieldsTest {
         {"analysis": {"char_filter": {"grow": %s},
           "analyzer": {"default": {"tokenizer": "standard", "char_filter": ["grow", "grow"]}}}}"""
             .formatted(replacement);
+    assertTitleIsRefusedOrOmitted(settings, "w ".repeat(wordCount), isMoved);
+  }
+
+  /**
+   * The word delimiter emits decreasing offsets for this title, on which the shingle filter throws.
+   */
+  @Test
+  void fieldOnWhichATokenFilterThrowsIsOmitted() {
+    String settings =
+        """
+        {"analysis": {"analyzer": {"default":
+          {"tokenizer": "path_hierarchy", "filter": ["word_delimiter", "shingle"]}}}}""";
+    assertTitleIsRefusedOrOmitted(settings, "x/yx/y z", /* isMoved= */ true);
+  }
+
+  private void assertTitleIsRefusedOrOmitted(String settings, String title, boolean isMoved) {
     largeHeap.setSchema(
         new IndexSchema(
             2,
             EngineHarness.SCHEMA.mapping(),
             IndexSettings.parse(Json.MAPPER.readTree(settings)).getAnalysis()));
-    String source = "{\"title\":\"%s\",\"brand\":\"a\"}".formatted("w ".repeat(wordCount));
+    String source = "{\"title\":\"%s\",\"brand\":\"a\"}".formatted(title);
     assertThat(largeHeap.index("large", source)).isInstanceOf(OperationOutcome.Failure.class);
 
     if (isMoved) {
