@@ -18,6 +18,9 @@ public final class LoadShedder {
 
   private static final int SURGE_MULTIPLE_OF_TARGET_DELAY = 3;
 
+  /** A long queue this soon after shedding has ended belongs to the same overload. */
+  private static final long RECURRENCE_NANOS = Duration.ofSeconds(4).toNanos();
+
   /** Beside less traffic than this, any burst would count as a surge. */
   private static final int MIN_SURGE_BASELINE_PER_SECOND = 100;
 
@@ -32,7 +35,7 @@ public final class LoadShedder {
   public LoadShedder(Duration targetDelay, long nowNanos) {
     targetDelayNanos = targetDelay.toNanos();
     arrivalRate = new ArrivalRate(nowNanos);
-    sheddingEndNanos = nowNanos;
+    sheddingEndNanos = nowNanos - RECURRENCE_NANOS;
   }
 
   /** Returns whether to reject a request that would wait for {@code expectedDelayNanos}. */
@@ -53,7 +56,7 @@ public final class LoadShedder {
     boolean overloaded =
         isShedding(nowNanos)
             || nowNanos - aboveTargetSinceNanos >= INTERVAL_NANOS
-            || isSurge(expectedDelayNanos);
+            || (expectedDelayNanos > SURGE_MULTIPLE_OF_TARGET_DELAY * targetDelayNanos && (isSurge() || nowNanos - sheddingEndNanos < RECURRENCE_NANOS));
     if (overloaded) {
       sheddingEndNanos = nowNanos + INTERVAL_NANOS;
       arrivalRate.freezeBaseline(nowNanos + INTERVAL_NANOS);
@@ -66,10 +69,9 @@ public final class LoadShedder {
     return nowNanos - sheddingEndNanos < 0;
   }
 
-  private boolean isSurge(long expectedDelayNanos) {
+  private boolean isSurge() {
     double baselinePerSecond = arrivalRate.getBaselinePerSecond();
-    return expectedDelayNanos > SURGE_MULTIPLE_OF_TARGET_DELAY * targetDelayNanos
-        && baselinePerSecond >= MIN_SURGE_BASELINE_PER_SECOND
+    return baselinePerSecond >= MIN_SURGE_BASELINE_PER_SECOND
         && arrivalRate.isSurging();
   }
 }

@@ -52,6 +52,8 @@ class LoadShedderTest {
     assertThat(shedder.shouldReject(LONG_DELAY, 1_002 * MILLISECOND)).isTrue();
 
     assertThat(shedder.shouldReject(0, 2_500 * MILLISECOND)).isFalse();
-    assertThat(shedder.shouldReject(LONG_DELAY, 2_501 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(50 * MILLISECOND, 2_501 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, 2_502 * MILLISECOND)).isTrue();
+    assertThat(shedder.shouldReject(LONG_DELAY, 7_600 * MILLISECOND)).isFalse();
   }
 }

@@ -1,19 +1,14 @@
 package com.kavra.search.server.http;
 
-import com.google.common.collect.ImmutableList;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -27,29 +22,13 @@ final class BatchingEventLoopGroup extends MultiThreadIoEventLoopGroup {
   /** Keeps the workers busy while the requests that are read after a pause pass their barrier. */
   private static final long RESERVED_QUEUE_NANOS = 500_000;
 
-  private final List<EventExecutor> loops = ImmutableList.copyOf(this);
-  private final AtomicInteger nextIndex = new AtomicInteger();
-  private final BooleanSupplier isOverloaded;
-
-  /**
-   * Refusing a surge can take more than {@code threadCount} loops, so as many again share the
-   * connections that open while {@code isOverloaded} holds.
-   */
   BatchingEventLoopGroup(
       int threadCount,
       ThreadFactory threadFactory,
       IoHandlerFactory ioHandlerFactory,
-      LongSupplier queueDelayNanos,
-      BooleanSupplier isOverloaded) {
+      LongSupplier queueDelayNanos) {
     // The superclass creates the loops before a field of this class could be set.
-    super(2 * threadCount, threadFactory, ioHandlerFactory, queueDelayNanos);
-    this.isOverloaded = isOverloaded;
-  }
-
-  @Override
-  public IoEventLoop next() {
-    int loopCount = isOverloaded.getAsBoolean() ? loops.size() : loops.size() / 2;
-    return (IoEventLoop) loops.get(Math.floorMod(nextIndex.getAndIncrement(), loopCount));
+    super(threadCount, threadFactory, ioHandlerFactory, queueDelayNanos);
   }
 
   @Override

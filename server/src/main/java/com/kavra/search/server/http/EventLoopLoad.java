@@ -14,7 +14,7 @@ final class EventLoopLoad {
   /** An iteration with fewer requests is slow for a reason that refusing them cannot cure. */
   static final int MIN_OVERLOAD_REQUEST_COUNT = 64;
 
-  private static final int MAX_BATCH_SIZE = 32;
+  private static final int MAX_BATCH_SIZE = 64;
 
   private final LoadShedder loadShedder;
   private int requestCount;

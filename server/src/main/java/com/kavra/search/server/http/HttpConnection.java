@@ -53,6 +53,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean isHttp10;
     boolean expectsContinue;
     boolean isStarted;
+    @Nullable RequestHead head;
     @Nullable Exchange exchange;
     @Nullable FullHttpResponse response;
   }
@@ -160,6 +161,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
+  /** Returns whether the next input starts a request, and a response to it could leave at once. */
+  boolean isIdle() {
+    return unanswered.isEmpty() && receiving == null && decoder.isBetweenMessages() && !isClosing && channel.isWritable() && !server.isDraining().get();
+  }
+
+  /** Returns the head of the only unanswered request, if that was refused with an ordinary response. */
+  @Nullable RequestHead findOnlyRefusedHead() {
+    PendingRequest request = unanswered.peek();
+    return request != null && unanswered.size() == 1 && receiving == null && request.response != null && request.keepAlive && !request.isHttp10 && !request.isHeadMethod
+        ? request.head
+        : null;
+  }
+
   private void reserveIncompleteHead() {
     long pendingBytes = decoder.estimatePendingBytes();
     decoderAccount.releaseAbove(pendingBytes);
@@ -184,6 +198,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     unanswered.add(request);
     try {
       RequestHead checkedHead = RequestHead.check(head, server.router(), server.config());
+      request.head = checkedHead;
       isAdmitted |= checkedHead.caller().role() != Role.PUBLIC;
       server
           .admission()

@@ -55,15 +55,13 @@ public final class HttpServer implements AutoCloseable {
     acceptor =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http-accept", /* daemon= */ true), ioHandlerFactory);
-    largeWriteExecutor = new LargeWriteExecutor(halfOfCores);
-    RequestAdmission admission = new RequestAdmission(scheduler, largeWriteExecutor);
     eventLoops =
         new BatchingEventLoopGroup(
             Math.min(halfOfCores, MAX_EVENT_LOOP_COUNT),
             new DefaultThreadFactory("http", /* daemon= */ true),
             ioHandlerFactory,
-            scheduler::estimateQueueDelayNanos,
-            () -> admission.isSheddingReads(System.nanoTime()));
+            scheduler::estimateQueueDelayNanos);
+    largeWriteExecutor = new LargeWriteExecutor(halfOfCores);
     context =
         new ServerContext(
             config,
@@ -71,7 +69,7 @@ public final class HttpServer implements AutoCloseable {
             scheduler.getMemoryBudget(),
             scheduler,
             largeWriteExecutor,
-            admission,
+            new RequestAdmission(scheduler, largeWriteExecutor),
             new AtomicBoolean(),
             responseCounts);
     connections = new DefaultChannelGroup(eventLoops.next());
@@ -149,8 +147,7 @@ public final class HttpServer implements AutoCloseable {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
     RequestDecoder decoder = new RequestDecoder();
-    channel
-        .pipeline()
-        .addLast(decoder, new HttpResponseEncoder(), new HttpConnection(context, channel, decoder));
+    HttpConnection connection = new HttpConnection(context, channel, decoder);
+    channel.pipeline().addLast(new RefusalShortcut(context, connection), decoder, new HttpResponseEncoder(), connection);
   }
 }

@@ -21,6 +21,10 @@ final class RequestAdmission {
     this.largeWriteExecutor = largeWriteExecutor;
   }
 
+  static KavraException createRefusal() {
+    return new KavraException(ErrorType.BUSY, "the node has more requests than it can serve");
+  }
+
   /** Returns whether a read has been refused within the last second. */
   boolean isSheddingReads(long nowNanos) {
     return scheduler.isSheddingLoad() || nowNanos - readSheddingEndNanos < 0;
@@ -47,7 +51,7 @@ final class RequestAdmission {
       if (route.role() == Role.SEARCH) {
         readSheddingEndNanos = nowNanos + WriteShedder.OVERLOAD_MEMORY_NANOS;
       }
-      throw new KavraException(ErrorType.BUSY, "the node has more requests than it can serve");
+      throw createRefusal();
     }
     route.admissionCheck().run();
     eventLoopLoad.recordAdmission();

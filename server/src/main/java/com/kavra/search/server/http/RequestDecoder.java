@@ -34,6 +34,10 @@ final class RequestDecoder extends HttpRequestDecoder {
         : decodedBytes * MEMORY_PER_DECODED_BYTE + actualReadableBytes();
   }
 
+  boolean isBetweenMessages() {
+    return decodedBytes + actualReadableBytes() == 0;
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages)
       throws Exception {

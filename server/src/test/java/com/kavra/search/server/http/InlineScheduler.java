@@ -8,7 +8,11 @@ import com.kavra.search.scheduler.TimeSlice;
 import java.util.concurrent.Executor;
 
 /** Runs each task to its end on the thread that submits it. */
-public record InlineScheduler(MemoryBudget budget) implements Scheduler {
+public record InlineScheduler(MemoryBudget budget, boolean isSheddingLoad) implements Scheduler {
+  public InlineScheduler(MemoryBudget budget) {
+    this(budget, /* isSheddingLoad= */ false);
+  }
+
   @Override
   public void submit(SearchTask task, SearchClass searchClass, int affinityKey) {
     task.runSlice(TimeSlice.UNLIMITED);
