@@ -18,6 +18,9 @@ public final class LoadShedder {
 
   private static final int SURGE_MULTIPLE_OF_TARGET_DELAY = 3;
 
+  /** More than a young collection causes. */
+  private static final long MIN_SURGE_DELAY_NANOS = Duration.ofMillis(70).toNanos();
+
   /** A long queue this soon after shedding has ended belongs to the same overload. */
   private static final long RECURRENCE_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -26,6 +29,7 @@ public final class LoadShedder {
 
   private final ArrivalRate arrivalRate;
   private final long targetDelayNanos;
+  private final long surgeDelayNanos;
 
   private volatile boolean aboveTarget;
   private volatile long aboveTargetSinceNanos;
@@ -34,6 +38,8 @@ public final class LoadShedder {
 
   public LoadShedder(Duration targetDelay, long nowNanos) {
     targetDelayNanos = targetDelay.toNanos();
+    surgeDelayNanos =
+        Math.max(MIN_SURGE_DELAY_NANOS, SURGE_MULTIPLE_OF_TARGET_DELAY * targetDelayNanos);
     arrivalRate = new ArrivalRate(nowNanos);
     sheddingEndNanos = nowNanos - RECURRENCE_NANOS;
   }
@@ -56,7 +62,8 @@ public final class LoadShedder {
     boolean overloaded =
         isShedding(nowNanos)
             || nowNanos - aboveTargetSinceNanos >= INTERVAL_NANOS
-            || (expectedDelayNanos > SURGE_MULTIPLE_OF_TARGET_DELAY * targetDelayNanos && (isSurge() || nowNanos - sheddingEndNanos < RECURRENCE_NANOS));
+            || (expectedDelayNanos > surgeDelayNanos
+                && (isSurge() || nowNanos - sheddingEndNanos < RECURRENCE_NANOS));
     if (overloaded) {
       sheddingEndNanos = nowNanos + INTERVAL_NANOS;
       arrivalRate.freezeBaseline(nowNanos + INTERVAL_NANOS);
@@ -71,7 +78,6 @@ public final class LoadShedder {
 
   private boolean isSurge() {
     double baselinePerSecond = arrivalRate.getBaselinePerSecond();
-    return baselinePerSecond >= MIN_SURGE_BASELINE_PER_SECOND
-        && arrivalRate.isSurging();
+    return baselinePerSecond >= MIN_SURGE_BASELINE_PER_SECOND && arrivalRate.isSurging();
   }
 }

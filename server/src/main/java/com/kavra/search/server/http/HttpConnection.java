@@ -163,13 +163,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns whether the next input starts a request, and a response to it could leave at once. */
   boolean isIdle() {
-    return unanswered.isEmpty() && receiving == null && decoder.isBetweenMessages() && !isClosing && channel.isWritable() && !server.isDraining().get();
+    return unanswered.isEmpty()
+        && receiving == null
+        && decoder.isBetweenMessages()
+        && !isClosing
+        && channel.isWritable()
+        && !server.isDraining().get();
   }
 
-  /** Returns the head of the only unanswered request, if that was refused with an ordinary response. */
+  /**
+   * Returns the head of the only unanswered request, if that was refused with an ordinary response.
+   */
   @Nullable RequestHead findOnlyRefusedHead() {
     PendingRequest request = unanswered.peek();
-    return request != null && unanswered.size() == 1 && receiving == null && request.response != null && request.keepAlive && !request.isHttp10 && !request.isHeadMethod
+    return request != null
+            && unanswered.size() == 1
+            && receiving == null
+            && request.response != null
+            && request.keepAlive
+            && !request.isHttp10
+            && !request.isHeadMethod
         ? request.head
         : null;
   }

@@ -148,6 +148,12 @@ public final class HttpServer implements AutoCloseable {
     }
     RequestDecoder decoder = new RequestDecoder();
     HttpConnection connection = new HttpConnection(context, channel, decoder);
-    channel.pipeline().addLast(new RefusalShortcut(context, connection), decoder, new HttpResponseEncoder(), connection);
+    channel
+        .pipeline()
+        .addLast(
+            new RefusalShortcut(context, connection),
+            decoder,
+            new HttpResponseEncoder(),
+            connection);
   }
 }

@@ -55,7 +55,9 @@ final class RefusalShortcut extends ChannelInboundHandlerAdapter {
 
   private boolean isAdmitted(RequestHead head, ChannelHandlerContext context) {
     try {
-      server.admission().checkRequest(head, BatchingEventLoopGroup.getLoad(context.channel().eventLoop()));
+      server
+          .admission()
+          .checkRequest(head, BatchingEventLoopGroup.getLoad(context.channel().eventLoop()));
       return true;
     } catch (KavraException _) {
       return false;

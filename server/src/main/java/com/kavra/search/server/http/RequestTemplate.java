@@ -34,7 +34,9 @@ record RequestTemplate(ByteBuf prefix, ByteBuf suffix, RequestHead head) {
         head);
   }
 
-  /** Returns whether {@code input} is exactly one request with this head, and a body of any length. */
+  /**
+   * Returns whether {@code input} is exactly one request with this head, and a body of any length.
+   */
   boolean matchesRequest(ByteBuf input) {
     if (!ByteBufUtil.equals(input, input.readerIndex(), prefix, 0, prefix.readableBytes())) {
       return false;

@@ -23,11 +23,15 @@ class RefusalShortcutTest {
 
   @BeforeEach
   void refuseFirstRequest() throws IOException {
-    RestHandler echo = request -> RestResponse.ofBytes(200, "text/plain", request.getBody()).toFuture();
+    RestHandler echo =
+        request -> RestResponse.ofBytes(200, "text/plain", request.getBody()).toFuture();
     Router router = new Router();
-    router.register(Route.of(Role.SEARCH, "POST", "/a").withBody().withAdmissionCheck(this::checkAdmission), echo);
+    router.register(
+        Route.of(Role.SEARCH, "POST", "/a").withBody().withAdmissionCheck(this::checkAdmission),
+        echo);
     router.register(Route.of(Role.SEARCH, "POST", "/b").withBody(), echo);
-    InlineScheduler scheduler = new InlineScheduler(MemoryBudget.createUnlimited(), /* isSheddingLoad= */ true);
+    InlineScheduler scheduler =
+        new InlineScheduler(MemoryBudget.createUnlimited(), /* isSheddingLoad= */ true);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         HttpServer.start(
