@@ -1,6 +1,6 @@
 package com.kavra.search.engine.postings;
 
-import com.kavra.search.engine.postings.set.GrowingBitmap;
+import com.kavra.search.engine.postings.set.GrowingSet;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -16,8 +16,8 @@ public final class GrowingPostings {
   // Guarded by this.
   private final GrowingTerms.Follower follower;
   private final PostingsBuffer buffer;
-  private final GrowingBitmap documents = new GrowingBitmap();
-  private final GrowingBitmap repeatingDocuments = new GrowingBitmap();
+  private final GrowingSet documents = new GrowingSet();
+  private final GrowingSet repeatingDocuments = new GrowingSet();
   private int decodedDocumentCount;
   private int maxFrequency = 1;
   private int minLength = FieldLengths.MAX_LENGTH;

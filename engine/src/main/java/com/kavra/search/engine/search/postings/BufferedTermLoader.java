@@ -33,11 +33,11 @@ record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
     }
   }
 
-  private record GrowingTerm(GrowingPostings postings, int initialSize) implements LeafValue {
+  private record GrowingTerm(GrowingPostings postings, int chargedSize) implements LeafValue {
     @Override
     public long getMemoryBytes() {
-      // The cache needs a constant size; the chunk's own limit bounds the error.
-      return 4096 + 24L * initialSize;
+      // The cache needs a constant size, so the entry is replaced when the postings have doubled.
+return 1024 + 48L * chargedSize;
     }
   }
 
@@ -60,7 +60,11 @@ record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
     GrowingKey growingKey = new GrowingKey(key);
     GrowingTerm growing = context.findOptionalValue(growingKey);
     if (growing != null) {
-      return growing.postings.getPostings(context.getLeaf().getMaxDocument());
+      TermPostings extended = growing.postings.getPostings(context.getLeaf().getMaxDocument());
+if (extended.getDocumentCount() > 2 * growing.chargedSize) {
+context.putOptionalValue(growingKey, new GrowingTerm(growing.postings, extended.getDocumentCount()));
+}
+return extended;
     }
     TermPostings postings = terms.findPostings(term);
     int size = postings.getDocumentCount();

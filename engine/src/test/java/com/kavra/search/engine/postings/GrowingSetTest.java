@@ -1,0 +1,41 @@
+package com.kavra.search.engine.postings;
+
+import com.kavra.search.engine.postings.set.GrowingSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+final class GrowingSetTest {
+  @Test
+  void viewsStayValidWhileTheSetTurnsDenseAndSparse() {
+    SplittableRandom random = new SplittableRandom(1);
+    GrowingSet set = new GrowingSet();
+    IntArrayList members = new IntArrayList();
+    Map<Integer, DocumentSet> viewsByMaxDocument = new HashMap<>();
+    for (int document = 0; document < 200_000; document++) {
+      if (random.nextInt(document % 100_000 / 200 == 10 ? 2 : 2_000) == 0) {
+        members.add(document);
+      }
+      if (random.nextInt(300) == 0) {
+        set.appendMembers(members.elements(), members.size(), document + 1);
+        viewsByMaxDocument.computeIfAbsent(document + 1, set::createView);
+        viewsByMaxDocument.computeIfAbsent(1 + random.nextInt(document + 1), set::createView);
+      }
+    }
+
+    viewsByMaxDocument.forEach((maxDocument, view) ->
+        assertThat(PositionLists.listMembers(view)).isEqualTo(members.intStream().filter(member -> member < maxDocument).toArray()));
+  }
+
+  @Test
+  void sparseSetTakesNoBitmapOfTheChunk() {
+    GrowingSet set = new GrowingSet();
+    set.appendMembers(IntStream.range(0, 100).map(i -> i * 4_000).toArray(), 100, 400_000);
+
+    assertThat(set.createView(400_000).getMemoryBytes()).isLessThan(2_000);
+  }
+}
