@@ -209,7 +209,7 @@ public final class BenchCommand implements Callable<Integer> {
     } finally {
       target.getShutdownLock().unlock();
     }
-    if (!trafficOptions.skipsModel) {
+    if (!trafficOptions.skipsModel && !group.isTrueInAnyProcess(!state.isSettled())) {
       printLine("Comparing the index with the naive model");
       group.runInLeader(index::refreshIndex);
       new ModelComparison(state, group, index::searchIndex, checks)

@@ -73,8 +73,14 @@ final class BenchmarkIndex {
     return target.getGroup().isTrueInAnyProcess(state.isEmpty()) ? Optional.empty() : state;
   }
 
+  /**
+   * Saves nothing after a failed repair, since the next command would report correct answers as
+   * wrong.
+   */
   void saveState(ExpectedState state) throws IOException {
-    ExpectedStateFile.writeState(state, target.getStateFile());
+    if (state.isSettled()) {
+      ExpectedStateFile.writeState(state, target.getStateFile());
+    }
   }
 
   /** Replaces the index with an empty one. */

@@ -8,10 +8,13 @@ import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.RowDirectory;
 import com.kavra.search.benchmark.workload.Update;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -20,7 +23,7 @@ import java.util.stream.Stream;
  *
  * <p>Writes to one listing may be in flight together, so each field keeps the value with the
  * highest acknowledged {@code _version}. A row whose content is not known (its create failed, or
- * the outcome of an update is unknown) is unsettled until {@link #takeRepairs} rewrites it.
+ * the outcome of an update is unknown) is unsettled until {@link #repairRows} rewrites it.
  */
 public final class ExpectedState implements RowDirectory {
   // A row is INTS_PER_ROW consecutive ints. Each field is a value followed by its version.
@@ -47,7 +50,7 @@ public final class ExpectedState implements RowDirectory {
   private final int[] cells;
   private final Object[] locks = Stream.generate(Object::new).limit(LOCK_COUNT).toArray();
 
-  /** Bounded by the row count: {@link #takeRepairs} empties it after every run. */
+  /** Bounded by the row count: {@link #repairRows} empties it after every run. */
   private final Queue<Update> failedDeletes = new ConcurrentLinkedQueue<>();
 
   private volatile int rowCount;
@@ -158,18 +161,21 @@ public final class ExpectedState implements RowDirectory {
   }
 
   /**
-   * Returns the writes that settle every row. The caller must apply them all, with no run active.
+   * Passes the writes that settle every row to {@code writer}, which must apply them all or throw.
+   * No run may be active.
    */
-  public List<Update> takeRepairs() {
+  public void repairRows(Consumer<List<Update>> writer) {
+    int[] rows = listUnsettledRows().toArray();
     List<Update> repairs = new ArrayList<>(failedDeletes);
+    Arrays.stream(rows).forEach(row -> repairs.add(new Update.Create(getListing(row))));
+    writer.accept(repairs);
     failedDeletes.clear();
-    for (int row = 0; row < getRowCount(); row++) {
-      if (cells[row * INTS_PER_ROW + STATUS] != SETTLED) {
-        cells[row * INTS_PER_ROW + STATUS] = SETTLED;
-        repairs.add(new Update.Create(getListing(row)));
-      }
-    }
-    return repairs;
+    Arrays.stream(rows).forEach(row -> cells[row * INTS_PER_ROW + STATUS] = SETTLED);
+  }
+
+  /** Returns whether the content of every row is known. No run may be active. */
+  public boolean isSettled() {
+    return failedDeletes.isEmpty() && listUnsettledRows().findAny().isEmpty();
   }
 
   /** Returns the row if its content is known and no write to it is in flight. */
@@ -214,6 +220,11 @@ public final class ExpectedState implements RowDirectory {
 
   int[] getCells() {
     return cells;
+  }
+
+  private IntStream listUnsettledRows() {
+    return IntStream.range(0, rowCount)
+        .filter(row -> cells[row * INTS_PER_ROW + STATUS] != SETTLED);
   }
 
   private long getCurrentNumber(int row) {

@@ -87,7 +87,7 @@ public final class LoadGenerator implements AutoCloseable {
               client,
               shouldStop);
     }
-    new BulkLoader(client, settings.index()).applyRepairs(state.takeRepairs());
+    state.repairRows(new BulkLoader(client, settings.index())::applyRepairs);
     return mergeShares(plan, group.gatherValues(share, RunShare.class));
   }
 

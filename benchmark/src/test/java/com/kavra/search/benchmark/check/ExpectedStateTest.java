@@ -3,6 +3,7 @@ package com.kavra.search.benchmark.check;
 import static com.kavra.search.benchmark.workload.Update.Partial.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.RowDirectory;
@@ -10,6 +11,8 @@ import com.kavra.search.benchmark.workload.Update;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,13 +58,12 @@ class ExpectedStateTest {
   @Test
   void refusedUpdateNeedsNoRepairButUnknownOutcomeDoes() {
     state.recordFailed(sendPriceUpdate(100), false);
-    assertThat(state.takeRepairs()).isEmpty();
+    assertThat(collectRepairs()).isEmpty();
 
     state.recordFailed(sendPriceUpdate(200), true);
 
     assertThat(state.findQuietRow(ROW)).isEmpty();
-    assertThat(state.takeRepairs())
-        .containsExactly(new Update.Create(listings.generateListing(ROW)));
+    assertThat(collectRepairs()).containsExactly(new Update.Create(listings.generateListing(ROW)));
   }
 
   @Test
@@ -71,7 +73,7 @@ class ExpectedStateTest {
     state.recordFailed(delete, false);
     assertThat(state.getListingNumber(ROW)).isEqualTo(RowDirectory.UNAVAILABLE);
 
-    assertThat(state.takeRepairs())
+    assertThat(collectRepairs())
         .containsExactly(delete, new Update.Create(listings.generateListing(100 + ROW)));
     assertThat(state.getListingNumber(ROW)).isEqualTo(100 + ROW);
   }
@@ -94,5 +96,28 @@ class ExpectedStateTest {
     Update update = new Update.Partial(ROW, priceCents, UNCHANGED, UNCHANGED, UNCHANGED, null);
     state.recordSent(update);
     return update;
+  }
+
+  @Test
+  void failedRepairLeavesItsRowsUnsettled() {
+    var _ = state.beginReplacement(0);
+
+    assertThatThrownBy(
+            () ->
+                state.repairRows(
+                    _ -> {
+                      throw new IllegalStateException("refused");
+                    }))
+        .hasMessage("refused");
+
+    assertThat(state.isSettled()).isFalse();
+    assertThat(collectRepairs()).hasSize(1);
+    assertThat(state.isSettled()).isTrue();
+  }
+
+  private List<Update> collectRepairs() {
+    List<Update> repairs = new ArrayList<>();
+    state.repairRows(repairs::addAll);
+    return repairs;
   }
 }

@@ -1,14 +1,16 @@
 package com.kavra.search.engine.postings;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.GrowingSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import com.kavra.search.engine.postings.set.DocumentSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 final class GrowingSetTest {
   @Test
   void viewsStayValidWhileTheSetTurnsDenseAndSparse() {
@@ -27,8 +29,10 @@ final class GrowingSetTest {
       }
     }
 
-    viewsByMaxDocument.forEach((maxDocument, view) ->
-        assertThat(PositionLists.listMembers(view)).isEqualTo(members.intStream().filter(member -> member < maxDocument).toArray()));
+    viewsByMaxDocument.forEach(
+        (maxDocument, view) ->
+            assertThat(PositionLists.listMembers(view))
+                .isEqualTo(members.intStream().filter(member -> member < maxDocument).toArray()));
   }
 
   @Test

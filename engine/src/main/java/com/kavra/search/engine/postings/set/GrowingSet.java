@@ -2,6 +2,7 @@ package com.kavra.search.engine.postings.set;
 
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
+
 /**
  * A set to which documents are appended. It has a bitmap only while it is dense, so that its memory
  * follows its size and not the chunk's. A view stays valid: it ends at a document count below which
@@ -22,8 +23,8 @@ public final class GrowingSet {
   private int bitmapDocumentCount;
 
   /**
-   * Extends the set to the first {@code newSize} of {@code newMembers}, which start with the present
-   * ones and are all the members below {@code newDocumentCount}. It keeps the array.
+   * Extends the set to the first {@code newSize} of {@code newMembers}, which start with the
+   * present ones and are all the members below {@code newDocumentCount}. It keeps the array.
    */
   public void appendMembers(int[] newMembers, int newSize, int newDocumentCount) {
     members = newMembers;
@@ -36,7 +37,8 @@ public final class GrowingSet {
 
   /** Returns the members below {@code maxDocument}, which is at most the last document count. */
   public DocumentSet createView(int maxDocument) {
-    int index = maxDocument == documentCount ? size : Arrays.binarySearch(members, 0, size, maxDocument);
+    int index =
+        maxDocument == documentCount ? size : Arrays.binarySearch(members, 0, size, maxDocument);
     int viewSize = index < 0 ? ~index : index;
     return maxDocument <= bitmapDocumentCount
         ? new HeapBitmap(words, wordRanks, viewSize)

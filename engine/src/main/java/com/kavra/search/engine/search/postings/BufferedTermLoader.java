@@ -37,7 +37,7 @@ record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
     @Override
     public long getMemoryBytes() {
       // The cache needs a constant size, so the entry is replaced when the postings have doubled.
-return 1024 + 48L * chargedSize;
+      return 1024 + 48L * chargedSize;
     }
   }
 
@@ -61,10 +61,11 @@ return 1024 + 48L * chargedSize;
     GrowingTerm growing = context.findOptionalValue(growingKey);
     if (growing != null) {
       TermPostings extended = growing.postings.getPostings(context.getLeaf().getMaxDocument());
-if (extended.getDocumentCount() > 2 * growing.chargedSize) {
-context.putOptionalValue(growingKey, new GrowingTerm(growing.postings, extended.getDocumentCount()));
-}
-return extended;
+      if (extended.getDocumentCount() > 2 * growing.chargedSize) {
+        context.putOptionalValue(
+            growingKey, new GrowingTerm(growing.postings, extended.getDocumentCount()));
+      }
+      return extended;
     }
     TermPostings postings = terms.findPostings(term);
     int size = postings.getDocumentCount();
