@@ -40,3 +40,44 @@ One client wrote in a loop through a follower, on three virtual machines, from t
 | Slowest, ms | 453 | 1,058 | 29 | 20 | 18 |
 
 The leader handed over after 10 s. No write failed.
+
+## Searches while a node is down
+
+At 60% of the peak, a kill or pause gave a p99 of 44 to 770 ms, and up to two thirds of the searches got 429. Two nodes then run at 90% of
+their peak, so anything that takes a tenth of a node becomes a queue.
+
+The fault benchmark was part of the cause. It recovered a node between runs, when its peers were idle, so the node skipped its warm-up
+and then got half of the traffic. It now recovers nodes under load, and the next fault follows as soon as health is green.
+
+The causes below come from the slow log, the collector's log and the CPU time of each thread. The set-up was three nodes of 2 cores on one
+virtual machine, 1M listings and 4,500 searches a second, of a peak of 7,544.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A restarted node was green before its code was compiled | After the next kill, 429s went on for 70 s | [restart-warm-up.md](restart-warm-up.md) |
+| A resumed node was green after 0.5 s, with 10 s of log to apply | Health allowed a lag of 5 to 10 s | A node that missed a poll is yellow until it is at most one poll behind |
+| A search that outlasted its slice waited in the queue twice | Slow searches had 22 ms of queue and 22 to 30 of execution | [scheduler.md](scheduler.md) |
+| Searches on a replica that was catching up waited for a hedge | 40 to 60 ms and two sub-requests, for a second after each resume | Concurrent barriers fail at a lag of 32 entries |
+| The writes of 0.9 s were applied at once after an election | Queues of 50 to 100 ms in the next two seconds | `BacklogPacer` |
+| A leader can fail after telling only one follower of a commit. The other then serves nothing until the election. | From reading the code; a test reproduces it | `PeerCatchUp` |
+
+| Build, one run each | Worst window of each pause, ms | Of each kill | Of each restart | Failed searches |
+|---|---|---|---|---|
+| Before | 184, 461, 117 | 167, 496, 496 | | 108,000 |
+| Without the pacer and the early failure | 114, 114, 70 | 62, 52, 145 | | 0 |
+| With the pacer, and a young generation of 5% | 183, 183, 67 | | 74, 47, 51 | 0 |
+
+Neighbouring faults share a window. The changes were not measured one by one, and these runs show no gain from the pacer.
+
+What remained was the collector. Each node paused for 22 to 35 ms every 2 s, and with two voters left, a pause of either stops the barriers
+of both. The smaller young generation was a wrong guess: it paused for 8 to 24 ms, three times as often. The 183 ms was a stall of both nodes
+without a collection, on a machine that lost 3% of its CPU time to its host.
+
+### Not built
+
+| Option | Reason |
+|---|---|
+| A shorter election timeout | It would shrink the backlog, but an unneeded election interrupts a shard's moves. |
+| An election as soon as the leader's port refuses connections | Helps a kill, and not a pause or a lost machine. |
+| The leader answers barriers with its acknowledged index, not its applied one | Spares a follower the wait for entries that are not acknowledged. The slow barriers were pauses of the peer, which answers nothing. |
+| Pace the backlog on the new leader | The coordinators' backlogs arrive one after another, so some of the oldest writes would wait longest. |
