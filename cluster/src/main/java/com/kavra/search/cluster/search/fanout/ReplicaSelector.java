@@ -38,6 +38,13 @@ final class ReplicaSelector {
   private static final long UNREADY_PENALTY_NANOS = Duration.ofMillis(64).toNanos();
   private static final long OVERLOADED_PENALTY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long UNREACHABLE_PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /**
+   * One search in this many prefers another node. That keeps the remote path compiled and its reply
+   * time known, for when a fault needs them. See journal/failover.md.
+   */
+  private static final int REMOTE_SAMPLE_PERIOD = 256;
+
   private static final int DEFAULT_COPY_COUNT = 3;
   private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -46,6 +53,7 @@ final class ReplicaSelector {
   private final Scheduler scheduler;
   private final Map<NodeId, PeerState> peers = new ConcurrentHashMap<>();
   private final AtomicInteger tieCounter;
+  private final AtomicInteger sampleCounter = new AtomicInteger();
 
   ReplicaSelector(Transport transport, SerialExecutor clock, Scheduler scheduler) {
     this.transport = transport;
@@ -72,6 +80,10 @@ final class ReplicaSelector {
                     ? HashCommon.murmurHash3(affinityKey + claim.getTarget().shardId().value())
                     : tieCounter.getAndIncrement())
             >>> 1;
+    boolean prefersRemote =
+        hasAffinity
+            && chosenPeers.isEmpty()
+            && sampleCounter.incrementAndGet() % REMOTE_SAMPLE_PERIOD == 0;
     int voterCount = countVoters(claim, map);
     int sparedCount = replicas.size() > 2 * voterCount ? voterCount : 0;
     int firstIndex = sparedCount + offset % Math.max(1, replicas.size() - sparedCount);
@@ -85,6 +97,7 @@ final class ReplicaSelector {
         long cost = estimateCost(peer, map, nowNanos);
         cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
         cost -= hasAffinity && i == 0 ? AFFINITY_BONUS_NANOS : 0;
+        cost += prefersRemote && isLocal(peer) ? 2 * LOCAL_BONUS_NANOS : 0;
         cost += index < sparedCount && !isLocal(peer) ? SPARED_VOTER_PENALTY_NANOS : 0;
         if (peer.isReplicaUnavailable(claim.getTarget().shardId(), nowNanos)) {
           cost += 2 * UNREADY_PENALTY_NANOS;
