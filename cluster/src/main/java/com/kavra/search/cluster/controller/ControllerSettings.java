@@ -11,7 +11,10 @@ import java.time.Duration;
  * @param maxMovesPerHost the same for all nodes with one advertised host, which share its cores and
  *     disk
  * @param maxGroupBytes nodes that join receive further copies, and no partitions, while one copy of
- *     a group's data is at most this large
+ *     a group's data is at most this large. Four times the nodes then served about three times the
+ *     searches (journal/search-replicas.md). It is 0, which is off, because copies multiply the
+ *     disk use and add no space for data. Turn it on, at the size of a node's page cache, if nodes
+ *     are added for searches.
  */
 public record ControllerSettings(
     Duration repairDelay,
@@ -20,21 +23,7 @@ public record ControllerSettings(
     int maxMovesPerHost,
     long maxGroupBytes) {
   public static final ControllerSettings DEFAULT =
-      new ControllerSettings(Duration.ofSeconds(60), Duration.ofSeconds(5), 2, 8, 4L << 30);
-
-  /** Columns and caches take heap in proportion to the data. */
-  private static final int MAX_DATA_BYTES_PER_HEAP_BYTE = 3;
-
-  /** Returns the defaults, with groups as large as a node of this size keeps in its page cache. */
-  public static ControllerSettings createForMemory(long memoryBytes, long heapBytes) {
-    long cachedBytes = Math.min(memoryBytes - heapBytes, MAX_DATA_BYTES_PER_HEAP_BYTE * heapBytes);
-    return new ControllerSettings(
-        DEFAULT.repairDelay,
-        DEFAULT.rebalanceDelay,
-        DEFAULT.maxMovesPerNode,
-        DEFAULT.maxMovesPerHost,
-        Math.max(DEFAULT.maxGroupBytes, cachedBytes));
-  }
+      new ControllerSettings(Duration.ofSeconds(60), Duration.ofSeconds(5), 2, 8, 0);
 
   public ControllerSettings withDelays(Duration newRepairDelay, Duration newRebalanceDelay) {
     return new ControllerSettings(

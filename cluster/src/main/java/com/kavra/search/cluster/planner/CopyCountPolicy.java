@@ -9,8 +9,8 @@ import java.util.List;
  * Decides how many copies each shard of an index has.
  *
  * <p>A search of four small shards costs far more CPU time than a search of one that holds the same
- * documents. Unless {@code index.number_of_replicas} is set, nodes that join a cluster whose data
- * fits its memory therefore receive further copies, and the shards stay whole. See
+ * documents. With {@code cluster.max_group_mb}, and unless {@code index.number_of_replicas} is set,
+ * nodes that join therefore receive further copies, and the shards stay whole. See
  * journal/search-replicas.md.
  */
 final class CopyCountPolicy {
@@ -31,6 +31,7 @@ final class CopyCountPolicy {
       LayoutContext context) {
     int configuredCount = Math.min(index.getCopyCount(), nodeCount);
     if (shards.isEmpty()
+        || context.maxGroupBytes() == 0
         || index.settings().hasValue(IndexSetting.NUMBER_OF_REPLICAS)
         || !context.supportsSearchReplicas()) {
       return configuredCount;

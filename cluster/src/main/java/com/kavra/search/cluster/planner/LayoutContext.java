@@ -4,10 +4,11 @@ package com.kavra.search.cluster.planner;
  * What the layout of an index depends on, besides the map and its own size.
  *
  * @param clusterBytes the size of one copy of all indices
- * @param maxGroupBytes the size above which a group of nodes with further copies is split
+ * @param maxGroupBytes the size above which a group of nodes with further copies is split, or 0 if
+ *     no copy is added unasked
  * @param supportsSearchReplicas false if the log library makes every copy a voter
  */
 public record LayoutContext(long clusterBytes, long maxGroupBytes, boolean supportsSearchReplicas) {
   /** For an index that holds no data yet. The first run of the planner corrects its voters. */
-  static final LayoutContext NEW_INDEX = new LayoutContext(0, Long.MAX_VALUE, true);
+  static final LayoutContext NEW_INDEX = new LayoutContext(0, 0, true);
 }

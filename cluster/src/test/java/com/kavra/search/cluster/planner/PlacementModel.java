@@ -35,6 +35,8 @@ import java.util.random.RandomGenerator;
 final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
   static final long MAX_GROUP_BYTES = 4L << 30;
 
+  long maxGroupBytes = MAX_GROUP_BYTES;
+
   static final GenerationSizes EQUAL_SIZES = _ -> 1 << 20;
 
   private static final IndexId INDEX_ID = new IndexId(1);
@@ -164,7 +166,7 @@ final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
             map,
             getIndex(),
             _ -> indexBytes / getIndex().slotCount(),
-            new LayoutContext(indexBytes, MAX_GROUP_BYTES, true));
+            new LayoutContext(indexBytes, maxGroupBytes, true));
     apply(layout);
     List<MapChange> searchReplicaChanges = SearchReplicaPlanner.planChanges(map, this);
     apply(searchReplicaChanges);

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.controller.ControllerSettings;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
@@ -88,6 +89,14 @@ final class SearchReplicaPlacementTest {
 
     assertLayout(4, 9);
     assertThat(model.getMap().getShards()).map(ShardInfo::getVoters).isEqualTo(voterSets);
+  }
+
+  @Test
+  void partitionsMoveByDefault() {
+    model.maxGroupBytes = ControllerSettings.DEFAULT.maxGroupBytes();
+    growToTwelveNodes("{}", SMALL_INDEX_BYTES);
+
+    assertLayout(4, 3);
   }
 
   @Test

@@ -11,8 +11,6 @@ import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.scheduler.SchedulerConfig;
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -111,16 +109,15 @@ public record NodeConfig(
   }
 
   private static ControllerSettings readControllerSettings(PropertyReader reader) {
-    ControllerSettings defaults =
-        ControllerSettings.createForMemory(
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-            Runtime.getRuntime().maxMemory());
+    ControllerSettings defaults = ControllerSettings.DEFAULT;
     return new ControllerSettings(
         reader.getDuration("cluster.repair_delay", defaults.repairDelay()),
         reader.getDuration("cluster.rebalance_delay", defaults.rebalanceDelay()),
         reader.getPositiveInt("cluster.max_moves_per_node", defaults.maxMovesPerNode()),
         reader.getPositiveInt("cluster.max_moves_per_host", defaults.maxMovesPerHost()),
-        (long) reader.getPositiveInt("cluster.max_group_mb", (int) (defaults.maxGroupBytes() >> 20))
+        (long)
+                reader.getNonNegativeInt(
+                    "cluster.max_group_mb", (int) (defaults.maxGroupBytes() >> 20))
             << 20);
   }
 

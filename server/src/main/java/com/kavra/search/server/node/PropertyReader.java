@@ -52,9 +52,18 @@ final class PropertyReader {
   }
 
   int getPositiveInt(String key, int defaultValue) {
+    return getInt(key, defaultValue, 1, "a positive integer");
+  }
+
+  int getNonNegativeInt(String key, int defaultValue) {
+    return getInt(key, defaultValue, 0, "a non-negative integer");
+  }
+
+  private int getInt(String key, int defaultValue, int minimum, String description) {
     String text = getString(key, Integer.toString(defaultValue));
     Integer value = Ints.tryParse(text);
-    checkArgument(value != null && value > 0, "%s must be a positive integer, got [%s]", key, text);
+    checkArgument(
+        value != null && value >= minimum, "%s must be %s, got [%s]", key, description, text);
     return value;
   }
 
