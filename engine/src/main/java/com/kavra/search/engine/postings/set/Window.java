@@ -107,4 +107,18 @@ public final class Window {
   public void clearExcessBits(long[] words) {
     words[getWordCount() - 1] &= -1L >>> -runStarts[runCount];
   }
+
+  /** Replaces each of {@code count} ascending bit indexes, at least one, with its document. */
+  public void convertToDocuments(int[] bitIndexes, int count) {
+    int offset = getDocument(bitIndexes[0]) - bitIndexes[0];
+    if (getDocument(bitIndexes[count - 1]) - bitIndexes[count - 1] == offset) {
+      for (int i = 0; i < count; i++) {
+        bitIndexes[i] += offset;
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        bitIndexes[i] = getDocument(bitIndexes[i]);
+      }
+    }
+  }
 }

@@ -248,9 +248,7 @@ public abstract class Matcher {
           window.getWordCount(),
           scratch,
           (batch, count) -> {
-            for (int i = 0; i < count; i++) {
-              batch[i] = window.getDocument(batch[i]);
-            }
+            window.convertToDocuments(batch, count);
             consumer.accept(batch, count);
           });
     }

@@ -33,6 +33,12 @@ final class WordExtractor {
   /** Appends the bits of a non-zero word, and may write three more elements after them. */
   private static int appendBits(long word, int firstIndex, int[] indexes, int count) {
     int end = count + Long.bitCount(word);
+    if (word == -1) {
+      for (int i = 0; i < Long.SIZE; i++) {
+        indexes[count + i] = firstIndex + i;
+      }
+      return end;
+    }
     long remainingBits = word;
     // Three at a time: most words then take one iteration, and the branch is predictable.
     indexes[count] = firstIndex + Long.numberOfTrailingZeros(remainingBits);
