@@ -34,6 +34,9 @@ cache, and extends the result as a chunk grows. No matcher, scorer, sort or aggr
 An update of one variant's price indexes the listing again, as in OpenSearch. Converted postings are on the heap and
 have no tiers, so nested text is pruned less than a document's. Nested searches were timed only with 194,060 listings.
 
+A nested sort of all 194,060 listings first took 21 ms, against OpenSearch's 3.3. Its threshold is now a range filter on
+the elements, and it takes 1 ms.
+
 ## What the tests found
 
 `NestedSearchTest` found a column of elements that was read at the version `LATEST`, which made a partly built range index

@@ -32,11 +32,12 @@ import tools.jackson.databind.node.ObjectNode;
  * Times each query, aggregation and endpoint on one node of each system, one request at a time, and
  * prints a Markdown table. {@code -Dcopies} multiplies the products, and {@code -Dfeatures} is a
  * regular expression that selects rows. {@code -Dreuse=true} keeps the indices of an earlier run,
- * and {@code -Dbaseline.url} adds a column for another build that has them.
+ * and {@code -Dbaseline.url} adds a column for another build that has them. {@code
+ * -Dwarmup.rounds=0} suits nodes that are warm.
  */
 @Tag("long")
 class FeatureTimingIT {
-  private static final int MAX_WARMUP_ROUND_COUNT = 20;
+  private static final int MAX_WARMUP_ROUND_COUNT = Integer.getInteger("warmup.rounds", 20);
   private static final long WARMUP_NANOS = 700_000_000;
   private static final int ROUND_COUNT = 5;
   private static final int REQUESTS_PER_TURN = 16;
