@@ -61,3 +61,33 @@ With shared cores the generator fell behind, and at 10 times the search peak it 
 
 The scenario has a lenient check: "p99 of the run" includes the 13 s at the base rate, which were a fifth to two fifths of the accepted searches.
 It also observes recovery for 8 s, where version 0.1.0 observed 20 s, so it misses errors that come later.
+
+## Judged by the overload alone
+
+The scenario's p99 now covers only the overload. With a peak of 5,121 a second, which used 80% of the 2 cores, it read 440 / 758 / 2,261 ms, with
+1.19 / 0.81 / 0.08 of the peak answered. That build had a [fault in its queues](scheduler.md#three-queues-for-simple-searches), which made the first second worse.
+
+| Cause | Change |
+|---|---|
+| A mean over 0.4 s took that long to show a surge, and a baseline over 20 s still held the rate search | A leaky bucket above 1.7 times a baseline of 5 s, with credit for the requests that a pause delays |
+| The first second took 90,000 updates, whose indexing starved the next, and raised the writes' usual rate | A token bucket at 1.5 times the usual rate, which leaves out the last 0.5 s |
+| The workers' queue refused a search only after its body was stored, through a failed future | The check runs on the head |
+| One iteration after a pause admitted hundreds before the queue showed any | At most 64 while the node sheds |
+| At 1.5 times, shedding ended for a second, and its tolerance began again: p99 127 ms | A long queue within 4 s is shed at once |
+
+The first four came together, and gave 58 and 53 ms at 1.5 and 3 times.
+
+### Ten times the peak
+
+The event loop was saturated at about 37,000 refusals a second, and refused everything. Of the 27 µs of a refusal, 17 were in the kernel, most of them delivering the response over loopback
+and waking the client. At 45,000 a second that alone is 38% of 2 cores. A peak that needs 80% of them can therefore keep at most about 0.75 of its rate, and
+0.9 is out of reach on this machine.
+
+| Option | Answered / peak | p99, ms |
+|---|---|---|
+| Decode and refuse | 0.09 | 2,163 |
+| Spare event loops for the connections that open during overload (a3236fb6) | 0.17, 0.01 | 578, 274 |
+| **Compare the bytes with the connection's last refused head, and write a prepared 429** | 0.38 | 93 |
+
+The spare loop got a fourteenth of the work: the generator opens its connections before the overload is detected. Delaying each 429 would slow clients that
+wait for answers, but not independent users, and was not built.

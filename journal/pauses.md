@@ -53,3 +53,72 @@ misses its limits. The nodes were near their CPU limit, and pauses were not reco
 | 30,000 updates a second, mostly titles, with indexing paused | 187 | 99 | 978 |
 | 3M documents buffered | 46 | 56 | 986 |
 | Draining | 116 | 53 | 1,049 |
+
+## Safepoints on a shared host
+
+A thread that is preempted in Java code holds up the next safepoint. On a node's own cores that costs nothing, because the other
+threads stop and free a core. Where other processes saturate the host, a scan in the idle class had delayed a collection by up to 830 ms.
+A thread cannot raise its priority without a privilege, so the alternative is to keep some weight, and wait for a core while asleep.
+
+40 nodes on 8 cores, 500,000 listings in 14 shards, 2% scans, with the variants switched inside one cluster every 20 s. Six spinning
+processes saturated the host, beside 75 searches a second. Two rounds:
+
+| Scan threads | Longest wait for a safepoint, ms | Simple p99, ms | Write p99, ms | Scan p50, ms |
+|---|---|---|---|---|
+| Nice 15, or the idle class when there seemed to be spare CPU (before abaa8ce9) | 30, 13 | 52, 52 | 64, 60 | 424, 279 |
+| Nice 10, batch class | 4.8, 12 | 65, 54 | 92, 59 | 315, 274 |
+| Nice 5, batch class | 7.9, 7.4 | 60, 49 | 64, 63 | 293, 257 |
+| **Nice 10, batch class, a sleep after each 1 ms: 20 µs, or 1 ms after a wait for a core** | 5.5, 0.7 | 48, 48 | 59, 52 | 469, 490 |
+
+This set-up never reproduced waits of hundreds of milliseconds. Without the spinning processes, at 150 searches a second, sleeps that doubled up to
+4.5 or 15 ms gave a p99 of 49 to 118 and 63 to 167 ms, against 49 to 61, and made scans 3 and 16 times slower. Backing off further was a wrong guess.
+
+So was the importance of the wait. In every variant the pauses themselves took over ten times as long: ten young collections a second over the 40 nodes, with a median of
+4 to 11 ms and a 90th percentile of 13 to 29.
+
+On a node's own 4 cores (4M listings, 6,000 searches a second, three rounds) the idle class is not needed either, and its governor is gone:
+
+| Scan threads | Simple p50, ms | Simple p99, ms | Scans a second |
+|---|---|---|---|
+| Idle class | 1.0, 1.0, 0.6 | 14.7, 11.0, 8.6 | 30, 40, 62 |
+| **Sleeping** | 1.6, 1.4, 1.2 | 11.2, 10.8, 10.0 | 34, 32, 35 |
+
+It costs half a millisecond of median latency during scans, and about a quarter of the scans.
+
+## Collectors
+
+Eight nodes side by side on an idle machine, each with 3 cores, a 4 GB heap, 1.5M listings and the main job at 4,000 searches a second, which is half of
+its CPU. Two runs of 40 s, with the cores rotated. A third passed its time limit. The kernel gave no huge pages to shared memory, which ZGC uses.
+
+| Collector | CPU a search, µs | p99, ms | p99.9, ms | Median / longest pause, ms |
+|---|---|---|---|---|
+| **G1**, two nodes | 375, 368, 364, 356 | 8.9, 6.4, 7.4, 6.8 | 13 to 17 | 8 to 12 / 17 |
+| G1, no survivor space | 362, 362 | 8.5, 7.1 | 18, 13 | 8 to 9 / 26 |
+| G1, no compact object headers | 365, 358 | 7.2, 7.8 | 14, 31 | 8 to 9 / 29 |
+| Generational Shenandoah | 407, 401 | 10.2, 8.2 | 17, 14 | 0.3 / 3.5 |
+| ZGC | 373, 363 | 7.3, 6.3 | 11, 10 | 0.2 / 3.7 |
+
+ZGC looked free. It is not once cores or heap are short. Two nodes side by side, each with 2 cores, a 2 GB heap and 3M listings, in two runs:
+
+| Collector | Bulk load, listings a second | CPU a search at 4,000 a second, µs | Allocation stalls |
+|---|---|---|---|
+| **G1** | 49,400, 47,400 | 455, 421 | 0 |
+| ZGC | 39,900, 40,400 | 521, 478 | 336, 305 |
+
+With the 400 MB heaps of `MultipliedLimitsIT`, its stalls of up to 600 ms replaced G1's full collections, and as many requests missed 50 ms (32 against 33 of 250).
+G1 stays the default. Huge pages stayed on and were not varied.
+
+## Two collector threads on one core
+
+What survives a young collection is few objects and many bytes. Over 8 s of the main job the live heap gained 3,000 search cache entries and 24 MB of `long[]` and `int[]`.
+Copying is about 70% of a pause.
+
+On 2 cores, the log showed one of the two threads starting 4 to 8 ms late, and pauses with less CPU time than elapsed time. The kernel wakes both on
+one core, and moves one at its next tick. Each thread now has cores of its own. In one process, alternating every 20 s:
+
+| Collector threads | Median pause, ms | Longest, ms |
+|---|---|---|
+| Free | 22, 28, 35 | 36, 36, 39 |
+| **On disjoint cores** | 25, 15, 17 | 36, 20, 20 |
+
+Six machines of 4 cores then had a median of 5.4 to 6.3 ms, at 3,000 searches a second with scans.

@@ -103,3 +103,29 @@ pauses of up to 68 ms and no full collection, and 37 ms on 8 cores.
 
 No automated test has such a directory. In a manual run, three nodes of a4a4688 with 512 MB heaps took 1,001 documents and then 1,000 updates of the one of 1 MB.
 All three exited with `OutOfMemoryError`. c614b81b started on their directories in 27 s. Each node counted the 1,001 documents, showed all updates applied, and took a write.
+
+## New seeds, and a generator for the shop features
+
+Four of the seeds 102 to 108 failed, two by ending a node. A second generator covers custom analysis, scoring functions, filter and date facets,
+scroll, index patterns and the other endpoints. We matched each slow request with execution samples and collector logs of the same interval.
+
+| Request | Result | Change |
+|---|---|---|
+| 100 highlight patterns, hundreds of fields, 1,000 clauses | The node exited: each pair of pattern and field had a copy of the clauses | One target for each field, shared lists, and a reservation for each compiled search |
+| An `_msearch` whose searches name many fields | The transport thread compiled the later ones, for 20 s | Every part of a large read starts on a worker |
+| An index pattern, a scroll, or a short text with many synonyms | The same on an I/O thread, for up to 6.7 s | A search is compiled inline only while that is fast for its index |
+| 12 `_msearch` requests of such texts | No answer in 2 minutes: compilation ignored the deadline | It honours it, and the paths through a token graph have 4,096 tokens in all |
+| 12 `_msearch` requests of slow searches | Another client got 429 | [Three queues](scheduler.md#three-queues-for-simple-searches) |
+| A large value through n-grams and `flatten_graph` | The node exited with 2M buffered tokens | Filters that retain tokens take 512K characters |
+| 12 `_analyze` requests of 60 KB | The node exited | What filters hold is reserved |
+| An evicted step that was rendering | 500, because closing the writer threw the same exception again | A new exception for each poll |
+| `terms` with `size: 65535` under many buckets | 3 GB of garbage in a second | The selection is sized by the buckets that exist |
+
+Reading the code found two faults that would have ended every replica:
+
+- Only the chain of an `_analyze` request had limits. In an index definition, `pattern_replace` multiplies a value by 32 in each stage. `ExpansionMeter` now
+  serves both, with limits that depend only on the text and the chain. A limit for each stage was rejected, since stages multiply; one for the result, since a last stage can drop everything.
+- A merge holds all positions of one term, and its heap cost counted only documents. Allocation samples confirmed that these were the humongous arrays
+  behind the full collections above. A field now stores its largest count.
+
+Reading every loop does not last, so the audit is now a check. A step that uses 1 s of CPU time without a poll is logged with its stack, and the limit tests fail on that line.

@@ -257,3 +257,22 @@ The remaining slow windows on that node coincided with recompilation, in which C
 | **Nice 10** | 17 | 29 | 14 | 22 | 24 |
 
 The warm-up was no slower. A saturated node was not compared.
+
+That comparison mattered. On 2 cores that traffic saturated from the start, a node at nice 10 still used 2,100 µs for a search after a minute, against 350 when warm.
+The threads now have nice 5, like the workers. Less inlining came at the same time, and the two were not measured apart.
+
+The idle class and nice 15 are [gone too](pauses.md#safepoints-on-a-shared-host).
+
+## Three queues for simple searches
+
+One round-robin queue had two faults. A task that outlasted its slice went to the tail, so near saturation over 1% of ordinary searches waited
+twice. And every new task gets a slice before any policy can judge it: twelve `_msearch` requests queued 96 slow searches, another client waited behind
+all of them, and the node then refused that client.
+
+Continued tasks now have a queue of their own, with up to half of the time. A shape whose long first slices take a quarter of the workers' time is
+deferred to a third queue, which is shed by itself.
+
+The first version judged a slice by its elapsed time, since reading CPU time is a system call. On 2 cores near saturation the main job then had a p99
+of 98 to 326 ms, probably because preempted ordinary slices counted as a flood. A long slice now only starts the measurement of the next eight.
+
+Searches of under 2 ms each escape that rule. So the later searches of an `_msearch` run one at a time while the queue is over 4 ms.
