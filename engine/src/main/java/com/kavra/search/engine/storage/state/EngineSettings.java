@@ -51,7 +51,7 @@ public record EngineSettings(
     return new EngineSettings(
         32_768,
         chunkBytes,
-        Duration.ofSeconds(20),
+        Duration.ofSeconds(10),
         heapBytes / 3,
         512,
         16,
