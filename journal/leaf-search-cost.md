@@ -69,6 +69,8 @@ Together that is 7 to 10%. Counting the common blocks of two summaries in a vect
 | Windows of 10 blocks in place of 21 | +1.2 to +2.6 |
 | Testing blocks without a branch | +1.4 to +2.0 |
 | Scalar compaction of small batches; one gather for both ends of a frequency; touching a window's runs or the next containers first | Within the noise |
+| In leaves under 200,000 documents: no range index, no tiers, or no exact bound for a rare buffered term | Within the noise |
+| Touching the dictionary entries of all terms first; sorting hits by counting | Within the noise |
 | Heap bitmaps from one document in 512 | No visible gain, for three times the memory |
 | JVM options, in separate processes: AVX2, allocation prefetching, no safepoints in counted loops, less inlining | Within 5%. Less loop unrolling cost 15%. |
 
@@ -81,11 +83,12 @@ Together that is 7 to 10%. Counting the common blocks of two summaries in a vect
 
 ## What is left
 
-These are estimates from the profile, as shares of a node's CPU on `small`. None was built.
+Gains are shares of a node's CPU on `small`, estimated from the profile. Only the first had a prototype: a single-threaded ring of
+512 MB, which cut the fetch by 36%.
 
 | Change | Gain | Cost |
 |---|---|---|
-| A cache of decompressed sources | 5% | Hundreds of MB outside the heap. A large shard fetches under one hit a search, and gains nothing. |
+| A cache of decompressed sources | 4% | Hundreds of MB outside the heap. A large shard fetches under one hit a search, and gains nothing. |
 | One replica merges, and the others copy its segments | 7% | Replicas could no longer choose their own leaves. |
 | A source dictionary of half the size | 1% | 3% more disk |
 
