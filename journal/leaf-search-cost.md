@@ -74,6 +74,19 @@ Together that is 7 to 10%. Counting the common blocks of two summaries in a vect
 | Heap bitmaps from one document in 512 | No visible gain, for three times the memory |
 | JVM options, in separate processes: AVX2, allocation prefetching, no safepoints in counted loops, less inlining | Within 5%. Less loop unrolling cost 15%. |
 
+## Against release 0.1.0
+
+`kavra bench engine --listings 16000000 --description-percent 10`, with a 4 GB cache and one update a search. The old engine (179d2bc, which has
+the same generator) ran at the same time. Query and fetch, µs in the fourth round of 40,000 searches:
+
+| Run | Old | New |
+|---|---|---|
+| 1 | 406 | 280 |
+| 2 | 441 | 296 |
+| 3 | 387 | 313 |
+
+The medians give 73%. The hash of all answers was the same before and after the changes above.
+
 ## Wrong guesses
 
 - **That instruction cache misses were the fixed cost.** Cheap searches alone ran only a quarter faster than among the others.
