@@ -93,6 +93,12 @@ changes to the leaf search fell between the runs, so a row does not isolate its 
 | `terms` query with three numbers | 2,378 | 645 | 1,098 | Three ranges, which use the range index |
 | First page of a scroll | 9,515 | 8,588 | 9,902 | The id table. The gain is small at 194,060 documents, and larger leaves were not timed |
 
+Most of the apparent slowdown against 0.1.0 was compilation. A new node's `match` took 2.7 times as long as the old,
+warm node's in a first run, and 1.1 times in the second. The remaining 30 to 50 µs of each search are not explained.
+
+OpenSearch's `date_histogram` of all documents took 13 ms in one run, and 1.9 ms after it was merged to one segment
+without deleted documents. It probably counts from its point index then. Kavra Search reads every value, in 7 to 8 ms.
+
 ## The literal requests of shop systems
 
 Searchkick's test suite found the most. Magento, Shopware and Spryker were not installed, so their requests were
