@@ -137,7 +137,7 @@ At afddf0a, 17,443 random searches got equal responses from an index of 20 shard
 read changed between batches. They covered ties, sorts, later pages, `search_after`, count limits, `collapse`, `rescore` and
 aggregations. Another 164 agreed with a separate implementation of BM25 and of a sort by price.
 
-A first wave needs 64 million documents, so no fault test reaches it. For 13,307 of those searches, its minimum shard size
+A first wave needs 64 million documents, so no fault test reached it. For 13,307 of those searches, its minimum shard size
 and cost in `QueryPhase` were set to 0.
 
 Ending a fan-out's backoff outside its scope, as before 454f9bd, fails 35 of the 62 cases of `FanOutTest`.
@@ -150,3 +150,33 @@ replicas, and then it opened a replica of a shard that it had never opened befor
 [a fault of the system](membership.md#former-peers).
 
 `FailedSyncTest` and `DamagedSegmentIT` both fail on the engine of a4a4688.
+
+## Fourth review
+
+It followed a write, a search and a move through the code, and closed two gaps of the third:
+
+- **Large indices.** Two settings lower the limits for searching in two waves and for clustering segments. Every second node of
+  the fault test has them, so each history mixes both kinds of node.
+- **Upgrades.** One history now starts on release 0.1.0 and continues, on the same data directories, with the current build.
+
+Reading found more than running did. None of these bugs showed in a run, and each now has a test.
+
+| Bug | Test |
+|---|---|
+| After an I/O error or a full disk at restart, the target of a move deleted its only copy of the imported partition. | `MoveApplierTest` |
+| After a change of `norms` or of the similarity, cached rankings and score tiers gave wrong hits. | `ScoringChangeTest` |
+| `_delete_by_query` continued in an index that had replaced the one it searched, and could answer 429 or 503 after it had deleted documents. | `QueryDeletionTest` |
+| A moved document that the analyzer refused would have stopped every replica of the target. | `OmittedFieldsTest` |
+| Replicas indexed late fields differently when they replayed a move from a log of 0.1.0. | `WriteBudgetTest` |
+
+No run broke a promise. Each cluster shared an overloaded machine.
+
+| Commit | Seed | Faults | Writes sent | Reads | Moves | Rollovers |
+|---|---|---|---|---|---|---|
+| 2865d818 | 9101, across an upgrade | 19 | 233,000 | 32,000 | 185 | 33 |
+| 0d55e11f | 9102 | 38 | 327,000 | 42,000 | 232 | 35 |
+| 8fc4fda9 | 9104 | 38 | 303,000 | 33,000 | 187 | 35 |
+| 8fc4fda9 | 9105, across an upgrade | 19 | 266,000 | 43,000 | 224 | 39 |
+
+`UpgradeIT`, `SnapshotFaultIT` (seed 9103) and `GroupFaultTest` (4,000 seeds from 9,300,000) passed at addab856.
+`SearchPropertyTest` passed 30 seeds from 9501 at b7a7eebe.

@@ -80,3 +80,15 @@ At commit `cfc66af`, seeds 0 to 99,999 pass: no violation, and the cluster recov
 simulated hours, 6.7 billion events and 43.7 million served requests; another 3.6 million requests were refused,
 failed retryably or had an unknown outcome. The run took 36 minutes on 14 threads of a shared AMD EPYC
 virtual machine. Of later commits, `be4f0a4` passes seeds 600,000 to 607,999, and `16c100e` 700,000 to 700,599.
+
+Every page of those runs had room for all matches, so no shard truncated its result. The workload now has short pages too, and
+half of the seeds search in two waves. With that, these seeds pass:
+
+| Commit | Seeds |
+|---|---|
+| 2865d818 | 4,000 from 9,100,000 |
+| 0d55e11f | 3,000 from 9,200,000, and 150 of each run of `OperationsSimulationTest` |
+| 477f9c49 | 2,000 from 9,400,000 |
+| 8fc4fda9 | 2,000 from 9,600,000 |
+
+At 8fc4fda9 each of the 19 deliberate bugs is caught within 200 seeds. At 2865d818 the rarest needed over 900.
