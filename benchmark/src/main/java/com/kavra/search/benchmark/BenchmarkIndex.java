@@ -95,7 +95,7 @@ final class BenchmarkIndex {
             target.getSystem() == SearchSystem.KAVRA
                 ? configuration.getKavraIndexSettings()
                 : getOpenSearchSettings(freshness));
-    // Left to its default, a small index would use added nodes for copies and move no partition.
+    // With the setting, a cluster with cluster.max_group_mb would give added nodes no copies.
     boolean hasDefaultLayout =
         target.getSystem() == SearchSystem.KAVRA
             && configuration == Configuration.SMALL
