@@ -68,6 +68,10 @@ generation was not adopted: it adds 144 MB to each node, and the second host was
 40 machines of 4 cores, growing from one process each to four, with two kills and two pauses of 10 s. On 40 nodes search p99 was 36 ms. The
 growth took 303 s and had a p99 of 2,867 ms; 19% of the searches got 429. No write failed.
 
-**Two hangs are unexplained.** About 700 searches that began within one second, 2 s after a move's target was paused, waited for their whole timeout of 30 s, as
-did 19 scans during the run. Afterwards, on the idle and balanced cluster, one search of the naive model timed out through five coordinators in
-turn, each time in the query phase and with one sub-request more than usual. The comparison therefore never ran.
+**Two replicas of one shard hung.** About 700 searches that began as that shard received its first partition waited for their whole timeout of 30 s, as
+did 19 later scans. The slow logs name one of its three new nodes 782 times, and the other two never. Afterwards, on the idle cluster, the naive model's
+first search timed out through five coordinators in turn, each time with one sub-request more than usual: a straggler was hedged only once.
+The comparison therefore never ran.
+
+The build lacked 60c21152, which removes a deadlock in class initialization that blocks all search workers of a new process. That fits, but is not proven:
+there is no thread dump, and the run was not repeated.
