@@ -1,5 +1,8 @@
 package com.kavra.search.simulation.scenario;
 
+import com.kavra.search.model.ShardId;
+import java.util.ArrayList;
+import com.kavra.search.cluster.shard.ShardReplica;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,7 +71,29 @@ final class WriteCoordinatorScenarioTest {
   }
 
   @Test
-  void invalidDocumentFailsAloneAndAddsNoFieldOrIndex() {
+void smallBatchesOfManyCoordinatorsShareFewLogEntries() {
+SimulatedCluster wideCluster = SimulatedCluster.start(1, 14, SimulationSettings.DEFAULT);
+wideCluster.createIndex(1, 1);
+Simulator wideSimulator = wideCluster.getSimulator();
+ShardId shardId = wideCluster.getNewestMap().getShards().iterator().next().id();
+ShardReplica replica = wideCluster.findLeader(shardId).orElseThrow().findReplica(shardId);
+long firstIndex = replica.getGroup().getAppliedIndex();
+
+List<CompletableFuture<List<WriteOutcome>>> outcomes = new ArrayList<>();
+for (int round = 0; round < 250; round++) {
+for (SimulatedNode node : wideCluster.getNodes()) {
+outcomes.add(node.getClusterNode().getWriteCoordinator().write(createRequests(1), TIMEOUT));
+}
+wideSimulator.runFor(Duration.ofMillis(4));
+}
+
+assertThat(outcomes).allSatisfy(outcome -> assertThat(wideSimulator.waitFor(outcome)).hasOnlyElementsOfType(WriteOutcome.Success.class));
+// One entry in every 10 ms of the second, and those that open the sessions.
+assertThat(replica.getGroup().getAppliedIndex() - firstIndex).isBetween(50L, 130L);
+}
+
+@Test
+void invalidDocumentFailsAloneAndAddsNoFieldOrIndex() {
     byte[] wrongType = "{\"extra\":1,\"value\":\"text\"}".getBytes(UTF_8);
     List<WriteRequest> requests =
         List.of(
