@@ -1,16 +1,15 @@
 package com.kavra.search.simulation.scenario;
 
-import com.kavra.search.model.ShardId;
-import java.util.ArrayList;
-import com.kavra.search.cluster.shard.ShardReplica;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.state.ShardMetadata;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
@@ -22,6 +21,7 @@ import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -71,29 +71,33 @@ final class WriteCoordinatorScenarioTest {
   }
 
   @Test
-void smallBatchesOfManyCoordinatorsShareFewLogEntries() {
-SimulatedCluster wideCluster = SimulatedCluster.start(1, 14, SimulationSettings.DEFAULT);
-wideCluster.createIndex(1, 1);
-Simulator wideSimulator = wideCluster.getSimulator();
-ShardId shardId = wideCluster.getNewestMap().getShards().iterator().next().id();
-ShardReplica replica = wideCluster.findLeader(shardId).orElseThrow().findReplica(shardId);
-long firstIndex = replica.getGroup().getAppliedIndex();
+  void smallBatchesOfManyCoordinatorsShareFewLogEntries() {
+    SimulatedCluster wideCluster = SimulatedCluster.start(1, 14, SimulationSettings.DEFAULT);
+    wideCluster.createIndex(1, 1);
+    Simulator wideSimulator = wideCluster.getSimulator();
+    ShardId shardId = wideCluster.getNewestMap().getShards().iterator().next().id();
+    ShardReplica replica = wideCluster.findLeader(shardId).orElseThrow().findReplica(shardId);
+    long firstIndex = replica.getGroup().getAppliedIndex();
 
-List<CompletableFuture<List<WriteOutcome>>> outcomes = new ArrayList<>();
-for (int round = 0; round < 250; round++) {
-for (SimulatedNode node : wideCluster.getNodes()) {
-outcomes.add(node.getClusterNode().getWriteCoordinator().write(createRequests(1), TIMEOUT));
-}
-wideSimulator.runFor(Duration.ofMillis(4));
-}
+    List<CompletableFuture<List<WriteOutcome>>> outcomes = new ArrayList<>();
+    for (int round = 0; round < 250; round++) {
+      for (SimulatedNode node : wideCluster.getNodes()) {
+        outcomes.add(node.getClusterNode().getWriteCoordinator().write(createRequests(1), TIMEOUT));
+      }
+      wideSimulator.runFor(Duration.ofMillis(4));
+    }
 
-assertThat(outcomes).allSatisfy(outcome -> assertThat(wideSimulator.waitFor(outcome)).hasOnlyElementsOfType(WriteOutcome.Success.class));
-// One entry in every 10 ms of the second, and those that open the sessions.
-assertThat(replica.getGroup().getAppliedIndex() - firstIndex).isBetween(50L, 130L);
-}
+    assertThat(outcomes)
+        .allSatisfy(
+            outcome ->
+                assertThat(wideSimulator.waitFor(outcome))
+                    .hasOnlyElementsOfType(WriteOutcome.Success.class));
+    // One entry in every 10 ms of the second, and those that open the sessions.
+    assertThat(replica.getGroup().getAppliedIndex() - firstIndex).isBetween(50L, 130L);
+  }
 
-@Test
-void invalidDocumentFailsAloneAndAddsNoFieldOrIndex() {
+  @Test
+  void invalidDocumentFailsAloneAndAddsNoFieldOrIndex() {
     byte[] wrongType = "{\"extra\":1,\"value\":\"text\"}".getBytes(UTF_8);
     List<WriteRequest> requests =
         List.of(

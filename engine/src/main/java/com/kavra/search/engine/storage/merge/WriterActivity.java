@@ -3,6 +3,7 @@ package com.kavra.search.engine.storage.merge;
 import java.time.Duration;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a burst of writes: a period in which the writer thread applies one log entry after
@@ -26,6 +27,7 @@ public final class WriterActivity {
 
   private final LongSupplier clock;
   private final LongConsumer sleeper;
+  private volatile @Nullable Thread writerThread;
   private volatile boolean isApplying;
   private volatile long periodStartNanos;
   private volatile long lastPublishNanos;
@@ -42,6 +44,7 @@ public final class WriterActivity {
     if (!isBusy(nowNanos)) {
       periodStartNanos = nowNanos;
     }
+    writerThread = Thread.currentThread();
     isApplying = true;
   }
 
@@ -58,6 +61,10 @@ public final class WriterActivity {
    * sleeps no longer than it has worked.
    */
   Runnable createPacer() {
+    // The writer runs some flushes itself, and would wait for its own entry.
+    if (Thread.currentThread().equals(writerThread)) {
+      return () -> {};
+    }
     return new Runnable() {
       private int callCount;
       private long workStartNanos = clock.getAsLong();

@@ -8,7 +8,7 @@ final class WriterActivityTest {
   private long nowNanos;
   private final WriterActivity activity =
       new WriterActivity(() -> nowNanos, sleepNanos -> nowNanos += sleepNanos);
-  private final Runnable pacer = activity.createPacer();
+  private Runnable pacer = activity.createPacer();
 
   @Test
   void separateEntriesAreNoBurst() {
@@ -33,6 +33,15 @@ final class WriterActivityTest {
     nowNanos += WriterActivity.SLEEP_NANOS;
     assertThat(measureSleepNanos()).isEqualTo(WriterActivity.SLEEP_NANOS);
     nowNanos += WriterActivity.MAX_BURST_NANOS;
+    assertThat(measureSleepNanos()).isZero();
+  }
+
+  @Test
+  void writerThreadNeverSleeps() {
+    activity.recordEntry();
+    nowNanos += WriterActivity.MIN_BURST_NANOS;
+    pacer = activity.createPacer();
+
     assertThat(measureSleepNanos()).isZero();
   }
 
