@@ -71,9 +71,14 @@ public final class TextAnalyzer {
       PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
       stream.reset();
       long unindexableBytes = 0;
-      while (unindexableBytes < MAX_UNINDEXABLE_BYTES && stream.incrementToken()) {
+      while (stream.incrementToken()) {
         BytesRef bytes = term.getBytesRef();
         unindexableBytes += bytes.length > IndexWriter.MAX_TERM_LENGTH ? bytes.length : 0;
+        if (unindexableBytes > MAX_UNINDEXABLE_BYTES) {
+          throw ErrorType.ILLEGAL_ARGUMENT.createException(
+              "the tokens of the text that are longer than %d bytes have more than %d bytes in all",
+              IndexWriter.MAX_TERM_LENGTH, MAX_UNINDEXABLE_BYTES);
+        }
         sink.addToken(bytes.bytes, bytes.offset, bytes.length, increment.getPositionIncrement());
       }
       stream.end();

@@ -179,6 +179,15 @@ final class OmittedFieldsTest {
     assertTitleIsRefusedOrOmitted(settings, "x/yx/y z", /* isMoved= */ true);
   }
 
+  @Test
+  void fieldWithTooManyUnindexableTokensIsOmitted() {
+    String settings =
+        """
+        {"analysis": {"analyzer": {"default": {"tokenizer": "path_hierarchy"}}}}""";
+    assertTitleIsRefusedOrOmitted(
+        settings, "x".repeat(40_000) + "/a".repeat(2_000), /* isMoved= */ true);
+  }
+
   private void assertTitleIsRefusedOrOmitted(String settings, String title, boolean isMoved) {
     largeHeap.setSchema(
         new IndexSchema(
