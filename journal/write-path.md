@@ -117,3 +117,33 @@ Collector pauses had a median of 23 ms and a maximum of 65, which led to the bit
 The heap was too small for the scenario. At 3.08M documents the buffer reached its limit, the generator could not rewrite the listings whose writes had got 429, and the scenario stopped.
 It saved its expected state all the same, and the next two commands reported wrong answers. Their examples were not kept, so that cause is inferred from the timeline and the code.
 The same sequence below the limit, on Separate, matched the naive model. The generator now saves no state after a failed repair.
+
+Separate, 14 GB heaps, 4,200 searches a second, after the bitmaps were fixed. Every limit that includes writes is missed:
+
+| Phase | Search p99, ms | Write p99, ms |
+|---|---|---|
+| Empty buffer | 21 | 38 |
+| The storm, with indexing paused; 6,810 searches got 429 | 92 | 606 |
+| 3M documents buffered | 46 | 91 |
+| Draining, for 106 s | 59 | 121 |
+| The storm for 60 s, with indexing; 49,000 updates got 429 | 84 | 2,261 |
+
+The naive model found no wrong answer. The storm's median write took 88 and 206 ms, against 44 and 46 ms on the same machines with a build half an hour older, and with a third of the
+leader's CPU idle. That difference is not explained. Young pauses during the backlog were still 25 to 46 ms, against 11 to 20 without it, so the bitmaps were not their main cause.
+Copying took most of a pause in the older run; the cached postings of the chunks are the next suspect.
+
+Chunks now grow with the backlog. Embedded, 3M buffered documents make 13 leaves in 5.3 GiB, where chunks of 131,072 made about 25.
+
+## Bulk load and disk
+
+Three nodes on nine reserved cores of a machine with a load average of 30 to 47, 3 GB heaps, 2M listings, alternating:
+
+| | a4a4688 | This version |
+|---|---|---|
+| Listings a second | 45,252 / 44,017 / 42,120 | 52,071 / 50,653 / 48,479 |
+| CPU of the nodes, s | 348 / 370 / 379 | 297 / 313 / 320 |
+
+This version also merges for about 30 s after the load.
+
+On Separate, 20M listings loaded at 37,563 a second, and merges ran for another 209 s. The three data directories then had 18.8, 18.8 and 20.3 GB, or 57.9 GB against the target of 64.
+Each peaked at 23 to 23.6 GB. The disks had 26 GB free, which limited the merges, and left three or four segments. No update load followed.
