@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.MeteredText;
 import com.kavra.search.model.codec.RegularExpressions;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
@@ -19,6 +20,7 @@ final class AnalysisPattern {
   private static final Pattern LOOKAROUND = Pattern.compile("\\(\\?<?[=!]");
   private static final Pattern REPEATED_GROUP = Pattern.compile("\\)(\\\\Q|[*+{])");
   private static final int MAX_BRANCH_COUNT = 6;
+  private static final int INSTRUCTIONS_PER_CHAR = 100;
 
   private final Pattern linear;
   private final java.util.regex.@Nullable Pattern backtracking;
@@ -56,7 +58,10 @@ final class AnalysisPattern {
   }
 
   Matches findMatches(String text) {
-    CharSequence metered = new MeteredText(text, linear.programSize());
+    // Finding all matches can take time quadratic in the text.
+    ExpansionMeter meter = ExpansionMeter.getCurrent();
+    int weight = 1 + linear.programSize() / INSTRUCTIONS_PER_CHAR;
+    CharSequence metered = new MeteredText(text, () -> meter.addIntermediateChars(weight));
     if (backtracking != null) {
       java.util.regex.Matcher matcher = backtracking.matcher(metered);
       return new Matches(matcher::find, matcher::start, matcher::end);
@@ -77,41 +82,6 @@ final class AnalysisPattern {
     } catch (PatternSyntaxException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "invalid regular expression [%.100s]: %s", expression, e.getDescription());
-    }
-  }
-
-  /** Counts what a matcher reads. Finding all matches can take time quadratic in the text. */
-  private static final class MeteredText implements CharSequence {
-    private static final int INSTRUCTIONS_PER_CHAR = 100;
-
-    private final ExpansionMeter meter = ExpansionMeter.getCurrent();
-    private final String text;
-    private final int weight;
-
-    MeteredText(String text, int instructionCount) {
-      this.text = text;
-      this.weight = 1 + instructionCount / INSTRUCTIONS_PER_CHAR;
-    }
-
-    @Override
-    public char charAt(int index) {
-      meter.addIntermediateChars(weight);
-      return text.charAt(index);
-    }
-
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.substring(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
     }
   }
 }

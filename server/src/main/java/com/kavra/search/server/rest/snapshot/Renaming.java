@@ -3,7 +3,9 @@ package com.kavra.search.server.rest.snapshot;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.MeteredText;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
@@ -32,45 +34,21 @@ record Renaming(String fieldPrefix, String pattern, String replacement)
 
   @Override
   public String apply(String name) {
+    AtomicInteger readCount = new AtomicInteger();
+    Runnable readCheck =
+        () ->
+            checkArgument(
+                readCount.incrementAndGet() <= MAX_CHARACTER_READS,
+                "the pattern takes more than %s steps",
+                MAX_CHARACTER_READS);
     try {
-      return Pattern.compile(pattern).matcher(new ReadLimitedText(name)).replaceAll(replacement);
+      return Pattern.compile(pattern)
+          .matcher(new MeteredText(name, readCheck))
+          .replaceAll(replacement);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "cannot apply %s_pattern [%s] and %s_replacement [%s] to [%s]: %s",
           fieldPrefix, pattern, fieldPrefix, replacement, name, e.getMessage());
-    }
-  }
-
-  private static final class ReadLimitedText implements CharSequence {
-    private final String text;
-    private int readCount;
-
-    ReadLimitedText(String text) {
-      this.text = text;
-    }
-
-    @Override
-    public char charAt(int index) {
-      checkArgument(
-          ++readCount <= MAX_CHARACTER_READS,
-          "the pattern takes more than %s steps",
-          MAX_CHARACTER_READS);
-      return text.charAt(index);
-    }
-
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.subSequence(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
     }
   }
 }
