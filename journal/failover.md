@@ -81,3 +81,20 @@ without a collection, on a machine that lost 3% of its CPU time to its host.
 | An election as soon as the leader's port refuses connections | Helps a kill, and not a pause or a lost machine. |
 | The leader answers barriers with its acknowledged index, not its applied one | Spares a follower the wait for entries that are not acknowledged. The slow barriers were pauses of the peer, which answers nothing. |
 | Pace the backlog on the new leader | The coordinators' backlogs arrive one after another, so some of the oldest writes would wait longest. |
+
+### On nodes of 4 cores
+
+2M listings with descriptions at 50%, and 7,468 searches a second, of a peak of 12,448. Other work loaded the machine's other cores.
+
+| Run | Windows over 50 ms | Worst, ms | Failed searches | Longest write, ms |
+|---|---|---|---|---|
+| Pause | 1 of 10 | 98 | 0 | 909 |
+| Kill | 1 of 46 | 58 | 0 | 983 |
+| Restart | 2 of 38 | 97 | 0 | 165 |
+| Pause, with remote sampling | 0 of 10 | 14 | 0 | 905 |
+| The same, while a build ran on eight of the nodes' twelve cores | 3 of 10 | 241 | 2,331 | 958 |
+
+The 98 ms followed the first resume only, when that node sent all its searches to its peers, which rarely serve remote ones. Searches that met a paused
+peer took 100 ms, since the hedge delay follows remote replies, and those had come only in overload. One search in 256 now goes to another replica.
+One clean run does not prove its gain. The slow windows of kills and restarts came while the new process was starting on the same machine; their cause
+was not found.

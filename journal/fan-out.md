@@ -128,3 +128,43 @@ drifted between periods, as the first and last rows show. Compact plans and poll
 `CompactSearch` encodes the plan of an ordinary search. A search qualifies if decoding its options gives an equal
 request, so a new option falls back to JSON by itself. A cache of compiled requests on each node was not built: few
 requests are equal in their filters too.
+
+## Where the rest goes
+
+A profile of six of twelve virtual machines, with 4 shards and 1,667 sub-requests a second on each, before the present polling:
+
+| Threads | µs a sub-request | Of which in the kernel |
+|---|---|---|
+| Query and fetch | 220 | |
+| Transport | 155 | 85 |
+| HTTP, parsing and compiling, which do not grow with the shards | 90 | 35 |
+| A merge that was running | 75 | 10 |
+| The JIT compiler, three minutes after the start | 50 | 10 |
+| The log and applying | 45 | 20 |
+| Workers waking, and encoding replies | 40 | |
+
+The system calls that send and receive take 35 µs, and sleeping and waking 50. Heartbeats take under 1. Interrupts, which the test network causes,
+add about 75 over all rows. The Java code has no large item, and costs several times what it does at 50,000 sub-requests a second, probably because it
+runs from cold caches.
+
+So the floor at this rate is about 50 µs for a request and its reply, and the writes add 45. A connection carries 35 requests a second at 48 nodes, so waiting
+batches nothing. Only fewer, busier connections would lower that floor. Forwarding whole searches to a few coordinators would do it, for
+another round trip and a second protocol of hedges. It was not built.
+
+With the present polling, on 48 machines of 4 cores with 16 shards and 6M listings, in this order:
+
+| Searches a second | Seconds | p50 / p99, ms | CPU a search, ms | Outside query and fetch, µs a sub-request |
+|---|---|---|---|---|
+| 5,000 | 12 | 24 / 53 | 7.31 | 278 |
+| 9,000 | 12 | 30 / 61 | 5.61 | 201 |
+| 5,000 | 12 | 23 / 43 | 6.80 | 246 |
+| 9,000 | 12 | 27 / 57 | 5.12 | 168 |
+| 5,000 | 300 | 23 / 120 | 6.42 | 223 |
+
+The estimate had been 150 to 190 µs at 5,000. The short periods are no better than the earlier 267 and 167, so polling and compact plans show little gain on this
+network. The last run's generators started cold and fell behind. This cluster was not profiled.
+
+## The coordinator on one shard
+
+This layer took about 5% of a node in a profile at 1,100 to 1,500 searches a second, without compiling, the barrier and rendering. The statistics lookup
+fell from 0.9% to 0.5% with a cache of term indexes. The cost estimate spent 0.4% in streams, which are gone, and a trace is now built only for a profile.

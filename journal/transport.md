@@ -48,3 +48,35 @@ interval is 0.
 Its gain is not established, and it was not compared on a slow network. On three saturated 2-core nodes on loopback,
 in alternating periods of 6 s on a busy machine, a search with its updates took 1,217 to 1,453 µs without polling, 1,021
 to 1,410 with it, and 1,162 to 1,373 at a fixed 1 ms.
+
+## Polling by the kind of traffic
+
+That policy never polled on a fast network, and polled on a small saturated cluster, where it gained nothing. Variants then took turns every 4 s on
+twelve virtual machines of 3 cores, with 4 shards, 800,000 listings and 5,000 searches a second. Merges add noise of about 40 µs.
+
+| Poll interval | Barrier interval | Outside query and fetch, µs a sub-request | Mean latency, ms |
+|---|---|---|---|
+| None | Half a round trip | 364, 327, 363 | 12.4 |
+| Up to 1 ms | Half a round trip | 350, 297, 366 | 13.4 |
+| 2 ms | Half a round trip | 377, 246, 329 | 18.2 |
+| 1 ms | 4 ms | 335, 274, 306 | 15.7 |
+| 2 ms | 4 ms | 263, 247, 262 | 18.8 |
+
+Polling gains little alone. It gains with rarer barrier rounds, each of which hands the workers several searches at once. The last row was not
+chosen, because writes share the loop, and their p99 on that network was already 50 ms.
+
+A loop now polls every millisecond while it receives 500 sub-requests a second. A connection sends once in each poll, which replaces the 250 µs timer
+of responses. Barrier rounds are nearly a round trip apart, so they follow. Three alternating runs on an idle machine, with twelve nodes of 2 cores,
+4 shards and 400,000 listings (cca1f4ee and e5af07de):
+
+| | Before | After |
+|---|---|---|
+| CPU a search at 9,000 a second, µs | 1,737 / 1,720 / 1,696 | 1,078 / 1,290 / 1,158 |
+| Search p50, ms | 2.0 / 2.2 / 1.9 | 6.8 / 7.7 / 6.9 |
+| Search p99, ms | 9 / 14 / 9 | 13 / 26 / 13 |
+| Write p50, ms | 6.8 / 7.9 / 6.9 | 13.4 / 16.1 / 13.9 |
+| Search p99 at 15,000 a second, ms | 71 / 676 / 96 | 51 / 121 / 48 |
+| Searches with 429 at 15,000 | 0 / 358 / 1,375 | 0 / 1,829 / 0 |
+
+`SubRequestCostIT` fell from 19.8 to 22.5 µs to 14.6 to 16.6 with polling, and gave 13.5, 13.8 and 18.5 with one send in each poll. Those were single runs
+on a busy machine, the first two with a profiler attached for one period.
