@@ -65,3 +65,16 @@ it answers something, for at most a second; with a fixed 50 ms, a coordinator of
 and again.
 
 The hedge of a fetch is no longer a whole run: see fan-out.md.
+
+## Blocked workers
+
+In a growth run, about 700 searches waited for their whole deadline of 30 s, and so did single searches on the idle cluster afterwards. They began when a new
+shard got its first partition, and two of its three replicas never answered a search. The likely cause, unproven, is the class initialization deadlock that 60c21152
+fixed.
+
+The coordinator should have survived that. The I/O thread answered probes with "working" for any read that had submitted a task, so neither replica counted as stalled.
+A straggler is hedged once, and that hedge went to the other blocked replica. Narrow and expensive searches have no such hedge.
+
+Hedging again after a long wait was rejected, because it would triple the searches that only look cheap. The node now reports the fact itself: if a simple task waits
+and none has started for 2 s, it refuses new reads and probes. Its requests are then hedged on each other replica in turn, but not given up: the first version did that, and failed a shard
+that was slow everywhere. A search that blocks while other workers go on still waits for its deadline.

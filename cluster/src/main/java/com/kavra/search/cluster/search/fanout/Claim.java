@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.search.protocol.PartitionSet;
 import com.kavra.search.cluster.search.protocol.ShardCover;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
@@ -106,6 +107,12 @@ final class Claim {
       }
     }
     return !settled;
+  }
+
+  /** Returns whether all requests wait for blocked workers. They are hedged, but never given up. */
+  boolean isBlocked() {
+    return Iterables.all(
+        outstandingRequests, request -> request.isBlocked() || request.isStalled());
   }
 
   /** Returns true, at most once, if the claim's only request is a straggler. */

@@ -115,7 +115,7 @@ final class FanOut<Q, R> {
     Map<PeerState, List<Claim>> claimsByPeer = new LinkedHashMap<>();
     for (Claim claim : claims) {
       boolean isRequired = claim.needsRequest();
-      if (!isRequired && !claim.tryBeginStragglerHedge()) {
+      if (!isRequired && !claim.isBlocked() && !claim.tryBeginStragglerHedge()) {
         continue;
       }
       PeerState peer =

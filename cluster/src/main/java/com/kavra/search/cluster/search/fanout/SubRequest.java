@@ -30,6 +30,7 @@ public final class SubRequest {
   private volatile boolean lost;
   private volatile boolean needsPromptRelease;
   private volatile boolean straggling;
+  private volatile boolean blocked;
 
   /** The watchdog's notes, confined to its executor. */
   final Watchdog.Watch watch = new Watchdog.Watch();
@@ -115,6 +116,17 @@ public final class SubRequest {
   /** Called by the watchdog, once. Notifies the listener. */
   void markStraggling() {
     straggling = true;
+    stallListener.run();
+  }
+
+  /** Returns whether the node has reported that its workers take no task. */
+  boolean isBlocked() {
+    return blocked;
+  }
+
+  /** Notifies the listener. */
+  void markBlocked() {
+    blocked = true;
     stallListener.run();
   }
 

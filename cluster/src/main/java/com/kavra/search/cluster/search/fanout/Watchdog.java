@@ -195,6 +195,9 @@ final class Watchdog {
               } else if (KavraException.unwrap(failure) instanceof TransportException error
                   && error.getReason() != TransportException.Reason.TIMEOUT) {
                 peer.markSuspected();
+              } else if (KavraException.unwrap(failure) instanceof KavraException) {
+                peer.recordResponse();
+                requests.forEach(SubRequest::markBlocked);
               }
               executor.execute(() -> endProbe(requests, failure == null ? waitingIds : List.of()));
             });

@@ -46,7 +46,8 @@ public final class ReadMessages {
 
   /**
    * Asks which of the sender's reads are not being worked on, because they wait for a barrier or a
-   * message was lost. The I/O thread answers, so silence means that the whole node has stopped.
+   * message was lost. The I/O thread answers, so silence means that the whole node has stopped. A
+   * 503 means that its search workers have.
    */
   public static final MessageType<List<Long>, List<Long>> PROBE =
       new MessageType<>("read.probe", REQUEST_IDS_CODEC, REQUEST_IDS_CODEC);

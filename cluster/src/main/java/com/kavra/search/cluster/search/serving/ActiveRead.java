@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ActiveRead {
   private final Scheduler scheduler;
+  private final WorkerProgress workerProgress;
   private final SerialExecutor clock;
   private final long arrivalNanos;
   private final AtomicLong queueNanos = new AtomicLong();
@@ -55,10 +56,16 @@ public final class ActiveRead {
   /** Keeps the snapshots for {@code lease} after the reply, for a follow-up that needs them. */
   record Pin(Duration lease, Object context) {}
 
-  ActiveRead(Scheduler scheduler, SerialExecutor clock, IndexId indexId, long timeoutNanos) {
+  ActiveRead(
+      Scheduler scheduler,
+      WorkerProgress workerProgress,
+      SerialExecutor clock,
+      IndexId indexId,
+      long timeoutNanos) {
     this.clock = clock;
     this.arrivalNanos = clock.getMonotonicNanos();
     this.scheduler = scheduler;
+    this.workerProgress = workerProgress;
     this.indexId = indexId;
     this.memoryAccount = scheduler.getMemoryBudget().openAccount();
     this.expiryNanos = arrivalNanos + timeoutNanos;
@@ -105,7 +112,10 @@ public final class ActiveRead {
   /** Runs the task that {@code taskFactory} creates, on the worker that {@code view} prefers. */
   public <T> CompletableFuture<T> submitTask(
       ShardView view, SearchClass searchClass, Supplier<ResumableTask<T>> taskFactory) {
-    Task<T> task = new Task<>(taskFactory);
+    Task<T> task = new Task<>(taskFactory, searchClass == SearchClass.SIMPLE);
+    if (task.isSimple) {
+      workerProgress.recordSubmission(task.submitNanos);
+    }
     scheduler.submit(task, searchClass, view.shardId().value());
     return task.result;
   }
@@ -184,18 +194,21 @@ public final class ActiveRead {
 
   private final class Task<T> implements SearchTask {
     private final Supplier<ResumableTask<T>> taskFactory;
+    private final boolean isSimple;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final long submitNanos = clock.getMonotonicNanos();
     private @Nullable ResumableTask<T> task;
     private @Nullable T value;
 
-    Task(Supplier<ResumableTask<T>> taskFactory) {
+    Task(Supplier<ResumableTask<T>> taskFactory, boolean isSimple) {
+      this.isSimple = isSimple;
       this.taskFactory = taskFactory;
     }
 
     @Override
     public boolean runSlice(TimeSlice slice) {
       if (task == null) {
+        recordDequeue();
         queueNanos.accumulateAndGet(clock.getMonotonicNanos() - submitNanos, Math::max);
         task = taskFactory.get();
       }
@@ -213,9 +226,18 @@ public final class ActiveRead {
 
     @Override
     public void abort(Throwable cause) {
+      if (task == null) {
+        recordDequeue();
+      }
       // Tasks that were cancelled by a sibling's failure report that failure.
       firstFailure.compareAndSet(null, closed.get() ? createClosedException() : cause);
       result.completeExceptionally(firstFailure.get());
+    }
+
+    private void recordDequeue() {
+      if (isSimple) {
+        workerProgress.recordDequeue();
+      }
     }
 
     @Override

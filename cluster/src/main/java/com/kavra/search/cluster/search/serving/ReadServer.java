@@ -48,6 +48,7 @@ public final class ReadServer {
   private final Scheduler scheduler;
   private final ReadableReplica.Directory replicas;
   private final CoverResolver coverResolver = new CoverResolver();
+  private final WorkerProgress workerProgress = new WorkerProgress();
   private final Map<ReadKey, ActiveRead> reads = new ConcurrentHashMap<>();
   private final AtomicBoolean sweepScheduled = new AtomicBoolean();
   private volatile int servingPercent = 100;
@@ -101,6 +102,7 @@ public final class ReadServer {
   /** Returns whether this node has too many simple searches to accept another. */
   public boolean shouldReject(boolean toleratesQueueing) {
     return scheduler.shouldShedLoad()
+        && !areWorkersStalled()
         && (!toleratesQueueing
             || scheduler.estimateQueueDelayNanos()
                 > ReadMessages.MAX_TOLERATED_QUEUE_DELAY.toNanos());
@@ -122,6 +124,9 @@ public final class ReadServer {
   private <Q, R> CompletableFuture<ReadResponse<R>> handleRead(
       NodeId sender, ReadRequest<Q> request, ReadHandler<Q, R> handler) {
     releaseReads(sender, request.releasedIds());
+    if (areWorkersStalled()) {
+      return failAsStalled();
+    }
     if (reads.size() >= MAX_READ_COUNT
         || (handler.isSheddable(request.body()) && shouldReject(request.toleratesQueueing()))) {
       return CompletableFuture.completedFuture(createEmptyResponse(Status.OVERLOADED, List.of()));
@@ -129,6 +134,7 @@ public final class ReadServer {
     ActiveRead read =
         new ActiveRead(
             scheduler,
+            workerProgress,
             executor,
             request.indexId(),
             TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()));
@@ -289,6 +295,9 @@ public final class ReadServer {
   }
 
   private CompletableFuture<List<Long>> handleProbe(NodeId sender, List<Long> requestIds) {
+    if (areWorkersStalled()) {
+      return failAsStalled();
+    }
     List<Long> waitingIds = new ArrayList<>();
     for (Long requestId : requestIds) {
       ActiveRead read = reads.get(new ReadKey(sender, requestId));
@@ -297,6 +306,16 @@ public final class ReadServer {
       }
     }
     return CompletableFuture.completedFuture(waitingIds);
+  }
+
+  private boolean areWorkersStalled() {
+    return workerProgress.isStalled(executor.getMonotonicNanos());
+  }
+
+  private <T> CompletableFuture<T> failAsStalled() {
+    return CompletableFuture.failedFuture(
+        ErrorType.UNAVAILABLE.createException(
+            "the search workers of node %s have stalled", transport.getLocalNodeId()));
   }
 
   private void releaseReads(NodeId sender, List<Long> requestIds) {

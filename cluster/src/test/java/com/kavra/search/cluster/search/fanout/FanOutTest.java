@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +40,27 @@ class FanOutTest {
     readAndCheck(coordinator);
 
     assertThat(coordinator.dispatcher.getMetrics().subRequests().sum()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsTheThirdReplicaWhenTheWorkersOfTwoAreBlocked(boolean isExpensive) {
+    ReadNode blockedNode = cluster.nodes.get(3);
+    blockedNode.sliceDelay = Duration.ofSeconds(20);
+    cluster.nodes.get(4).sliceDelay = Duration.ofSeconds(20);
+    // Each node prefers itself, so both get a task.
+    CompletableFuture<?> otherRead = startCheckedRead(cluster.nodes.get(4), 1);
+    blockedNode.coordinatesExpensiveReads = isExpensive;
+
+    assertThat(readAndCheck(blockedNode)).isLessThan(Duration.ofSeconds(3));
+    cluster.simulator.waitFor(otherRead);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(readAndCheck(blockedNode)).isLessThan(LATENCY_TARGET);
+
+    blockedNode.sliceDelay = Duration.ofMillis(1);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    readAndCheck(blockedNode);
+    assertThat(blockedNode.sliceCount).isPositive();
   }
 
   @Test
@@ -192,13 +214,16 @@ class FanOutTest {
     assertThat(coordinator.dispatcher.getMetrics().hedgedSubRequests().sum()).isPositive();
   }
 
-  @Test
-  void waitsForAShardThatStragglesOnEveryReplica() {
+  /** Workers that take no task for 2 s count as blocked, which allows a second hedge. */
+  @ParameterizedTest
+  @CsvSource({"1900, 1", "10000, 2"})
+  void waitsForAShardThatStragglesOnEveryReplica(long delayMillis, long expectedHedgeCount) {
     spreadOverDistinctNodes();
-    cluster.nodes.subList(0, 3).forEach(node -> node.sliceDelay = Duration.ofSeconds(10));
+    cluster.nodes.subList(0, 3).forEach(node -> node.sliceDelay = Duration.ofMillis(delayMillis));
 
-    assertThat(readAndCheck(coordinator)).isGreaterThan(Duration.ofSeconds(10));
-    assertThat(coordinator.dispatcher.getMetrics().hedgedSubRequests().sum()).isEqualTo(1);
+    assertThat(readAndCheck(coordinator)).isGreaterThan(Duration.ofMillis(delayMillis));
+    assertThat(coordinator.dispatcher.getMetrics().hedgedSubRequests().sum())
+        .isEqualTo(expectedHedgeCount);
   }
 
   @ParameterizedTest
