@@ -91,3 +91,9 @@ and waking the client. At 45,000 a second that alone is 38% of 2 cores. A peak t
 
 The spare loop got a fourteenth of the work: the generator opens its connections before the overload is detected. Delaying each 429 would slow clients that
 wait for answers, but not independent users, and was not built.
+
+That was the best run. The delay at which a surge is shed then rose from 60 ms, and 30 ms in an event loop, to 70 ms, because one young collection can reach 30.
+Four further runs answered 0.11 to 0.17 of the peak with a p99 of 173 to 1,999 ms, so the loop is still at its limit, and the gain is smaller than the table suggests.
+
+Two of the four also missed at 1.5 times. In the one that we examined, the node kept up for 5 s, which made that rate its usual one, and then slowed down. Shedding sooner would turn every
+short slowdown of an ordinary load into 429s, so the tolerance of a second stays.

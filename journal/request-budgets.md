@@ -129,3 +129,33 @@ Reading the code found two faults that would have ended every replica:
   behind the full collections above. A field now stores its largest count.
 
 Reading every loop does not last, so the audit is now a check. A step that uses 1 s of CPU time without a poll is logged with its stack, and the limit tests fail on that line.
+
+Afterwards the seeds 107, 110, 111, 118, 120, 121 and 123 to 127 passed 25 rounds of three generators, the third of which covers nested fields.
+
+## Promoted responses
+
+The 20 multi-searches of `ExpandingRequestsIT` overflow the survivor space, and fill the old generation faster than one thread marks it. The other client's p99, mostly on shared cores:
+
+| Option | p99, ms | Runs with a full collection |
+|---|---|---|
+| None | 173, 154, 128 | 3 of 3 |
+| `G1OldCSetRegionThresholdPercent=50` | 113, 91 | 2 of 2 |
+| `G1MixedGCCountTarget=2` | 81, 105 | 1 of 2 |
+| The same, and marking from 35% | 110 | 1 of 1 |
+| The same, and two marking threads, which would take both cores of a small node | 83, under 35 | 0 of the first |
+| **`SurvivorRatio=2`** | 48, 45, and later 64, under 35, 136 | 2 of 5 |
+
+## The cost of the accounting
+
+A copy of the build returned at once from reservations, polls, the overrun monitor, HTTP admission and the meter of a log entry. Both ran the main job at the same time on
+different cores of one machine, with the same seed.
+
+| Nodes | CPU a search with accounting, µs | Without | Difference |
+|---|---|---|---|
+| Two of each on 3 cores, 40 s | 375, 368 | 357, 363 | 3.2% |
+| The same, with the cores rotated | 364, 356 | 344, 358 | 2.6% |
+| One of each on 2 cores, 250 s | 387 | 385 | 0.5% |
+| The same on another machine, with the cores swapped | 363 | 354 | 2.5% |
+
+Six pairs of 60 s at a higher rate gave -7%, 1%, 32%, 34%, -2% and 3%. In the two large ones, the nodes' warm-ups had already differed by a factor of three, and the slower
+had not converged. The cause of that difference was not found.
