@@ -80,3 +80,4 @@ of responses. Barrier rounds are nearly a round trip apart, so they follow. Thre
 
 `SubRequestCostIT` fell from 19.8 to 22.5 µs to 14.6 to 16.6 with polling, and gave 13.5, 13.8 and 18.5 with one send in each poll. Those were single runs
 on a busy machine, the first two with a profiler attached for one period.
+A later run gave 12.6, 10.6 and 9.0.
