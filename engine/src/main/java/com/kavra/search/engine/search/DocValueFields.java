@@ -21,7 +21,7 @@ import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.search.HitFields;
 import com.kavra.search.scheduler.CurrentTask;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,9 +43,11 @@ final class DocValueFields {
   private final Mapping mapping;
   private final IndexAnalyzers analyzers;
   private final Set<String> metadataFields = new TreeSet<>();
-  private final Map<String, Target> targetsByName = new LinkedHashMap<>();
 
-  private record Target(FieldMapping field, DateFormat dateFormat) {}
+  /** A field that is requested twice, as in two formats, has its values twice. */
+  private final List<Target> targets = new ArrayList<>();
+
+  private record Target(String name, FieldMapping field, DateFormat dateFormat) {}
 
   /** Resolves {@code requested} for hits in {@code level}, or throws a 400. */
   DocValueFields(List<HitFields.DocValueField> requested, IndexSchema schema, String level) {
@@ -62,8 +64,13 @@ final class DocValueFields {
         SortPlan.checkHasDocValues(named);
         FieldMapping field = mapping.getLevels().findField(level, named.name());
         if (field != null) {
-          targetsByName.put(named.name(), new Target(field, resolveFormat(named, entry.format())));
+          targets.add(new Target(named.name(), field, resolveFormat(named, entry.format())));
         }
+      }
+      if (targets.size() > HitFields.MAX_FIELD_COUNT) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "[docvalue_fields] may match at most %d fields, got %d",
+            HitFields.MAX_FIELD_COUNT, targets.size());
       }
     }
   }
@@ -81,7 +88,7 @@ final class DocValueFields {
                 default -> leaf.getVersion(document);
               });
     }
-    if (!targetsByName.isEmpty()) {
+    if (!targets.isEmpty()) {
       ElementJoin join = ElementLeaf.joinFrom(NestedLevels.ROOT, leaf);
       int rootDocument = join.getParent(document);
       Leaf root = leaf instanceof ElementLeaf elements ? elements.getRoot() : leaf;
@@ -92,12 +99,17 @@ final class DocValueFields {
           values.stream()
               .filter(value -> value.element() == document - join.getStart(rootDocument))
               .collect(Collectors.groupingBy(value -> value.field().ordinal()));
-      targetsByName.forEach(
-          (name, target) ->
-              renderValues(
-                      target, valuesByOrdinal.getOrDefault(target.field().ordinal(), List.of()))
-                  .forEach(value -> fields.withArrayProperty(name).addPOJO(value)));
-      CurrentTask.releaseMemory(VALUE_BYTES * values.size());
+      long reservedCount = values.size();
+      for (Target target : targets) {
+        List<FieldValue> targetValues =
+            valuesByOrdinal.getOrDefault(target.field().ordinal(), List.of());
+        CurrentTask.reserveMemory(VALUE_BYTES * targetValues.size());
+        CurrentTask.pollPreemption();
+        reservedCount += targetValues.size();
+        renderValues(target, targetValues)
+            .forEach(value -> fields.withArrayProperty(target.name()).addPOJO(value));
+      }
+      CurrentTask.releaseMemory(VALUE_BYTES * reservedCount);
     }
     return fields.isEmpty() ? null : Json.MAPPER.writeValueAsBytes(fields);
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record HitFields(boolean showsId, List<DocValueField> docValueFields) {
   public static final HitFields DEFAULT = new HitFields(true, List.of());
 
-  private static final int MAX_FIELD_COUNT = 100;
+  public static final int MAX_FIELD_COUNT = 100;
 
   /**
    * Fields whose indexed values each hit shows.
