@@ -263,7 +263,7 @@ final class FanOut<Q, R> {
     }
     R body = response.body();
     if (body != null) {
-      scope.reserveReply(request, operation.memoryEstimator().applyAsLong(body));
+      scope.reserveReply(operation.memoryEstimator().applyAsLong(body));
       routes.removeIf(route -> route.target().partitions().getSize() == 0);
       replies.add(
           new NodeReply<>(

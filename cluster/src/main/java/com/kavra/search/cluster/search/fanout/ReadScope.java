@@ -42,6 +42,7 @@ public final class ReadScope implements Executor {
   private final Duration timeout;
   private final long deadlineNanos;
   private volatile boolean expensive;
+  private volatile boolean needsPromptRelease;
   private @Nullable Thread ownerThread;
 
   @GuardedBy("this")
@@ -125,10 +126,18 @@ public final class ReadScope implements Executor {
     return response;
   }
 
-  /** Charges a reply from the snapshots of {@code request} to the read, or throws a 413 or 429. */
-  public void reserveReply(SubRequest request, long byteCount) {
+  /**
+   * Makes the release of each pinned snapshot a message of its own, because it is costly to keep.
+   * Call it before sending, since the read may end before its last reply.
+   */
+  public void requirePromptRelease() {
+    needsPromptRelease = true;
+  }
+
+  /** Charges a reply to the read, or throws a 413 or 429. */
+  public void reserveReply(long byteCount) {
     if (byteCount > MAX_DEFERRED_RELEASE_BYTES) {
-      request.requirePromptRelease();
+      requirePromptRelease();
     }
     memoryAccount.reserve(byteCount);
   }
@@ -238,7 +247,7 @@ public final class ReadScope implements Executor {
     }
     if (previousState == SubRequest.State.PINNED
         && !expensive
-        && !request.needsPromptRelease()
+        && !needsPromptRelease
         && !dispatcher.getSelector().isLocal(request.getPeer())) {
       request.getPeer().deferRelease(request.getRequestId());
     } else {

@@ -28,7 +28,6 @@ public final class SubRequest {
   private final AtomicReference<State> state = new AtomicReference<>(State.IN_FLIGHT);
   private volatile boolean stalled;
   private volatile boolean lost;
-  private volatile boolean needsPromptRelease;
   private volatile boolean straggling;
   private volatile boolean blocked;
 
@@ -52,18 +51,6 @@ public final class SubRequest {
 
   public long getRequestId() {
     return requestId;
-  }
-
-  /**
-   * Makes the release of the pinned snapshots a message of its own, because they are costly to
-   * keep.
-   */
-  public void requirePromptRelease() {
-    needsPromptRelease = true;
-  }
-
-  boolean needsPromptRelease() {
-    return needsPromptRelease;
   }
 
   long getStartNanos() {

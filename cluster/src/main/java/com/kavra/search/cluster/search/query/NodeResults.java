@@ -64,7 +64,7 @@ final class NodeResults {
         .thenAccept(
             response -> {
               if (!race.outcome.isDone()) {
-                context.scope().reserveReply(pinning, memoryEstimator.applyAsLong(response));
+                context.scope().reserveReply(memoryEstimator.applyAsLong(response));
                 consumer.accept(response);
                 race.outcome.complete(true);
               }

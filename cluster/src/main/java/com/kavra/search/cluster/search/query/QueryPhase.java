@@ -177,6 +177,9 @@ final class QueryPhase {
         context.searchClass() == SearchClass.SIMPLE && request.aggregations().isEmpty()
             ? minLease
             : ReadMessages.MAX_TIMEOUT;
+    if (!lease.equals(SHORT_LEASE)) {
+      context.scope().requirePromptRelease();
+    }
     boolean isWholeSearch = indices.size() == 1 && plan.equals(index.plan());
     CompiledSearch compiled = index.compiled();
     Supplier<Optional<byte[]>> compactSearch =
@@ -203,9 +206,6 @@ final class QueryPhase {
             replies -> {
               List<NodeResult> results = new ArrayList<>(replies.size());
               for (NodeReply<QueryReply> reply : replies) {
-                if (!lease.equals(SHORT_LEASE)) {
-                  reply.request().requirePromptRelease();
-                }
                 context.trace().recordReply(reply);
                 results.add(new NodeResult(index, reply));
               }

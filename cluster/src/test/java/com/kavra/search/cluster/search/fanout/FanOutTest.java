@@ -316,6 +316,20 @@ class FanOutTest {
     assertThat(cluster.countOpenSnapshots()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promptReleaseCoversAReadThatTimesOutBeforeItsLastReply(boolean isPrompt) {
+    spreadOverDistinctNodes();
+    cluster.nodes.subList(0, 3).forEach(node -> node.sliceDelay = Duration.ofMillis(100));
+    coordinator.requiresPromptRelease = isPrompt;
+
+    CompletableFuture<?> read = coordinator.read(1, Duration.ofMillis(30));
+    cluster.simulator.runFor(Duration.ofMillis(400));
+
+    assertThat(read).isCompletedExceptionally();
+    assertThat(cluster.countOpenSnapshots() == 0).isEqualTo(isPrompt);
+  }
+
   @Test
   void releasesPinnedSnapshotsWhenTheCoordinatorDies() {
     readAndCheck(coordinator);

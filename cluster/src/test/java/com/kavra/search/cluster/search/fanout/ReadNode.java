@@ -57,6 +57,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   boolean overloaded;
   Duration overloadDelay = Duration.ofMillis(40);
   boolean coordinatesExpensiveReads;
+  boolean requiresPromptRelease;
   int sliceCount;
 
   private final ReadCluster cluster;
@@ -84,6 +85,9 @@ final class ReadNode implements ClusterMapSource, Scheduler {
         (scope, currentMap) -> {
           if (coordinatesExpensiveReads) {
             scope.markExpensive();
+          }
+          if (requiresPromptRelease) {
+            scope.requirePromptRelease();
           }
           return scope
               .readPartitions(
