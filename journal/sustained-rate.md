@@ -84,3 +84,18 @@ Every run held.
 | Write p99, ms | 18 / 21 / 22 | 23 / 27 / 31 |
 | Bulk load, listings a second | 54,301 / 53,968 / 55,166 | 65,164 / 67,146 / 61,442 |
 | Disk after the load, GB | 8.4 / 8.1 / 8.2 | 7.1 / 7.0 / 7.2 |
+
+## After the work on leaves, the coordinator and pacing
+
+Commit 8fc4fda9 and OpenSearch ran in this order on one idle machine. Every answer check passed, with 30% of the naive model's searches for Kavra Search.
+
+| System and traffic | Searches a second | Outcome | Search / write p99, ms | CPU an operation, µs | Busy cores |
+|---|---|---|---|---|---|
+| 8fc4fda9, main job | 21,000 | 711 searches got 429 after 376 s | 39 / 35 | 519 | 10.9 |
+| OpenSearch, main job | 1,980 | Best step of 10 s; an earlier search found 2,263 | 45 | 5,046 | 10.0 |
+| OpenSearch, distinct texts | 2,100 | Best step of 10 s; an earlier search found 2,400 | 48 | 4,889 | 10.2 |
+| 8fc4fda9, distinct texts | 16,500 | Held 600 s | 12 / 21 | 568 | 9.4 |
+| 8fc4fda9, main job | 18,000 | Held 600 s | 14 / 24 | 538 | 9.7 |
+
+At 18,000 a second, 754ae8b8 had taken 577 µs and missed. The highest rate lies between 18,000 and 21,000.
+a4a4688 was not run again, and has never run for ten minutes, so its 450 µs in runs of a minute leave out the large merges.
