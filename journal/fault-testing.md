@@ -180,3 +180,30 @@ No run broke a promise. Each cluster shared an overloaded machine.
 
 `UpgradeIT`, `SnapshotFaultIT` (seed 9103) and `GroupFaultTest` (4,000 seeds from 9,300,000) passed at addab856.
 `SearchPropertyTest` passed 30 seeds from 9501 at b7a7eebe.
+
+## Fifth review
+
+It read the changes to replication, writes, moves, file copies, storage and search since 7b511729, independently of their code.
+No run lost a write or gave a wrong answer.
+
+| Bug | Found by | State |
+|---|---|---|
+| A token filter that threw on one text stopped the shard's replica at each replay. | 14,644 random analyzers | Fixed in ee91aa54 |
+| A search with aggregations that timed out before its last reply left a snapshot pinned for up to 2 minutes (I12). | `MultipliedLimitsIT`, seed 114, in two of three runs of 40 rounds | Fixed in dd6b6626, and absent from two runs since |
+| Another client's simple search got 429 during 12 concurrent nested `_msearch` requests (P4). | One of those two runs, on shared cores | **Open**, cause unknown |
+| After a bulk load of 3M listings, 181 to 550 simple searches got 429 in the first warm-up step, at 375 a second. | All three runs for P4 below | **Open**, cause unknown |
+
+| Commit | Seeds | Faults | Writes sent | Reads | Moves | Rollovers | Simulation seeds |
+|---|---|---|---|---|---|---|---|
+| 67efea72 | 9704, 9705 and 9708, on 4, 5 and 3 nodes; 9706 across an upgrade | 160 | 2,070,000 | 114,000 | 1,217 | 193 | 3,000 from 9,700,000 |
+| dd6b6626 | 9804; 9806 across an upgrade | 46 | 520,000 | 40,000 | 400 | 60 | 800 from 9,800,000 |
+
+At 67efea72, `SnapshotFaultIT` (seed 9707) and `OperationsSimulationTest` (60 seeds from 9,750,000) passed. 1,952 searches with nested fields
+and facets and 88,000 GETs agreed with a separate model, during 64 moves and 5 restarts.
+
+P4 was measured twice at 67efea72 or just before, and once at dd6b6626: `--scenario expensive-searches --expensive-percent 20` on three nodes of two
+reserved cores, with 3M listings and 3,000 searches a second. Scans asked for 4.4 to 5.2 times the free CPU. Simple p99 was 7.9 to 9.0 ms with them and 6.1 to 9.2 ms
+without, and only scans failed, with 429. The scenario still missed limits: scans used 65%, 71% and 65% of the free CPU, against 70%, and the disguised phrases
+were too cheap at this size to overload anything.
+
+The changed checkers of I5, I6 and I11 are as strict as before. `writeInFlightFollowsTheReplacementOfItsIndex` had failed with an unknown outcome, which the promises allow.
