@@ -209,7 +209,9 @@ public final class BenchCommand implements Callable<Integer> {
     } finally {
       target.getShutdownLock().unlock();
     }
-    if (!trafficOptions.skipsModel && !group.isTrueInAnyProcess(!state.isSettled())) {
+    if (!trafficOptions.skipsModel && group.isTrueInAnyProcess(!state.isSettled())) {
+      printLine("The index was not compared with the naive model, because a repair write failed");
+    } else if (!trafficOptions.skipsModel) {
       printLine("Comparing the index with the naive model");
       group.runInLeader(index::refreshIndex);
       new ModelComparison(state, group, index::searchIndex, checks)
