@@ -1,5 +1,6 @@
 package com.kavra.search.engine;
 
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.nio.file.Path;
@@ -102,8 +103,10 @@ public interface ShardEngine extends AutoCloseable {
 
   /**
    * Stores {@code state} as it is, and advances the partition's counter past its sequence number.
+   *
+   * @param entryVersion that of the log entry which holds {@code state}
    */
-  void putDocumentState(PartitionId partition, DocumentState state);
+  void putDocumentState(PartitionId partition, DocumentState state, EntryVersion entryVersion);
 
   /** Returns the {@code _seq_no} that the next change to {@code partition} gets. */
   long getNextSequenceNumber(PartitionId partition);

@@ -1,5 +1,7 @@
 package com.kavra.search.engine;
 
+import com.kavra.search.model.EntryVersion;
+
 /**
  * What the writes of one log entry may expand to. The leader stores it in the entry, so every
  * replica refuses and defers the same writes. See journal/write-budget.md.
@@ -8,10 +10,12 @@ package com.kavra.search.engine;
  *     other writes that need a source are deferred
  * @param documentMemoryBytes a document whose analysis needs more heap is refused. If 0, the write
  *     buffer is full, and every write that would add a document to it gets 429.
+ * @param entryVersion selects the rules by which the entry's writes are parsed and counted
  */
-public record WriteBudget(long indexingBytes, long documentMemoryBytes) {
+public record WriteBudget(long indexingBytes, long documentMemoryBytes, EntryVersion entryVersion) {
   /** The budget of an entry of format version 1, any write of which may have been acknowledged. */
-  public static final WriteBudget UNLIMITED = new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE);
+  public static final WriteBudget UNLIMITED =
+      new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE, EntryVersion.V1);
 
   /** The size of the largest document. A log entry has room for one, with its headers. */
   public static final int MAX_DOCUMENT_BYTES = 15 << 20;
@@ -19,13 +23,18 @@ public record WriteBudget(long indexingBytes, long documentMemoryBytes) {
   /** About 8,000 documents of 1 KB. */
   private static final long MAX_INDEXING_BYTES = 16 << 20;
 
+  /** Creates the budget of a new entry. */
+  public WriteBudget(long indexingBytes, long documentMemoryBytes) {
+    this(indexingBytes, documentMemoryBytes, EntryVersion.CURRENT);
+  }
+
   /** Returns the budget for replicas whose maximum heap size is {@code heapBytes}. */
   public static WriteBudget createForHeap(long heapBytes) {
     return new WriteBudget(Math.min(MAX_INDEXING_BYTES, heapBytes / 32), heapBytes / 3);
   }
 
   public WriteBudget withFullBuffer() {
-    return new WriteBudget(indexingBytes, 0);
+    return new WriteBudget(indexingBytes, 0, entryVersion);
   }
 
   public boolean isBufferFull() {

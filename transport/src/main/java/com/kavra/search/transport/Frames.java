@@ -19,7 +19,7 @@ import java.net.InetSocketAddress;
  * </pre>
  */
 final class Frames {
-  static final int PROTOCOL_VERSION = 2;
+  static final int PROTOCOL_VERSION = 3;
   static final int MAX_FRAME_BYTES = 256 << 20;
   static final int MAX_HANDSHAKE_BYTES = 512;
   static final long ONE_WAY_REQUEST_ID = 0;

@@ -215,7 +215,8 @@ final class EmbeddedShard implements AutoCloseable {
 
   private void applyBatch(List<byte[]> batch) {
     List<WriteOperation> operations = batch.stream().map(WriteOperation.CODEC::decode).toList();
-    try (WriteSequence sequence = engine.startWrites(operations, 0, WriteBudget.UNLIMITED)) {
+    WriteBudget budget = new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE);
+    try (WriteSequence sequence = engine.startWrites(operations, 0, budget)) {
       for (int index = 0; index < operations.size(); index++) {
         int slot = Math.floorMod(operations.get(index).id().hashCode(), partitionCount);
         if (sequence.apply(index, new PartitionId(0, slot))

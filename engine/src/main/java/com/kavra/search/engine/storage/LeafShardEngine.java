@@ -32,6 +32,7 @@ import com.kavra.search.engine.storage.write.BudgetMeter;
 import com.kavra.search.engine.storage.write.DocumentStore;
 import com.kavra.search.engine.storage.write.PreparedWriteSequence;
 import com.kavra.search.engine.storage.write.WritePreparer;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.io.IOException;
@@ -283,8 +284,9 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
-  public void putDocumentState(PartitionId partition, DocumentState state) {
-    store.putState(partition.toOrdinal(), state);
+  public void putDocumentState(
+      PartitionId partition, DocumentState state, EntryVersion entryVersion) {
+    store.putState(partition.toOrdinal(), state, entryVersion);
     advanceSequenceNumber(partition, state.sequenceNumber() + 1);
     flushExcess();
   }

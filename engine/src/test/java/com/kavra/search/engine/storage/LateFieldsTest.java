@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.model.EntryVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -72,7 +73,10 @@ final class LateFieldsTest {
     byte[] source = harness.getSource("red").replace(":1}", ":2}").getBytes(UTF_8);
     harness
         .getEngine()
-        .putDocumentState(EngineHarness.PARTITION, new DocumentState("red", 2, 2, source, 0));
+        .putDocumentState(
+            EngineHarness.PARTITION,
+            new DocumentState("red", 2, 2, source, 0),
+            EntryVersion.CURRENT);
 
     assertThat(countDocumentsWith("color")).isEqualTo(1);
   }

@@ -14,6 +14,7 @@ import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.SearchScope;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
@@ -201,7 +202,9 @@ final class OmittedFieldsTest {
       largeHeap
           .getEngine()
           .putDocumentState(
-              EngineHarness.PARTITION, new DocumentState("large", 1, 0, source.getBytes(UTF_8), 0));
+              EngineHarness.PARTITION,
+              new DocumentState("large", 1, 0, source.getBytes(UTF_8), 0),
+              EntryVersion.CURRENT);
     } else {
       largeHeap.applyEntry(
           List.of(EngineHarness.createIndex("large", source)), WriteBudget.UNLIMITED);

@@ -11,6 +11,7 @@ import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.storage.StorageModel.ExpectedState;
 import com.kavra.search.engine.storage.StorageModel.PartitionedId;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.WriteResult;
 import java.io.IOException;
@@ -231,7 +232,9 @@ final class StoragePropertyTest {
     harness.attach(export);
     for (DocumentState change : changes) {
       engine.putDocumentState(
-          partition, DocumentState.CODEC.decode(DocumentState.CODEC.encode(change)));
+          partition,
+          DocumentState.CODEC.decode(DocumentState.CODEC.encode(change)),
+          EntryVersion.CURRENT);
     }
   }
 

@@ -8,6 +8,7 @@ import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.OperationOutcome.Success;
 import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
@@ -173,7 +174,7 @@ final class WriteSemanticsTest {
     harness.setSchema(new IndexSchema(2, schema.mapping().merge(added, 100), schema.analysis()));
 
     harness.reopen(harness.writeCheckpoint());
-    harness.getEngine().putDocumentState(EngineHarness.PARTITION, oldState);
+    harness.getEngine().putDocumentState(EngineHarness.PARTITION, oldState, EntryVersion.CURRENT);
     assertThat(harness.getSource("old")).isEqualTo("{\"weight\":\"heavy\"}");
     harness.update("old", "{\"weight\":5}");
 

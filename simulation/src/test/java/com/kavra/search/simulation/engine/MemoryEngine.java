@@ -13,6 +13,7 @@ import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
@@ -119,7 +120,7 @@ public final class MemoryEngine implements ShardEngine {
             getNextSequenceNumber(partition),
             source,
             source == null ? timestampMillis : 0);
-    putDocumentState(partition, state);
+    putDocumentState(partition, state, EntryVersion.CURRENT);
     observer.onWrite(shard, partition, previous, state);
     WriteResult result =
         source == null
@@ -228,7 +229,8 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
-  public void putDocumentState(PartitionId partition, DocumentState state) {
+  public void putDocumentState(
+      PartitionId partition, DocumentState state, EntryVersion entryVersion) {
     putPartition(getPartition(partition).withState(state));
   }
 

@@ -1,16 +1,13 @@
 package com.kavra.search.cluster.shard.protocol;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.kavra.search.engine.WriteBudget;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import java.util.List;
 
 /** One entry of a shard's log. It holds every input of its effect, so that replicas agree. */
 public sealed interface ShardEntry {
-  /** The version of the encoding, which is the first byte of every entry. */
-  int FORMAT_VERSION = 2;
 
   /**
    * Client writes from any number of coordinators.
@@ -24,22 +21,38 @@ public sealed interface ShardEntry {
       implements ShardEntry {
     public static final String BUFFER_FULL_MESSAGE =
         "the shard's write buffer is full because indexing is behind; only updates of numeric, boolean and date fields are accepted";
+
+    @Override
+    public EntryVersion version() {
+      return budget.entryVersion();
+    }
   }
 
-  record Command(ShardCommand command) implements ShardEntry {}
+  record Command(ShardCommand command, EntryVersion version) implements ShardEntry {
+    public Command(ShardCommand command) {
+      this(command, EntryVersion.CURRENT);
+    }
+  }
+
+  /**
+   * Returns the version of the encoding and of the rules, which is the first byte of every entry.
+   */
+  EntryVersion version();
 
   default byte[] encode() {
     BinaryWriter writer = new BinaryWriter(estimateSizeBytes());
-    writer.writeByte(FORMAT_VERSION).writeBoolean(this instanceof Writes);
+    writer.writeByte(version().getNumber()).writeBoolean(this instanceof Writes);
     switch (this) {
-      case Writes writes ->
+      case Writes writes -> {
+        writer.writeVarLong(writes.timestampMillis()).writeBoolean(writes.isBufferFull());
+        if (version() != EntryVersion.V1) {
           writer
-              .writeVarLong(writes.timestampMillis())
-              .writeBoolean(writes.isBufferFull())
               .writeVarLong(writes.budget().indexingBytes())
-              .writeVarLong(writes.budget().documentMemoryBytes())
-              .writeList(writes.batches(), WriteBatch.CODEC::write);
-      case Command(ShardCommand command) -> ShardCommand.CODEC.write(writer, command);
+              .writeVarLong(writes.budget().documentMemoryBytes());
+        }
+        writer.writeList(writes.batches(), WriteBatch.CODEC::write);
+      }
+      case Command(ShardCommand command, _) -> ShardCommand.CODEC.write(writer, command);
     }
     return writer.toByteArray();
   }
@@ -47,21 +60,16 @@ public sealed interface ShardEntry {
   /** Inverts {@link #encode}. */
   static ShardEntry decode(byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);
-    int version = reader.readByte();
-    checkState(
-        version >= 1 && version <= FORMAT_VERSION,
-        "log entry has format version %s, but this release reads 1 to %s",
-        version,
-        FORMAT_VERSION);
+    EntryVersion version = EntryVersion.fromNumber(reader.readByte());
     return reader.readBoolean()
         ? new Writes(
             reader.readVarLong(),
             reader.readBoolean(),
-            version == 1
+            version == EntryVersion.V1
                 ? WriteBudget.UNLIMITED
-                : new WriteBudget(reader.readVarLong(), reader.readVarLong()),
+                : new WriteBudget(reader.readVarLong(), reader.readVarLong(), version),
             reader.readList(WriteBatch.CODEC::read))
-        : new Command(ShardCommand.CODEC.read(reader));
+        : new Command(ShardCommand.CODEC.read(reader), version);
   }
 
   private int estimateSizeBytes() {

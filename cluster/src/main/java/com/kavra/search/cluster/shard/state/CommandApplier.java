@@ -8,6 +8,7 @@ import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.PartitionId;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ final class CommandApplier {
     this.assignmentApplier = new AssignmentApplier(metadata, engine, moveApplier);
   }
 
-  CommandResult applyCommand(long logIndex, ShardCommand command) {
+  CommandResult applyCommand(long logIndex, ShardCommand command, EntryVersion version) {
     return switch (command) {
       case ShardCommand.ChangeSchema change ->
           runAction(() -> metadata.upgradeSchema(change.schema(), engine));
@@ -52,8 +53,8 @@ final class CommandApplier {
           runAction(() -> assignmentApplier.restorePartitions(restore));
       case ShardCommand.ResetPartitions reset ->
           runAction(() -> assignmentApplier.resetPartitions(reset));
-      case ShardCommand.SourceCommand step -> moveApplier.applySourceCommand(step);
-      case ShardCommand.TargetCommand step -> moveApplier.applyTargetCommand(step);
+      case ShardCommand.SourceCommand step -> moveApplier.applySourceCommand(step, version);
+      case ShardCommand.TargetCommand step -> moveApplier.applyTargetCommand(step, version);
     };
   }
 

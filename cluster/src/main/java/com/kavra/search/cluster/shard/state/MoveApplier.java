@@ -13,6 +13,7 @@ import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -45,7 +46,8 @@ final class MoveApplier {
     this.preparedImports = preparedImports;
   }
 
-  CommandResult.SourceState applySourceCommand(ShardCommand.SourceCommand command) {
+  CommandResult.SourceState applySourceCommand(
+      ShardCommand.SourceCommand command, EntryVersion version) {
     MoveId move = command.move();
     switch (command) {
       case ShardCommand.BeginMove begin -> beginMove(move, begin.target());
@@ -59,17 +61,18 @@ final class MoveApplier {
         Objects.requireNonNullElse(metadata.findSourcePhase(move), MovePhase.EXPORTING));
   }
 
-  CommandResult.TargetState applyTargetCommand(ShardCommand.TargetCommand command) {
+  CommandResult.TargetState applyTargetCommand(
+      ShardCommand.TargetCommand command, EntryVersion version) {
     MoveId move = command.move();
     switch (command) {
       case ShardCommand.InspectImport _ -> {}
       case ShardCommand.Import request -> importPartition(request);
       case ShardCommand.ApplyChanges request -> {
         if (canApplyChanges(move, request.changes())) {
-          applyChanges(move.partition(), request.changes());
+          applyChanges(move.partition(), request.changes(), version);
         }
       }
-      case ShardCommand.Activate request -> activatePartition(request);
+      case ShardCommand.Activate request -> activatePartition(request, version);
       case ShardCommand.Abort _ -> abortImport(move);
     }
     return new CommandResult.TargetState(
@@ -148,22 +151,22 @@ final class MoveApplier {
         && changes.firstSequenceNumber() == engine.getNextSequenceNumber(move.partition());
   }
 
-  private void applyChanges(PartitionId partition, ChangeBatch changes) {
+  private void applyChanges(PartitionId partition, ChangeBatch changes, EntryVersion version) {
     IndexSchema schema = changes.schema();
     if (schema != null) {
       metadata.upgradeSchema(schema, engine);
     }
     BinaryReader reader = new BinaryReader(changes.encodedStates());
     while (reader.getRemainingBytes() > 0) {
-      engine.putDocumentState(partition, DocumentState.CODEC.read(reader));
+      engine.putDocumentState(partition, DocumentState.CODEC.read(reader), version);
     }
     engine.advanceSequenceNumber(partition, changes.endSequenceNumber());
   }
 
-  private void activatePartition(ShardCommand.Activate request) {
+  private void activatePartition(ShardCommand.Activate request, EntryVersion version) {
     MoveId move = request.move();
     if (canApplyChanges(move, request.changes())) {
-      applyChanges(move.partition(), request.changes());
+      applyChanges(move.partition(), request.changes(), version);
       putState(
           move,
           getState(move)

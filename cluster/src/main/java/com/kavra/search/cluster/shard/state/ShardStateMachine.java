@@ -172,7 +172,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       case ShardEntry.Writes writes -> content.writeApplier().applyEntry(index, writes);
       case ShardEntry.Command entry -> {
         isControlStateChanged = true;
-        yield content.commandApplier().applyCommand(index, entry.command());
+        yield content.commandApplier().applyCommand(index, entry.command(), entry.version());
       }
     };
   }

@@ -22,6 +22,7 @@ import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.engine.storage.state.PartitionTotals;
 import com.kavra.search.engine.storage.state.TokenPipeline;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -211,7 +212,7 @@ public final class DocumentStore {
   /**
    * Stores {@code state}. If only columns differ from the current document, no text is analysed.
    */
-  public void putState(int partitionOrdinal, DocumentState state) {
+  public void putState(int partitionOrdinal, DocumentState state, EntryVersion entryVersion) {
     DocumentKey key = DocumentKey.of(state.id());
     CurrentDocument current = find(key, partitionOrdinal);
     byte[] source = state.source();
