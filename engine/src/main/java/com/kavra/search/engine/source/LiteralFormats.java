@@ -3,6 +3,7 @@ package com.kavra.search.engine.source;
 import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
@@ -91,7 +92,12 @@ public final class LiteralFormats {
 
   /** A token that is not ASCII never matches, because its bytes are negative. */
   private static boolean reproduces(int format, FieldValue value, byte[] source) {
-    String rendered = render(value.field(), value.number(), format);
+    String rendered;
+    try {
+      rendered = render(value.field(), value.number(), format);
+    } catch (DateTimeException _) {
+      return false;
+    }
     if (rendered.length() != value.length()) {
       return false;
     }

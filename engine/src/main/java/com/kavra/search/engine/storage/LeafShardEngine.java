@@ -126,7 +126,9 @@ final class LeafShardEngine implements ShardEngine {
     ReferenceCount references = new ReferenceCount(() -> retainedLeaves.forEach(OpenLeaf::release));
     long version = context.undoLog().getPosition();
     keepVersion(version, references);
-    WritePreparer preparer = new WritePreparer(retainedLeaves, version, store.getPreparer());
+    WritePreparer preparer =
+        new WritePreparer(
+            retainedLeaves, version, store.getPreparer(), budgetMeter.getBudget().entryVersion());
     return new PreparedWriteSequence(
         context, store, preparer, references, operations, timestampMillis, budgetMeter);
   }

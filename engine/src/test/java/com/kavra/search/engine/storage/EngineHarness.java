@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
@@ -11,6 +12,7 @@ import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
@@ -125,6 +127,17 @@ public final class EngineHarness implements AutoCloseable {
     }
   }
 
+  /** Applies {@code operation} as an entry of {@code version}. */
+  OperationOutcome apply(WriteOperation operation, EntryVersion version) {
+    WriteBudget budget =
+        version == EntryVersion.V1
+            ? WriteBudget.UNLIMITED
+            : new WriteBudget(BUDGET.indexingBytes(), BUDGET.documentMemoryBytes(), version);
+    try (WriteSequence sequence = engine.startWrites(List.of(operation), 1, budget)) {
+      return sequence.apply(0, PARTITION);
+    }
+  }
+
   OperationOutcome apply(WriteOperation operation) {
     return apply(PARTITION, operation, 1);
   }
@@ -154,6 +167,13 @@ public final class EngineHarness implements AutoCloseable {
   String getSource(String id) {
     DocumentState state = engine.getDocumentState(PARTITION, id);
     return new String(state.source(), UTF_8);
+  }
+
+  long countDocumentsWith(String fieldName) {
+    EngineSnapshot snapshot = engine.createSnapshot();
+    long documentCount = snapshot.getFieldStatistics(fieldName).documentCount();
+    snapshot.release();
+    return documentCount;
   }
 
   /** Runs tasks until none is left. */

@@ -4,14 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.DocumentState;
-import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.model.EntryVersion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An update indexes the values of fields that were mapped after the document was written. */
 final class LateFieldsTest {
@@ -40,7 +42,7 @@ final class LateFieldsTest {
     harness.update("red", "{\"stock\":2}");
     harness.update("red", "{\"stock\":3}");
 
-    assertThat(countDocumentsWith("color")).isEqualTo(1);
+    assertThat(harness.countDocumentsWith("color")).isEqualTo(1);
     assertThat(harness.getEngine().getStatistics().bufferDocumentCount()).isEqualTo(1);
   }
 
@@ -51,7 +53,7 @@ final class LateFieldsTest {
 
     harness.update("red", "{\"stock\":2}");
 
-    assertThat(countDocumentsWith("title.raw")).isEqualTo(1);
+    assertThat(harness.countDocumentsWith("title.raw")).isEqualTo(1);
   }
 
   @Test
@@ -61,7 +63,7 @@ final class LateFieldsTest {
 
     harness.update("red", "{\"stock\":2}");
 
-    assertThat(countDocumentsWith("color")).isEqualTo(1);
+    assertThat(harness.countDocumentsWith("color")).isEqualTo(1);
   }
 
   @Test
@@ -78,13 +80,45 @@ final class LateFieldsTest {
             new DocumentState("red", 2, 2, source, 0),
             EntryVersion.CURRENT);
 
-    assertThat(countDocumentsWith("color")).isEqualTo(1);
+    assertThat(harness.countDocumentsWith("color")).isEqualTo(1);
   }
 
-  private long countDocumentsWith(String fieldName) {
-    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
-    long documentCount = snapshot.getFieldStatistics(fieldName).documentCount();
-    snapshot.release();
-    return documentCount;
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false_allow_templates | "XL" | {"size":{"type":"keyword"}}                     | size
+          true                  | null | {"size":{"type":"keyword","null_value":"none"}} | size
+          true                  | null | {"size":{"type":"keyword","copy_to":"all"}}     | all
+          """)
+  void valueThatAnyModeLeftUnmappedIsIndexedByAVersion3Update(
+      String dynamicMode,
+      String value,
+      String lateFields,
+      String indexedField,
+      @TempDir Path directory)
+      throws IOException {
+    for (EntryVersion version : List.of(EntryVersion.V2, EntryVersion.V3)) {
+      try (var engine =
+          new EngineHarness(directory.resolve(version.name()), EngineHarness.createSettings(2))) {
+        engine.setSchema(
+            EngineHarness.parseSchema(
+                """
+                {"dynamic":"%s","properties":{
+                  "stock":{"type":"long"},"all":{"type":"keyword","null_value":"none"}}}"""
+                    .formatted(dynamicMode)));
+        engine.apply(
+            EngineHarness.createIndex("a", "{\"stock\":1,\"size\":" + value + "}"), version);
+        engine.extendMapping("{\"properties\":" + lateFields + "}");
+        engine.reopen(engine.writeCheckpoint());
+
+        engine.apply(EngineHarness.createUpdate(engine.getSchema(), "a", "{\"stock\":2}"), version);
+        assertThat(engine.countDocumentsWith(indexedField))
+            .isEqualTo(version == EntryVersion.V3 ? 1 : 0);
+        engine.update("a", "{\"stock\":3}");
+        assertThat(engine.countDocumentsWith(indexedField)).isEqualTo(1);
+      }
+    }
   }
 }

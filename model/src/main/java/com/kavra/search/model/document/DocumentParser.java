@@ -1,5 +1,6 @@
 package com.kavra.search.model.document;
 
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
@@ -25,16 +26,22 @@ public final class DocumentParser {
   private final JsonParser parser;
   private final boolean isLenient;
 
-  private final DynamicUpdateBuilder dynamicUpdate;
+  private final EntryVersion version;
+  private final UnmappedMemberHandler dynamicUpdate;
 
   private final ValueCollector values;
 
   private int startOffset;
 
   private DocumentParser(
-      Mapping mapping, JsonParser parser, boolean isLenient, @Nullable InferenceContext inference) {
-    this.dynamicUpdate = new DynamicUpdateBuilder(mapping, inference);
-    this.values = new ValueCollector(mapping, /* omitsExcessValues= */ isLenient);
+      Mapping mapping,
+      JsonParser parser,
+      boolean isLenient,
+      EntryVersion version,
+      UnmappedMemberHandler dynamicUpdate) {
+    this.dynamicUpdate = dynamicUpdate;
+    this.values = new ValueCollector(mapping, isLenient, version);
+    this.version = version;
     this.isLenient = isLenient;
     this.mapping = mapping;
     this.parser = parser;
@@ -45,24 +52,40 @@ public final class DocumentParser {
    * dynamic update has only the first unmapped field; {@link InferenceContext} infers them all.
    */
   public static ParsedDocument parse(Mapping mapping, byte[] json) {
-    ParsedDocument flat = FlatDocumentScanner.tryParse(mapping, json);
-    return flat != null ? flat : parse(mapping, json, null);
+    return parseLogged(mapping, json, EntryVersion.CURRENT);
+  }
+
+  /** Like {@link #parse(Mapping, byte[])}, by the rules of a log entry of {@code version}. */
+  public static ParsedDocument parseLogged(Mapping mapping, byte[] json, EntryVersion version) {
+    ParsedDocument flat =
+        version == EntryVersion.V1 ? null : FlatDocumentScanner.tryParse(mapping, json, version);
+    return flat != null
+        ? flat
+        : parseWithoutInference(mapping, json, /* isLenient= */ false, version);
   }
 
   static ParsedDocument parse(Mapping mapping, byte[] json, @Nullable InferenceContext inference) {
     return readJson(
-        json, parser -> new DocumentParser(mapping, parser, false, inference).parseRoot(json));
+        json,
+        parser ->
+            new DocumentParser(
+                    mapping,
+                    parser,
+                    false,
+                    EntryVersion.CURRENT,
+                    new DynamicUpdateBuilder(mapping, inference))
+                .parseRoot(json));
   }
 
   /** Returns the unmapped fields in which {@code json} has a number with a fraction. */
   static Set<String> listFractionalPaths(Mapping mapping, byte[] json, InferenceContext inference) {
-    return readJson(
+    DynamicUpdateBuilder update = new DynamicUpdateBuilder(mapping, inference);
+    readJson(
         json,
-        parser -> {
-          DocumentParser documentParser = new DocumentParser(mapping, parser, false, inference);
-          documentParser.parseRoot(json);
-          return documentParser.dynamicUpdate.getFractionalPaths();
-        });
+        parser ->
+            new DocumentParser(mapping, parser, false, EntryVersion.CURRENT, update)
+                .parseRoot(json));
+    return update.getFractionalPaths();
   }
 
   /**
@@ -71,8 +94,23 @@ public final class DocumentParser {
    * their number, and the result names their fields.
    */
   public static ParsedDocument parseStored(Mapping mapping, byte[] json) {
+    return parseStored(mapping, json, EntryVersion.CURRENT);
+  }
+
+  /** Like {@link #parseStored(Mapping, byte[])}, by the rules of a log entry of {@code version}. */
+  public static ParsedDocument parseStored(Mapping mapping, byte[] json, EntryVersion version) {
+    return parseWithoutInference(mapping, json, /* isLenient= */ true, version);
+  }
+
+  private static ParsedDocument parseWithoutInference(
+      Mapping mapping, byte[] json, boolean isLenient, EntryVersion version) {
+    UnmappedMemberHandler handler =
+        version == EntryVersion.V1
+            ? new Version1MemberValidator(mapping)
+            : new DynamicUpdateBuilder(mapping, null);
     return readJson(
-        json, parser -> new DocumentParser(mapping, parser, true, null).parseRoot(json));
+        json,
+        parser -> new DocumentParser(mapping, parser, isLenient, version, handler).parseRoot(json));
   }
 
   static <T> T readJson(byte[] json, Function<JsonParser, T> reader) {
@@ -105,7 +143,9 @@ public final class DocumentParser {
       values.recordOtherMember();
     }
     for (; name != null; name = parser.nextName()) {
-      String path = ObjectMapping.joinPath(objectPath, ObjectMapping.trimName(name));
+      String path =
+          ObjectMapping.joinPath(
+              objectPath, version == EntryVersion.V1 ? name : ObjectMapping.trimName(name));
       parseOrSkipValue(path, parser.nextToken(), hasPlainPath && name.indexOf('.') < 0);
     }
   }
@@ -116,6 +156,9 @@ public final class DocumentParser {
     } catch (KavraException e) {
       if (!isLenient) {
         throw e;
+      }
+      if (version.isAtLeast(EntryVersion.V3)) {
+        values.recordOtherMember();
       }
       parser.skipChildren();
     }
@@ -137,10 +180,9 @@ public final class DocumentParser {
       copyValue(fields);
     } else if (token == JsonToken.START_OBJECT) {
       if (!fields.isEmpty()) {
-        throw ValueCollector.createValueError(
-            fields.getFirst(), "{...}", "expected a value, got an object");
-      }
-      if (mapping.getLevels().isNested(path)) {
+        values.addMalformedObject(fields);
+        parser.skipChildren();
+      } else if (mapping.getLevels().isNested(path)) {
         values.recordOtherMember();
         values.getElements().enterElement(path);
         parseMembers(path, /* hasPlainPath= */ false);
@@ -171,7 +213,7 @@ public final class DocumentParser {
         addNullValues(targetFields);
       } else if (!targetFields.isEmpty()) {
         addScalar(targetFields, /* hasPlainPath= */ false);
-      } else if (dynamicUpdate.isContentMapped(targets.get(i))) {
+      } else if (!values.skipsInvalidValues() && dynamicUpdate.isContentMapped(targets.get(i))) {
         dynamicUpdate.addField(targets.get(i), parser.currentToken(), parser.getString());
       }
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
 /** Decides what becomes of the members of one document that the mapping lacks. Not thread-safe. */
-final class DynamicUpdateBuilder {
+final class DynamicUpdateBuilder implements UnmappedMemberHandler {
   private final Mapping mapping;
 
   /** Null if the caller needs to know only whether the mapping lacks a field. */
@@ -36,10 +36,8 @@ final class DynamicUpdateBuilder {
     this.inference = inference;
   }
 
-  /**
-   * Returns whether {@code path}, which is not a field, holds or may come to hold mapped fields.
-   */
-  boolean isContentMapped(String path) {
+  @Override
+  public boolean isContentMapped(String path) {
     ObjectMapping object = path.isEmpty() ? null : mapping.findObject(path);
     if (object != null) {
       return object.enabled();
@@ -54,8 +52,8 @@ final class DynamicUpdateBuilder {
     return mode != DynamicMode.FALSE && (inference != null || update == null);
   }
 
-  /** Adds an object unless it is mapped, and returns whether its members can be parsed now. */
-  boolean enterObject(String path) {
+  @Override
+  public boolean enterObject(String path) {
     if (mapping.findObject(path) != null) {
       return true;
     }
@@ -75,8 +73,8 @@ final class DynamicUpdateBuilder {
     return false;
   }
 
-  /** Adds a field for a value, unless an earlier value has added it. */
-  void addField(String path, JsonToken token, String text) {
+  @Override
+  public void addField(String path, JsonToken token, String text) {
     MappingOptions options = mapping.getOptions();
     if (!addedPaths.containsKey(path)) {
       checkNewField(path);
@@ -105,8 +103,8 @@ final class DynamicUpdateBuilder {
     return Maps.filterValues(addedPaths, Boolean::booleanValue).keySet();
   }
 
-  /** Returns the added fields and objects, or null if there are none. */
-  @Nullable Mapping build() {
+  @Override
+  public @Nullable Mapping build() {
     return update == null ? null : update.build();
   }
 

@@ -2,6 +2,7 @@ package com.kavra.search.model.document;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import java.lang.invoke.MethodHandles;
@@ -34,15 +35,15 @@ final class FlatDocumentScanner {
 
   private int position;
 
-  private FlatDocumentScanner(Mapping mapping, byte[] json) {
+  private FlatDocumentScanner(Mapping mapping, byte[] json, EntryVersion version) {
     this.mapping = mapping;
     this.json = json;
-    this.values = new ValueCollector(mapping, /* omitsExcessValues= */ false);
+    this.values = new ValueCollector(mapping, /* isLenient= */ false, version);
   }
 
   /** Returns null, or has the outcome of {@link DocumentParser#parse}. */
-  static @Nullable ParsedDocument tryParse(Mapping mapping, byte[] json) {
-    FlatDocumentScanner scanner = new FlatDocumentScanner(mapping, json);
+  static @Nullable ParsedDocument tryParse(Mapping mapping, byte[] json, EntryVersion version) {
+    FlatDocumentScanner scanner = new FlatDocumentScanner(mapping, json, version);
     return json.length <= MAX_JSON_BYTES && scanner.tryScanObject()
         ? scanner.values.createDocument(json, null)
         : null;

@@ -7,12 +7,14 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
+import com.kavra.search.model.mapping.Version1Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -39,16 +41,23 @@ final class ValueCollector {
 
   private final List<FieldValue> values = new ArrayList<>();
   private final NestedLevels levels;
-  private final boolean omitsExcessValues;
+  private final boolean isLenient;
+  private final EntryVersion version;
   private @Nullable ElementTracker elements;
   private boolean hasOnlyMappedScalars = true;
 
   /** The number of values of each field after {@link #MAX_VALUE_COUNT} was reached. */
   private @Nullable Multiset<Integer> excessFieldOrdinals;
 
-  ValueCollector(Mapping mapping, boolean omitsExcessValues) {
+  ValueCollector(Mapping mapping, boolean isLenient, EntryVersion version) {
     this.levels = mapping.getLevels();
-    this.omitsExcessValues = omitsExcessValues;
+    this.isLenient = isLenient;
+    this.version = version;
+  }
+
+  /** Returns whether a value that one field refuses is still added to the other fields. */
+  boolean skipsInvalidValues() {
+    return isLenient && version.isAtLeast(EntryVersion.V3);
   }
 
   /** Returns the tracker, which only a document with nested fields creates. */
@@ -69,6 +78,16 @@ final class ValueCollector {
     for (int i = 0; i < fields.size(); i++) {
       addValue(fields.get(i), literal, hasPlainPath);
     }
+  }
+
+  /** Ignores an object that stands where {@code fields} expect a scalar, or throws a 400. */
+  void addMalformedObject(List<FieldMapping> fields) {
+    for (FieldMapping field : fields) {
+      if (!version.isAtLeast(EntryVersion.V3) || !field.options().ignoresMalformed()) {
+        throw createValueError(field, "{...}", "expected a value, got an object");
+      }
+    }
+    hasOnlyMappedScalars = false;
   }
 
   void addNullValues(List<FieldMapping> fields, int offset) {
@@ -103,7 +122,19 @@ final class ValueCollector {
   }
 
   private void addValue(FieldMapping field, Literal literal, boolean hasPlainPath) {
-    if (values.size() == MAX_VALUE_COUNT && !omitsExcessValues) {
+    try {
+      addValidValue(field, literal, hasPlainPath);
+    } catch (KavraException e) {
+      if (!skipsInvalidValues()) {
+        throw e;
+      }
+      hasOnlyMappedScalars = false;
+    }
+  }
+
+  private void addValidValue(FieldMapping field, Literal literal, boolean hasPlainPath) {
+    // Release 0.1.0 had no limit on the values of a document, and may have acknowledged this one.
+    if (values.size() == MAX_VALUE_COUNT && !isLenient && version != EntryVersion.V1) {
       throw ErrorType.TOO_LARGE.createException(
           "a document may have at most %d values, counting each sub-field and copy",
           MAX_VALUE_COUNT);
@@ -124,18 +155,25 @@ final class ValueCollector {
       checkArgument(
           field.options().coerces() || !literal.isQuoted,
           "expected a number without quotes, since [coerce] is false");
-      long number = field.type().isNumeric() ? field.encodeValue(text) : 0;
+      long number = field.type().isNumeric() ? encodeValue(field, text) : 0;
       if (values.size() < MAX_VALUE_COUNT || tryAdmitExcessValue(field)) {
         values.add(
             new FieldValue(
                 field, text, number, literal.offset, literal.length, hasPlainPath, element));
       }
-    } catch (IllegalArgumentException e) {
+    } catch (RuntimeException e) {
+      // Encoding depends only on the field and the text, so every replica fails alike.
       if (!field.options().ignoresMalformed()) {
         throw createValueError(field, text, String.valueOf(e.getMessage()));
       }
       hasOnlyMappedScalars = false;
     }
+  }
+
+  private long encodeValue(FieldMapping field, String text) {
+    return version == EntryVersion.V1
+        ? Version1Values.encodeValue(field, text)
+        : field.encodeValue(text);
   }
 
   private boolean tryAdmitExcessValue(FieldMapping field) {

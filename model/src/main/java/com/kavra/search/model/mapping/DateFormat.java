@@ -201,8 +201,8 @@ public final class DateFormat {
           || position.getIndex() < text.length()) {
         return null;
       }
-      ZoneId zone = fields.query(TemporalQueries.zone());
       try {
+        ZoneId zone = fields.query(TemporalQueries.zone());
         return ZonedDateTime.of(
                 getDate(fields),
                 LocalTime.of(

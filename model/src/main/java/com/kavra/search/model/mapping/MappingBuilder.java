@@ -30,15 +30,21 @@ public final class MappingBuilder {
 
   /** Throws a 400 unless a document or mapping may use {@code path}. */
   public static void validatePath(String path) {
-    if (METADATA_FIELD_NAMES.contains(path)) {
-      throw ErrorType.MAPPER_PARSING.createException(
-          "Field [%s] is a metadata field and cannot be added inside a document", path);
-    }
     if (path.length() > MAX_PATH_LENGTH) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "the full name of a field may have at most %d characters, got %d in [%s...]",
           MAX_PATH_LENGTH, path.length(), path.substring(0, 100));
     }
+    validatePathOfAnyLength(path);
+  }
+
+  /** Like {@link #validatePath}, without the limit that release 0.1.0 lacked. */
+  public static void validatePathOfAnyLength(String path) {
+    if (METADATA_FIELD_NAMES.contains(path)) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "Field [%s] is a metadata field and cannot be added inside a document", path);
+    }
+
     List<String> names = Splitter.on('.').splitToList(path);
     if (names.stream().anyMatch(String::isBlank)) {
       throw ErrorType.MAPPER_PARSING.createException(

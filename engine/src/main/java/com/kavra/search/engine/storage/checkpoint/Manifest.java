@@ -21,7 +21,7 @@ public record Manifest(
     long textChangeCount,
     byte[] state) {
 
-  private static final FileFormat FORMAT = new FileFormat("KavraManifest", 1, 3);
+  private static final FileFormat FORMAT = new FileFormat("KavraManifest", 1, 4);
   private static final String FILE_NAME = "manifest";
 
   /** The content files of one leaf, and the partitions that may have a document in it. */

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
 import com.kavra.search.model.mapping.DynamicMode;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
 import org.apache.lucene.store.DataInput;
@@ -14,13 +15,19 @@ import org.apache.lucene.store.DataOutput;
  * @param fieldCount the number of fields in the last mapping that the partition had
  * @param mayHaveUnmappedValues whether any of its mappings kept values in {@code _source} only
  * @param sequenceNumberLimit the documents with a {@code _seq_no} from this on are not affected
+ * @param hasVersion3Rules whether unmapped nulls and {@code false_allow_templates} are considered.
+ *     A partition adopts them at a log index that all replicas share.
  */
-public record LateFields(int fieldCount, boolean mayHaveUnmappedValues, long sequenceNumberLimit) {
+public record LateFields(
+    int fieldCount,
+    boolean mayHaveUnmappedValues,
+    long sequenceNumberLimit,
+    boolean hasVersion3Rules) {
   /** The state of a partition without documents. */
-  static final LateFields NONE = new LateFields(0, false, 0);
+  static final LateFields NONE = new LateFields(0, false, 0, false);
 
   /** The state of a partition that was last written by release 0.1.0, which did not record it. */
-  static final LateFields UNKNOWN = new LateFields(0, true, Long.MAX_VALUE);
+  static final LateFields UNKNOWN = new LateFields(0, true, Long.MAX_VALUE, false);
 
   public boolean mayAffect(long sequenceNumber) {
     return sequenceNumber < sequenceNumberLimit;
@@ -38,15 +45,21 @@ public record LateFields(int fieldCount, boolean mayHaveUnmappedValues, long seq
             .anyMatch(
                 field ->
                     mayHaveUnmappedValues
+                        || (hasVersion3Rules && mayIndexNull(field))
                         || mapping.findFieldsAt(field.getSourcePath()).getFirst().ordinal()
                             < fieldCount);
     boolean ignoresUnmappedValues =
         mapping.getObjects().stream()
-            .anyMatch(object -> mapping.getDynamicMode(object.path()) == DynamicMode.FALSE);
+            .map(object -> mapping.getDynamicMode(object.path()))
+            .anyMatch(
+                mode ->
+                    mode == DynamicMode.FALSE
+                        || (hasVersion3Rules && mode == DynamicMode.FALSE_ALLOW_TEMPLATES));
     return new LateFields(
         mapping.getFields().size(),
         mayHaveUnmappedValues || ignoresUnmappedValues,
-        hasLateField ? nextSequenceNumber : sequenceNumberLimit);
+        hasLateField ? nextSequenceNumber : sequenceNumberLimit,
+        hasVersion3Rules);
   }
 
   /**
@@ -58,8 +71,22 @@ public record LateFields(int fieldCount, boolean mayHaveUnmappedValues, long seq
       return NONE.withMapping(mapping, 0);
     }
     return isUnknown()
-        ? new LateFields(mapping.getFields().size(), true, nextSequenceNumber)
+        ? new LateFields(mapping.getFields().size(), true, nextSequenceNumber, false)
         : this;
+  }
+
+  /**
+   * Returns the state before a write of version 3. The earlier rules may have missed any document.
+   */
+  LateFields adoptVersion3Rules(Mapping mapping, long nextSequenceNumber, boolean hasDocuments) {
+    return hasVersion3Rules
+        ? this
+        : new LateFields(mapping.getFields().size(), hasDocuments, nextSequenceNumber, true)
+            .withMapping(mapping, nextSequenceNumber);
+  }
+
+  private static boolean mayIndexNull(FieldMapping field) {
+    return field.options().getNullValue() != null || !field.options().getCopyTargets().isEmpty();
   }
 
   /** Returns whether no write with a budget, and no export, has followed release 0.1.0. */
@@ -71,9 +98,14 @@ public record LateFields(int fieldCount, boolean mayHaveUnmappedValues, long seq
     output.writeVInt(fieldCount);
     output.writeByte((byte) (mayHaveUnmappedValues ? 1 : 0));
     output.writeVLong(sequenceNumberLimit);
+    output.writeByte((byte) (hasVersion3Rules ? 1 : 0));
   }
 
-  static LateFields readFrom(DataInput input) throws IOException {
-    return new LateFields(input.readVInt(), input.readByte() != 0, input.readVLong());
+  static LateFields readFrom(DataInput input, int manifestVersion) throws IOException {
+    return new LateFields(
+        input.readVInt(),
+        input.readByte() != 0,
+        input.readVLong(),
+        manifestVersion >= 4 && input.readByte() != 0);
   }
 }

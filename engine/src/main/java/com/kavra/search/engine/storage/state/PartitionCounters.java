@@ -1,7 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
 import com.kavra.search.engine.PartitionStatistics;
-import com.kavra.search.engine.WriteBudget;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
 import org.apache.lucene.store.DataInput;
@@ -47,12 +47,14 @@ public final class PartitionCounters {
     lateFields = lateFields.withMapping(mapping, nextSequenceNumber);
   }
 
-  /** Must precede each write of a log entry that has {@code budget}. */
-  public void updateLateFields(Mapping mapping, WriteBudget budget) {
+  /** Must precede each write of a log entry that has {@code entryVersion}. */
+  public void updateLateFields(Mapping mapping, EntryVersion entryVersion) {
     lateFields =
-        budget.isUnlimited()
-            ? LateFields.UNKNOWN
-            : lateFields.resolveForWrite(mapping, nextSequenceNumber);
+        switch (entryVersion) {
+          case V1 -> LateFields.UNKNOWN;
+          case V2 -> lateFields.resolveForWrite(mapping, nextSequenceNumber);
+          case V3 -> lateFields.adoptVersion3Rules(mapping, nextSequenceNumber, documentCount > 0);
+        };
   }
 
   public long getNextSequenceNumber() {
@@ -99,7 +101,7 @@ public final class PartitionCounters {
    */
   public PartitionCounters copyForExport(Mapping mapping) {
     PartitionCounters copy = copy();
-    copy.lateFields = lateFields.resolveForWrite(mapping, nextSequenceNumber);
+    copy.updateLateFields(mapping, EntryVersion.CURRENT);
     return copy;
   }
 
@@ -122,7 +124,8 @@ public final class PartitionCounters {
     counters.documentCount = input.readVLong();
     counters.tombstoneCount = input.readVLong();
     counters.sourceBytes = input.readVLong();
-    counters.lateFields = manifestVersion == 1 ? LateFields.UNKNOWN : LateFields.readFrom(input);
+    counters.lateFields =
+        manifestVersion == 1 ? LateFields.UNKNOWN : LateFields.readFrom(input, manifestVersion);
     counters.omittedFields =
         manifestVersion < 3 ? OmittedFields.NONE : OmittedFields.readFrom(input);
     return counters;

@@ -22,7 +22,7 @@ public final class BudgetMeter {
     this.budget = budget;
   }
 
-  WriteBudget getBudget() {
+  public WriteBudget getBudget() {
     return budget;
   }
 

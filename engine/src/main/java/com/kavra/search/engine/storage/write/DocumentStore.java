@@ -179,7 +179,7 @@ public final class DocumentStore {
   }
 
   /** Returns whether a live document has a value in a field that was mapped after its analysis. */
-  boolean hasUnindexedField(CurrentDocument current) {
+  boolean hasUnindexedField(CurrentDocument current, EntryVersion entryVersion) {
     if (!mayHaveUnindexedField(current)) {
       return false;
     }
@@ -187,7 +187,7 @@ public final class DocumentStore {
       tokenPipeline.finishTasks();
     }
     ParsedDocument parsed =
-        DocumentParser.parseStored(getMapping(), current.readSource(getMapping()));
+        DocumentParser.parseStored(getMapping(), current.readSource(getMapping()), entryVersion);
     return !DocumentPreparer.groupByField(parsed).stream()
         .allMatch(values -> current.hasField(values.getFirst().field()));
   }
@@ -216,13 +216,16 @@ public final class DocumentStore {
     DocumentKey key = DocumentKey.of(state.id());
     CurrentDocument current = find(key, partitionOrdinal);
     byte[] source = state.source();
+    if (entryVersion.isAtLeast(EntryVersion.V3)) {
+      getCounters(partitionOrdinal).updateLateFields(getMapping(), entryVersion);
+    }
     // A move that release 0.1.0 began has the effect that it had on the replicas of that release.
     boolean ignoresLateFields = getCounters(partitionOrdinal).getLateFields().isUnknown();
     if (source != null
         && current != null
         && current.isLive()
-        && (ignoresLateFields || !hasUnindexedField(current))
-        && tryUpdateColumns(current, source, state)) {
+        && (ignoresLateFields || !hasUnindexedField(current, entryVersion))
+        && tryUpdateColumns(current, source, state, entryVersion)) {
       return;
     }
     remove(current);
@@ -232,7 +235,7 @@ public final class DocumentStore {
     } else {
       indexer.indexDocument(
           state.id(),
-          DocumentParser.parseStored(getMapping(), source),
+          DocumentParser.parseStored(getMapping(), source, entryVersion),
           TokenCounter.UNLIMITED,
           prepared ->
               addDocument(
@@ -256,12 +259,14 @@ public final class DocumentStore {
     }
   }
 
-  private boolean tryUpdateColumns(CurrentDocument current, byte[] source, DocumentState state) {
+  private boolean tryUpdateColumns(
+      CurrentDocument current, byte[] source, DocumentState state, EntryVersion entryVersion) {
     byte[] patch = SourceDifference.findValuePatch(current.readSource(getMapping()), source);
     List<ColumnValue> values =
         patch == null
             ? List.of()
-            : WriteOperation.extractColumnValues(DocumentParser.parseStored(getMapping(), patch));
+            : WriteOperation.extractColumnValues(
+                DocumentParser.parseStored(getMapping(), patch, entryVersion));
     if (compareColumns(current, values) == ColumnComparison.NOT_UPDATABLE) {
       return false;
     }

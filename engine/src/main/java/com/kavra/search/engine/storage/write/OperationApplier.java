@@ -10,7 +10,6 @@ import com.kavra.search.engine.storage.write.DocumentStore.ColumnComparison;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.DocumentParser;
-import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
@@ -55,7 +54,7 @@ final class OperationApplier {
       @Nullable CurrentDocument current,
       long timestampMillis) {
     OperationApplier applier = new OperationApplier(store, meter, partitionOrdinal, write, current);
-    applier.partition.updateLateFields(store.getMapping(), meter.getBudget());
+    applier.partition.updateLateFields(store.getMapping(), meter.getBudget().entryVersion());
     try {
       return switch (write.operation.action()) {
         case WriteAction.Update update -> applier.applyUpdate(update);
@@ -136,7 +135,7 @@ final class OperationApplier {
     if (!meter.getBudget().isUnlimited()
         && partition.getLateFields().mayAffect(current.getSequenceNumber())) {
       meter.addUsedBytes(current.getSourceRecordLength());
-      if (store.hasUnindexedField(current)) {
+      if (store.hasUnindexedField(current, meter.getBudget().entryVersion())) {
         return indexSource(mergePatch(current, update).json(), version);
       }
     }
@@ -178,7 +177,7 @@ final class OperationApplier {
           .getIndexer()
           .indexDocument(
               operation.id(),
-              parseSource(json),
+              DocumentParser.parseLogged(store.getMapping(), json, budget.entryVersion()),
               budget.documentMemoryBytes(),
               prepared -> storeDocument(prepared, version));
     } catch (KavraException e) {
@@ -192,18 +191,6 @@ final class OperationApplier {
   private static OperationOutcome createNoop(CurrentDocument document) {
     return new OperationOutcome.Success(
         WriteResult.NOOP, document.getVersion(), document.getSequenceNumber());
-  }
-
-  /** Release 0.1.0 had no limit on the values of a document, and may have acknowledged this one. */
-  private ParsedDocument parseSource(byte[] json) {
-    try {
-      return DocumentParser.parse(store.getMapping(), json);
-    } catch (KavraException e) {
-      if (e.getType() == ErrorType.TOO_LARGE && meter.getBudget().isUnlimited()) {
-        return DocumentParser.parseStored(store.getMapping(), json);
-      }
-      throw e;
-    }
   }
 
   private OperationOutcome replaceDocument(PreparedDocument document, long version) {

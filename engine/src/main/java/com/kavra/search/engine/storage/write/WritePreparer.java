@@ -10,6 +10,7 @@ import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.source.SourceMerger;
 import com.kavra.search.engine.storage.state.CurrentDocument;
 import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.WriteAction;
@@ -33,14 +34,19 @@ public record WritePreparer(
     List<OpenLeaf> leaves,
     long version,
     DocumentPreparer documentPreparer,
+    EntryVersion entryVersion,
     AtomicLong preparedBytes) {
   /**
    * Bounds the heap of the documents that wait for the writer, which prepares later ones itself.
    */
   private static final long MAX_PREPARED_BYTES = 8 << 20;
 
-  public WritePreparer(List<OpenLeaf> leaves, long version, DocumentPreparer documentPreparer) {
-    this(leaves, version, documentPreparer, new AtomicLong());
+  public WritePreparer(
+      List<OpenLeaf> leaves,
+      long version,
+      DocumentPreparer documentPreparer,
+      EntryVersion entryVersion) {
+    this(leaves, version, documentPreparer, entryVersion, new AtomicLong());
   }
 
   /** Returns whether {@code operation} is likely to need a document analysed. */
@@ -149,7 +155,7 @@ public record WritePreparer(
       }
       PreparedDocument document =
           documentPreparer.prepareOrdinary(
-              DocumentParser.parse(documentPreparer.getMapping(), json));
+              DocumentParser.parseLogged(documentPreparer.getMapping(), json, entryVersion));
       preparedBytes.addAndGet(document == null ? MAX_PREPARED_BYTES : document.getIndexingBytes());
       return document;
     } catch (KavraException _) {

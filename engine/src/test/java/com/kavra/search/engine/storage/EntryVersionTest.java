@@ -1,0 +1,128 @@
+package com.kavra.search.engine.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.document.WriteResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A log entry has the outcome that it had in the release that wrote it. */
+final class EntryVersionTest {
+  private EngineHarness harness;
+
+  @BeforeEach
+  void openEngine(@TempDir Path directory) throws IOException {
+    harness = new EngineHarness(directory, EngineHarness.createSettings(100));
+  }
+
+  @AfterEach
+  void closeEngine() {
+    harness.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "type":"date"                                | 1700000000.5
+          "type":"date"                                | "2026-02-03T04:05:06,789Z"
+          "type":"date"                                | "2026-02-03T04:05:06Europe/Paris"
+          "type":"date","format":"date"                | "2026-2-3"
+          "type":"date","format":"date_optional_time"  | "2026-2-3"
+          "type":"date","format":"date_time_no_millis" | "2026-02-03T04:05:06+01"
+          "type":"long"                                | " 3"
+          "type":"double"                              | "3.5 "
+          """)
+  void valueThatOnlyRelease1RefusedFailsAnUpdateOfVersion1(String field, String value) {
+    harness.apply(EngineHarness.createIndex("a", "{\"late\":" + value + "}"), EntryVersion.V1);
+    harness.extendMapping("{\"properties\":{\"late\":{" + field + "}}}");
+
+    assertThat(updateTitle(EntryVersion.V1)).isInstanceOf(OperationOutcome.Failure.class);
+    assertThat(updateTitle(EntryVersion.V2))
+        .isEqualTo(new OperationOutcome.Success(WriteResult.UPDATED, 2, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"x\":[1,\"one\"]}",
+        "{\"x\":1,\"y\":1e60}",
+        "{\"x\":1,\"x.y\":2}",
+        "{\"x\":1,\"y..z\":2}",
+        "{\"x.\":1}",
+        "{\"x\":[\"2026-02-03\",\"soon\"]}"
+      })
+  void unmappedValuesAreValidatedInAnEntryOfVersion1(String source) {
+    harness.apply(EngineHarness.createIndex("a", source), EntryVersion.V1);
+    harness.extendMapping("{\"dynamic\":true}");
+
+    assertThat(updateTitle(EntryVersion.V1)).isInstanceOf(OperationOutcome.Failure.class);
+    assertThat(updateTitle(EntryVersion.V2)).isInstanceOf(OperationOutcome.Success.class);
+  }
+
+  @Test
+  void nameWithATrailingDotIsUnmappedInAnEntryOfVersion1() {
+    assertAcceptedOnlyInVersion1("{\"stock\":3,\"stock.\":\"3 pcs\"}");
+  }
+
+  @Test
+  void nameOfAnyLengthIsValidInAnEntryOfVersion1() {
+    harness.extendMapping("{\"dynamic\":true}");
+    assertAcceptedOnlyInVersion1("{\"" + "x".repeat(1_001) + "\":1}");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void storedOffsetPast18HoursFailsOnlyItsUpdate(EntryVersion version) {
+    harness.apply(EngineHarness.createIndex("a", "{\"late\":\"2026-02-03 04:05+20:00\"}"), version);
+    harness.extendMapping(
+        "{\"properties\":{\"late\":{\"type\":\"date\",\"format\":\"yyyy-MM-dd HH:mmXXX\"}}}");
+
+    assertThat(updateTitle(version))
+        .isInstanceOfSatisfying(
+            OperationOutcome.Failure.class,
+            failure -> assertThat(failure.error().getType()).isEqualTo(ErrorType.MAPPER_PARSING));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"long", "date"})
+  void objectIsAnIgnorableMalformedValueFromVersion3On(String type) {
+    harness.extendMapping(
+        "{\"properties\":{\"size\":{\"type\":\"%s\",\"ignore_malformed\":true}}}".formatted(type));
+    WriteOperation operation =
+        EngineHarness.createIndex("a", "{\"size\":{\"title\":[1]},\"brand\":\"b\"}");
+
+    assertThat(harness.apply(operation, EntryVersion.V2))
+        .isInstanceOf(OperationOutcome.Failure.class);
+    assertThat(harness.apply(operation, EntryVersion.V3))
+        .isEqualTo(new OperationOutcome.Success(WriteResult.CREATED, 1, 0));
+    assertThat(List.of("title", "brand")).map(harness::countDocumentsWith).containsExactly(0L, 1L);
+  }
+
+  private void assertAcceptedOnlyInVersion1(String source) {
+    WriteOperation operation = EngineHarness.createIndex("a", source);
+    assertThat(harness.apply(operation, EntryVersion.V1))
+        .isEqualTo(new OperationOutcome.Success(WriteResult.CREATED, 1, 0));
+    assertThat(harness.apply(operation, EntryVersion.V2))
+        .isInstanceOf(OperationOutcome.Failure.class);
+  }
+
+  private OperationOutcome updateTitle(EntryVersion version) {
+    return harness.apply(
+        EngineHarness.createUpdate(harness.getSchema(), "a", "{\"title\":\"lamp\"}"), version);
+  }
+}
