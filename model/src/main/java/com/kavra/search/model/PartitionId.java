@@ -9,6 +9,9 @@ import com.fasterxml.jackson.annotation.JsonValue;
 public record PartitionId(int generation, int slot) implements Comparable<PartitionId> {
   private static final int SLOT_BITS = 12;
 
+  /** With the 19 bits of a generation, a {@code _seq_no} stays exact as a double. */
+  private static final int SEQUENCE_NUMBER_BITS = 34;
+
   /** The highest permitted value of {@code index.partitions_per_generation}. */
   public static final int MAX_SLOT_COUNT = 1 << SLOT_BITS;
 
@@ -41,6 +44,14 @@ public record PartitionId(int generation, int slot) implements Comparable<Partit
   /** Packs this id into a non-negative int that sorts by generation, then by slot. */
   public int toOrdinal() {
     return generation << SLOT_BITS | slot;
+  }
+
+  /**
+   * Returns the lowest {@code _seq_no} of new writes. Each generation has its own range, so that an
+   * id that is created again in a later one does not repeat a number.
+   */
+  public long getFirstSequenceNumber() {
+    return (long) generation << SEQUENCE_NUMBER_BITS;
   }
 
   /** Returns the partition of the same slot in the next generation. */

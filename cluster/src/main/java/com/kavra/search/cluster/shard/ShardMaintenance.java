@@ -2,7 +2,13 @@ package com.kavra.search.cluster.shard;
 
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardCommand.SequenceNumberLimit;
+import com.kavra.search.cluster.shard.state.ShardStateMachine;
+import com.kavra.search.engine.ShardEngine;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 
 /**
  * The periodic work of one replica. On the leader it logs the expiry of tombstones and of idle
@@ -13,8 +19,14 @@ final class ShardMaintenance {
   /** Lets a burst of moves share one checkpoint. */
   private static final Duration CHECKPOINT_DELAY = Duration.ofSeconds(20);
 
+  private static final int SAMPLES_PER_RETENTION = 4;
+
   private final ShardReplica replica;
   private final ShardSettings settings;
+
+  /** The next {@code _seq_no} of each partition at the last ticks, oldest first. */
+  private final Deque<List<SequenceNumberLimit>> sequenceNumberSamples = new ArrayDeque<>();
+
   private PartitionTable observedPartitions;
   private boolean isCheckpointScheduled;
 
@@ -30,18 +42,39 @@ final class ShardMaintenance {
     scheduleSessionExpiry();
   }
 
+  /** The age of a tombstone is measured by this replica's timer, because wall clocks can jump. */
   private void scheduleTombstoneExpiry() {
+    sequenceNumberSamples.addLast(sampleSequenceNumbers());
     replica.scheduleWhileOpen(
-        settings.tombstoneRetention().dividedBy(4),
+        settings.tombstoneRetention().dividedBy(SAMPLES_PER_RETENTION),
         () -> {
-          if (replica.getGroup().getStatus().isLeader() && hasTombstones()) {
-            long limitMillis =
-                replica.getWriterExecutor().getEpochMillis()
-                    - settings.tombstoneRetention().toMillis();
-            var _ = replica.appendCommand(new ShardCommand.ExpireTombstones(limitMillis));
+          if (sequenceNumberSamples.size() == SAMPLES_PER_RETENTION) {
+            expireTombstones(sequenceNumberSamples.removeFirst());
           }
           scheduleTombstoneExpiry();
         });
+  }
+
+  private List<SequenceNumberLimit> sampleSequenceNumbers() {
+    ShardStateMachine machine = replica.getStateMachine();
+    return machine.getMetadata().getPartitions().getStates().keySet().stream()
+        .map(
+            partition ->
+                new SequenceNumberLimit(
+                    partition, machine.getEngine().getNextSequenceNumber(partition)))
+        .filter(limit -> limit.sequenceNumber() > 0)
+        .toList();
+  }
+
+  private void expireTombstones(List<SequenceNumberLimit> sample) {
+    ShardEngine engine = replica.getStateMachine().getEngine();
+    List<SequenceNumberLimit> limits =
+        sample.stream()
+            .filter(limit -> engine.getPartitionStatistics(limit.partition()).tombstoneCount() > 0)
+            .toList();
+    if (replica.getGroup().getStatus().isLeader() && !limits.isEmpty()) {
+      var _ = replica.appendCommand(new ShardCommand.ExpireTombstonesBelow(limits));
+    }
   }
 
   private void scheduleSessionExpiry() {
@@ -76,10 +109,5 @@ final class ShardMaintenance {
             var _ = replica.getGroup().writeCheckpoint();
           });
     }
-  }
-
-  private boolean hasTombstones() {
-    return replica.getReport().partitions().values().stream()
-        .anyMatch(statistics -> statistics.tombstoneCount() > 0);
   }
 }

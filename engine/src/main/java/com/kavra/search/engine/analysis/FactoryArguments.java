@@ -124,7 +124,8 @@ final class FactoryArguments implements ResourceLoader {
   }
 
   UnaryOperator<TokenStream> createFilter(String factoryName) {
-    return createFactory(TokenFilterFactory::forName, factoryName)::create;
+    return StemmerInputLimit.limitInput(
+        factoryName, createFactory(TokenFilterFactory::forName, factoryName)::create);
   }
 
   Supplier<Tokenizer> createTokenizer(String factoryName) {

@@ -136,7 +136,19 @@ final class LeafShardEngine implements ShardEngine {
   @Override
   public void expireTombstones(Predicate<PartitionId> partitions, long limitMillis) {
     store.expireTombstones(
-        ordinal -> partitions.test(PartitionId.fromOrdinal(ordinal)), limitMillis);
+        tombstone ->
+            tombstone.leaf().getContent().getDeletedAtMillis(tombstone.document()) < limitMillis
+                && partitions.test(PartitionId.fromOrdinal(tombstone.getPartitionOrdinal())));
+    onLayoutChange();
+  }
+
+  @Override
+  public void expireTombstonesBelow(Map<PartitionId, Long> sequenceNumberLimits) {
+    store.expireTombstones(
+        tombstone ->
+            tombstone.getSequenceNumber()
+                < sequenceNumberLimits.getOrDefault(
+                    PartitionId.fromOrdinal(tombstone.getPartitionOrdinal()), 0L));
     onLayoutChange();
   }
 

@@ -148,6 +148,16 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
+  public void expireTombstonesBelow(Map<PartitionId, Long> sequenceNumberLimits) {
+    partitions.replaceAll(
+        (id, partition) ->
+            partition.withoutStates(
+                it ->
+                    it.isTombstone()
+                        && it.sequenceNumber() < sequenceNumberLimits.getOrDefault(id, 0L)));
+  }
+
+  @Override
   public EngineSnapshot createSnapshot() {
     return new MemorySnapshot(List.copyOf(partitions.values()));
   }

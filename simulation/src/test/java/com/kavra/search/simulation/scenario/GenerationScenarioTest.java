@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ids, searches and stale maps across rollovers (I1, I6, I9). */
@@ -52,6 +53,31 @@ final class GenerationScenarioTest {
 
     assertThat(scenario.indexDocument(getAnyNode(), id).version()).isEqualTo(3);
     assertThat(findHolder(scenario.source, id)).isEqualTo(PARTITION);
+  }
+
+  @Test
+  void idThatIsCreatedAgainInALaterGenerationGetsAHigherSequenceNumber() {
+    String id = scenario.getExistingId();
+    scenario.awaitSuccess(scenario.workload.deleteDocument(getAnyNode(), id));
+    scenario.rollOver();
+    scenario.simulator.runFor(TOMBSTONE_RETENTION.multipliedBy(2));
+
+    assertThat(scenario.indexDocument(getAnyNode(), id).seqNo()).isEqualTo(1L << 34);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tombstoneLastsItsRetentionWhateverTheWallClocksShow(boolean isClockBehindAtDeletion) {
+    String id = scenario.getExistingId();
+    shiftWallClocks(Duration.ofHours(isClockBehindAtDeletion ? -1 : 0));
+    scenario.awaitSuccess(scenario.workload.deleteDocument(getAnyNode(), id));
+    shiftWallClocks(Duration.ofHours(1));
+
+    scenario.simulator.runFor(TOMBSTONE_RETENTION.minusSeconds(1));
+    assertThat(findHolder(scenario.source, id)).isEqualTo(PARTITION);
+    shiftWallClocks(Duration.ofHours(-2));
+    scenario.simulator.runFor(TOMBSTONE_RETENTION.dividedBy(2));
+    assertThat(findHolder(scenario.source, id)).isNull();
   }
 
   @Test
@@ -136,6 +162,10 @@ final class GenerationScenarioTest {
     scenario.simulator.waitFor(scenario.workload.searchAll(stale));
     assertThat(stale.getMap().getVersion()).isLessThan(current.getMap().getVersion() - 10);
     maps.release();
+  }
+
+  private void shiftWallClocks(Duration offset) {
+    scenario.cluster.getNodes().forEach(node -> node.getProcess().shiftWallClock(offset));
   }
 
   private SimulatedNode getAnyNode() {

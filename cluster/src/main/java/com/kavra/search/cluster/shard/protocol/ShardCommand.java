@@ -46,8 +46,17 @@ public sealed interface ShardCommand {
   /** Ends the write sessions that no entry after {@code logIndex} has used. */
   record ExpireSessions(long logIndex) implements ShardCommand {}
 
-  /** Removes tombstones older than {@code limitMillis} from the partitions that are not moving. */
+  /**
+   * Removes tombstones older than {@code limitMillis} from the partitions that are not moving. Only
+   * entries of format versions 1 and 2 hold it.
+   */
   record ExpireTombstones(long limitMillis) implements ShardCommand {}
+
+  /** Removes the tombstones below each of {@code limits} whose partition is not moving. */
+  record ExpireTombstonesBelow(List<SequenceNumberLimit> limits) implements ShardCommand {}
+
+  /** An exclusive upper bound on the {@code _seq_no} values of a partition. */
+  record SequenceNumberLimit(PartitionId partition, long sequenceNumber) {}
 
   /**
    * Fills a new shard from a checkpoint that a majority has staged as {@code export}. Only the

@@ -5,6 +5,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardCommand.SequenceNumberLimit;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the log records that are not client writes. Confined to the writer thread. */
@@ -48,7 +50,9 @@ final class CommandApplier {
       case ShardCommand.ExpireSessions expire ->
           runAction(() -> metadata.getSessions().expireSessionsIdleSince(expire.logIndex()));
       case ShardCommand.ExpireTombstones expire ->
-          runAction(() -> expireTombstones(expire.limitMillis()));
+          runAction(() -> engine.expireTombstones(this::canExpireTombstones, expire.limitMillis()));
+      case ShardCommand.ExpireTombstonesBelow expire ->
+          runAction(() -> expireTombstonesBelow(expire.limits()));
       case ShardCommand.Restore restore ->
           runAction(() -> assignmentApplier.restorePartitions(restore));
       case ShardCommand.ResetPartitions reset ->
@@ -112,9 +116,17 @@ final class CommandApplier {
    * Skips moving partitions. On a source, the target would never learn of a delete whose tombstone
    * had gone. On a target, the two copies would differ.
    */
-  private void expireTombstones(long limitMillis) {
-    engine.expireTombstones(
-        partition -> getState(partition).phase() == PartitionPhase.ACTIVE, limitMillis);
+  private boolean canExpireTombstones(PartitionId partition) {
+    return getState(partition).phase() == PartitionPhase.ACTIVE;
+  }
+
+  private void expireTombstonesBelow(List<SequenceNumberLimit> limits) {
+    engine.expireTombstonesBelow(
+        limits.stream()
+            .filter(limit -> canExpireTombstones(limit.partition()))
+            .collect(
+                Collectors.toMap(
+                    SequenceNumberLimit::partition, SequenceNumberLimit::sequenceNumber)));
   }
 
   private boolean isEmpty(PartitionId partition) {

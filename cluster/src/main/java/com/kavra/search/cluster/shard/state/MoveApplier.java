@@ -50,7 +50,7 @@ final class MoveApplier {
       ShardCommand.SourceCommand command, EntryVersion version) {
     MoveId move = command.move();
     switch (command) {
-      case ShardCommand.BeginMove begin -> beginMove(move, begin.target());
+      case ShardCommand.BeginMove begin -> beginMove(move, begin.target(), version);
       case ShardCommand.RequestAbort _ -> requestAbort(move);
       case ShardCommand.Fence _ -> fencePartition(move);
       case ShardCommand.Drop _ -> dropPartition(move);
@@ -91,11 +91,15 @@ final class MoveApplier {
     engine.attachPartition(prepared);
   }
 
-  private void beginMove(MoveId move, ShardLocation target) {
+  private void beginMove(MoveId move, ShardLocation target, EntryVersion version) {
     PartitionState state = getState(move);
     if (state.phase() == PartitionPhase.ACTIVE && move.epoch() > state.epoch()) {
       putState(move, state.withEpoch(move.epoch()).withPhase(PartitionPhase.EXPORTING, target));
       metadata.addOutgoingMove(new OutgoingMove(move));
+      if (version.isAtLeast(EntryVersion.V3)) {
+        // During the move, this advance would count as changes that the target lacks.
+        engine.advanceSequenceNumber(move.partition(), move.partition().getFirstSequenceNumber());
+      }
     } else {
       preventMove(move);
     }

@@ -15,6 +15,7 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
@@ -34,7 +35,8 @@ final class WriteApplier {
       List<PartitionId> firstPartitions,
       List<WriteOperation> operations,
       WriteSequence sequence,
-      boolean isBufferFull) {}
+      boolean isBufferFull,
+      EntryVersion version) {}
 
   private final ShardMetadata metadata;
   private final ShardEngine engine;
@@ -60,7 +62,8 @@ final class WriteApplier {
     try (WriteSequence sequence =
         engine.startWrites(operations, entry.timestampMillis(), entry.budget())) {
       DecodedWrites writes =
-          new DecodedWrites(firstPartitions, operations, sequence, entry.isBufferFull());
+          new DecodedWrites(
+              firstPartitions, operations, sequence, entry.isBufferFull(), entry.version());
       int nextIndex = 0;
       for (WriteBatch batch : entry.batches()) {
         int firstIndex = nextIndex;
@@ -123,6 +126,9 @@ final class WriteApplier {
       return new ItemResult.Deferred();
     }
     if (state.phase() == PartitionPhase.ACTIVE) {
+      if (partition.generation() > 0 && writes.version.isAtLeast(EntryVersion.V3)) {
+        engine.advanceSequenceNumber(partition, partition.getFirstSequenceNumber());
+      }
       return new ItemResult.Finished(writes.sequence.apply(index, partition));
     }
     long sequenceNumber = engine.getNextSequenceNumber(partition);

@@ -6,14 +6,18 @@ import static com.kavra.search.cluster.shard.state.TestShard.createSuccess;
 import static com.kavra.search.cluster.shard.state.TestShard.decodeResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.ItemResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteBudget;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -50,6 +54,32 @@ final class WriteApplierTest {
   }
 
   @Test
+  void laterGenerationStartsItsOwnSequenceNumbersAtTheFirstWriteOfVersion3() {
+    rollOverLocally();
+    ShardEntry oldEntry =
+        new ShardEntry.Writes(
+            1,
+            false,
+            new WriteBudget(1 << 20, 1 << 26, EntryVersion.V2),
+            List.of(shard.createBatch(FIRST, "old", createIndexAction(1))));
+    shard.applyEntry(oldEntry);
+    shard.applyWrite(FIRST, "new", createIndexAction(1));
+    shard.restart();
+
+    assertThat(shard.getDocument(SECOND, "old").sequenceNumber()).isZero();
+    assertThat(shard.getDocument(SECOND, "new").sequenceNumber()).isEqualTo(1L << 34);
+  }
+
+  @Test
+  void sequenceNumberAdvancesBeforeAMoveAndNotDuringIt() {
+    rollOverLocally();
+    shard.applyCommand(new ShardCommand.BeginMove(new MoveId(SECOND, 1), OTHER_SHARD));
+
+    assertThat(shard.getStateMachine().getEngine().getNextSequenceNumber(SECOND))
+        .isEqualTo(1L << 34);
+  }
+
+  @Test
   void sealedPartitionKeepsItsIdsAndPassesNewOnesOn() {
     shard.applyWrite(FIRST, "old", createIndexAction(1));
     rollOverLocally();
@@ -57,7 +87,7 @@ final class WriteApplierTest {
     assertThat(shard.applyWrite(FIRST, "old", createPriceUpdate(2)))
         .isEqualTo(createSuccess(WriteResult.UPDATED, 2, 1));
     assertThat(shard.applyWrite(FIRST, "new", createIndexAction(1)))
-        .isEqualTo(createSuccess(WriteResult.CREATED, 1, 0));
+        .isEqualTo(createSuccess(WriteResult.CREATED, 1, 1L << 34));
     assertThat(shard.getDocument(FIRST, "new")).isNull();
     assertThat(shard.getDocument(SECOND, "old")).isNull();
   }
@@ -81,7 +111,7 @@ final class WriteApplierTest {
     shard.applyWrite(FIRST, "a", new WriteAction.Delete());
     shard.applyCommand(new ShardCommand.ExpireTombstones(Long.MAX_VALUE));
     assertThat(shard.applyWrite(FIRST, "a", createIndexAction(3)))
-        .isEqualTo(createSuccess(WriteResult.CREATED, 1, 0));
+        .isEqualTo(createSuccess(WriteResult.CREATED, 1, 1L << 34));
     assertThat(shard.getDocument(FIRST, "a")).isNull();
   }
 

@@ -29,6 +29,7 @@ import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -243,7 +244,7 @@ public final class DocumentStore {
     }
   }
 
-  public void expireTombstones(IntPredicate partitionFilter, long limitMillis) {
+  public void expireTombstones(Predicate<CurrentDocument> isExpired) {
     for (OpenLeaf leaf : leaves.getLeaves()) {
       LeafContent content = leaf.getContent();
       VersionedBits tombstones = leaf.getColumns().getTombstones();
@@ -251,9 +252,9 @@ public final class DocumentStore {
       for (int document = tombstones.findNext(0, limit);
           document >= 0;
           document = tombstones.findNext(document + 1, limit)) {
-        if (content.getDeletedAtMillis(document) < limitMillis
-            && partitionFilter.test(content.getPartitionOrdinal(document))) {
-          remove(new CurrentDocument(leaf, document));
+        CurrentDocument tombstone = new CurrentDocument(leaf, document);
+        if (isExpired.test(tombstone)) {
+          remove(tombstone);
         }
       }
     }

@@ -1,0 +1,16 @@
+# One long word stopped every replica
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A title of 60,000 `y` followed by `ing`, under a tokenizer without a length limit, overflowed the stack on every replica at every replay.
+
+**Cause.** Lucene's Porter stemmer recurses once for each `y` of a run. Its Brazilian stemmer takes quadratic time.
+
+**Fix.** `StemmerInputLimit` marks a token as a keyword if it has over 64K characters, or, before the Porter stemmer, a run of over 1,000 `y`. The
+language analyzers need no limit, because their tokens have at most 255 characters.
+
+**Rejected.** Catching `StackOverflowError`, because stack sizes differ between replicas. A low length limit, because it would change existing terms.
+
+**Cost.** One more filter before each stemmer; not measured. A stored token with such a run matches again once its document is rewritten.
+
+**Test.** `StemmerInputLimitTest`.
