@@ -15,6 +15,7 @@ import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -29,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -63,7 +63,8 @@ final class SchemaChangePlanner {
       affectedNames.add(index.name());
       throw ErrorType.ALREADY_EXISTS.createException("index [%s] already exists", index.name());
     }
-    if (!map.getNameResolver().findIndices(index.name()).isEmpty()) {
+    if (!map.getNameResolver().findIndices(index.name()).isEmpty()
+        || isReservedByRestore(index.name())) {
       throw ErrorType.INVALID_INDEX_NAME.createException(
           "Invalid index name [%s], already exists as alias", index.name());
     }
@@ -71,16 +72,20 @@ final class SchemaChangePlanner {
       throw ErrorType.VALIDATION.createException(
           "the cluster has reached its limit of %d indices", MAX_INDEX_COUNT);
     }
-    validateMapping(index.schema().mapping(), index.settings(), Mapping.EMPTY);
+    validateMapping(index.schema().mapping(), index, Mapping.EMPTY);
     preparations.add(new MapChange.PutIndex(index));
     preparations.addAll(LayoutPlanner.planNewIndex(map, index));
     putIndex(index.asOpen(aliases));
     aliases.forEach(this::checkNewAlias);
   }
 
-  /** Opens those of {@code indexIds} that are not open, with the aliases of their definitions. */
-  void openRestoredIndices(List<IndexId> indexIds) {
-    for (IndexId indexId : indexIds) {
+  /** Opens the unopened indices of a restore, with the aliases of their definitions. */
+  void openRestoredIndices(SnapshotJob job) {
+    Optional<String> failure = SnapshotPlanner.findRestoreFailure(map, job);
+    if (failure.isPresent()) {
+      throw ErrorType.SNAPSHOT_FAILED.createException("%s", failure.get());
+    }
+    for (IndexId indexId : job.getRestoredIndexIds()) {
       IndexMetadata index = map.findIndex(indexId);
       if (index != null && !index.open()) {
         putIndex(index.asOpen(index.aliases()));
@@ -92,13 +97,22 @@ final class SchemaChangePlanner {
   /** Like {@link #createIndex}, but does nothing if the name is in use. */
   void autoCreateIndex(IndexMetadata index) {
     affectedNames.add(index.name());
-    if (map.getIndices().stream()
-        .anyMatch(other -> other.name().equals(index.name()) && map.isBeingRestored(other))) {
+    if (!map.getNameResolver().findIndices(index.name()).isEmpty()) {
+      return;
+    }
+    if (isReservedByRestore(index.name())) {
       throw ErrorType.UNAVAILABLE.createException("index [%s] is being restored", index.name());
     }
-    if (map.getNameResolver().findIndices(index.name()).isEmpty()) {
-      createIndex(index, List.of());
-    }
+    createIndex(index, List.of());
+  }
+
+  /**
+   * Returns whether an index that is being restored has {@code name} as its name or as an alias.
+   */
+  private boolean isReservedByRestore(String name) {
+    return map.getIndices().stream()
+        .filter(map::isBeingRestored)
+        .anyMatch(index -> index.name().equals(name) || index.aliases().contains(name));
   }
 
   /**
@@ -108,8 +122,7 @@ final class SchemaChangePlanner {
     for (IndexMetadata index :
         indexIds.stream().map(map::findIndex).filter(Objects::nonNull).toList()) {
       if (index.open()) {
-        checkShardsReachable(
-            index, shard -> !Majorities.isPermanentlyLost(map, shard.membership()));
+        checkShardsReachable(index);
       }
       map.findSchemaChange(index.id())
           .filter(change -> change.getIndexIds().size() == 1 && change.deletedIndices().isEmpty())
@@ -126,7 +139,7 @@ final class SchemaChangePlanner {
       changeIndex(
           index,
           index.settings(),
-          validateMapping(update, index.settings(), index.schema().mapping()),
+          validateMapping(update, index, index.schema().mapping()),
           index.aliases());
     }
   }
@@ -249,7 +262,7 @@ final class SchemaChangePlanner {
       if (!updatedIndices.isEmpty()
           && !updatedIndices.containsKey(index.id())
           && !deletedIndices.contains(index.id())) {
-        checkShardsReachable(index, _ -> true);
+        checkShardsReachable(index);
         putIndex(
             index.createSuccessor(index.settings(), index.schema().mapping(), index.aliases()));
       }
@@ -268,20 +281,23 @@ final class SchemaChangePlanner {
       Mapping mapping,
       List<String> aliases) {
     affectedNames.add(index.name());
+    // A restore by release 0.2.0 stored settings that the schema lacks.
     if (!settings.equals(index.settings())
+        || !analysis.equals(index.schema().analysis())
+        || settings.getIntValue(IndexSetting.MAX_RESULT_WINDOW) != index.schema().maxResultWindow()
         || !mapping.equals(index.schema().mapping())
         || !aliases.equals(getPlannedAliases(index))) {
       affectedNames.addAll(index.aliases());
-      checkShardsReachable(index, _ -> true);
+      checkShardsReachable(index);
       putIndex(index.createSuccessor(settings, analysis, mapping, aliases));
     }
   }
 
   /** A change that reaches only some shards makes those refuse requests until the rest return. */
-  private void checkShardsReachable(IndexMetadata index, Predicate<ShardInfo> mustConfirm) {
+  private void checkShardsReachable(IndexMetadata index) {
     for (ShardInfo shard : map.getShards(index.id())) {
       if (shard.state() != ShardState.CREATING
-          && mustConfirm.test(shard)
+          && !Majorities.isPermanentlyLost(map, shard.membership())
           && !VoterPlanner.hasReachableMajority(map, shard.getVoters())) {
         throw ErrorType.UNAVAILABLE.createException(
             "index [%s] cannot change while shard %s has no reachable majority; if its nodes are permanently lost, run [kavra recover]",
@@ -321,9 +337,10 @@ final class SchemaChangePlanner {
   /**
    * Returns {@code base} merged with {@code update}, after checking the field limit and analyzers.
    */
-  private static Mapping validateMapping(Mapping update, IndexSettings settings, Mapping base) {
-    Mapping merged = base.merge(update, settings.getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
-    IndexAnalyzers.validate(merged, settings.getAnalysis());
+  private static Mapping validateMapping(Mapping update, IndexMetadata index, Mapping base) {
+    Mapping merged =
+        base.merge(update, index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+    IndexAnalyzers.validate(merged, index.schema().analysis());
     return merged;
   }
 }

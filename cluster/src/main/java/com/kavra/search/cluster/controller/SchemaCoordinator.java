@@ -67,7 +67,7 @@ final class SchemaCoordinator {
             .tasks()
             .startTask(
                 "activate shard " + shard.id(),
-                () -> activateShard(shard, getNewestDefinition(map, shard.indexId())));
+                () -> activateShard(shard, map.getNewestDefinition(shard.indexId())));
       }
     }
     for (SchemaChange change : map.getSchemaChanges()) {
@@ -112,7 +112,7 @@ final class SchemaCoordinator {
           if (current == null
               || current.state() != ShardState.CREATING
               || isBeingDeleted(map, shard.indexId())
-              || getNewestDefinition(map, shard.indexId()).schema().epoch()
+              || map.getNewestDefinition(shard.indexId()).schema().epoch()
                   != definition.schema().epoch()) {
             return List.of();
           }
@@ -133,15 +133,19 @@ final class SchemaCoordinator {
     for (IndexId indexId : change.deletedIndices()) {
       if (map.getIndex(indexId).open()) {
         getInitializedShards(map, indexId)
-            .filter(shard -> !Majorities.isPermanentlyLost(map, shard.membership()))
             .forEach(shard -> confirmations.add(context.shardClient().markIndexDeleted(shard)));
       }
     }
     return confirmations;
   }
 
+  /**
+   * Omits permanently lost shards. They serve nothing, and a recovery gives them the newest schema.
+   */
   private static Stream<ShardInfo> getInitializedShards(ClusterMap map, IndexId indexId) {
-    return map.getShards(indexId).stream().filter(shard -> shard.state() != ShardState.CREATING);
+    return map.getShards(indexId).stream()
+        .filter(shard -> shard.state() != ShardState.CREATING)
+        .filter(shard -> !Majorities.isPermanentlyLost(map, shard.membership()));
   }
 
   private static void logChange(ClusterMap previousMap, SchemaChange change) {
@@ -180,14 +184,6 @@ final class SchemaCoordinator {
   private static boolean isBeingDeleted(ClusterMap map, IndexId indexId) {
     return map.getSchemaChanges().stream()
         .anyMatch(change -> change.deletedIndices().contains(indexId));
-  }
-
-  private static IndexMetadata getNewestDefinition(ClusterMap map, IndexId indexId) {
-    return map.getSchemaChanges().stream()
-        .flatMap(change -> change.updatedIndices().stream())
-        .filter(index -> index.id().equals(indexId))
-        .findFirst()
-        .orElseGet(() -> map.getIndex(indexId));
   }
 
   /** One try at recording a request. Afterwards it names the change to wait for, if any. */

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.controller;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.snapshot.JobRunner;
@@ -8,8 +9,11 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.SnapshotJob;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -22,35 +26,100 @@ import org.slf4j.event.Level;
  * Runs the first snapshot job of each repository, and records its outcome. A new controller starts
  * the job again. Confined to the control executor.
  */
-record SnapshotCoordinator(
-    ControllerContext context,
-    JobRunner runner,
-    SchemaCoordinator schemas,
-    BooleanSupplier isStopped) {
+final class SnapshotCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCoordinator.class);
 
+  /** Lets the nodes cancel the uploads of a failed snapshot before its files are deleted. */
+  private static final Duration CLEANUP_DELAY = Duration.ofSeconds(2);
+
+  private static final Duration CLEANUP_RETRY_DELAY = Duration.ofMinutes(1);
+
+  private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(60);
+
+  private final ControllerContext context;
+  private final JobRunner runner;
+  private final SchemaCoordinator schemas;
+  private final BooleanSupplier isStopped;
+  private final Set<String> cleanedJobIds = new HashSet<>();
+  private final Map<String, Long> openingDeadlinesByJobId = new HashMap<>();
+
+  SnapshotCoordinator(
+      ControllerContext context,
+      JobRunner runner,
+      SchemaCoordinator schemas,
+      BooleanSupplier isStopped) {
+    this.context = context;
+    this.runner = runner;
+    this.schemas = schemas;
+    this.isStopped = isStopped;
+  }
+
   void reconcile(ClusterMap map) {
+    cleanedJobIds.removeIf(jobId -> map.findSnapshotJob(jobId) == null);
+    openingDeadlinesByJobId.keySet().removeIf(jobId -> !map.isSnapshotJobActive(jobId));
+    context.commitIfNeeded("fail a restore", SnapshotPlanner::planRestoreFailure);
     Set<String> busyLocations = new HashSet<>();
     for (SnapshotJob job : map.getSnapshotJobs()) {
-      String location = job.repository().getLocation();
-      if (job.isActive() && busyLocations.add(location)) {
-        context.tasks().startTask("repository " + location, () -> runJob(job));
+      String location = runner.context().roots().normalizeLocation(job.repository());
+      if (job.isActive()) {
+        if (busyLocations.add(location)) {
+          context.tasks().startTask("repository " + location, () -> runJob(job));
+        }
+      } else if (job.task() instanceof SnapshotJob.Create
+          && !cleanedJobIds.contains(job.id())
+          && map.getRepositories().contains(job.repository())) {
+        context.tasks().startTask("clean repository " + location, () -> deleteFailedFiles(job));
       }
     }
+  }
+
+  /** Runs beside later jobs, so that a repository that cannot be cleaned delays none of them. */
+  private CompletableFuture<Void> deleteFailedFiles(SnapshotJob job) {
+    return context
+        .awaitDelay(CLEANUP_DELAY)
+        .thenCompose(_ -> runner.deleteSnapshots(job.repository(), List.of()))
+        .thenRunAsync(() -> cleanedJobIds.add(job.id()), context.getExecutor())
+        .exceptionallyCompose(
+            failure -> {
+              LOGGER.warn(
+                  "Cannot delete the files of the failed snapshot [{}:{}]: {}",
+                  job.repository().name(),
+                  job.snapshot(),
+                  KavraException.from(failure).getMessage());
+              return context.awaitDelay(CLEANUP_RETRY_DELAY);
+            });
+  }
+
+  /** Opening needs the shards of every other index that has one of the restored aliases. */
+  private CompletableFuture<ClusterMap> openRestoredIndices(SnapshotJob job) {
+    if (!(job.task() instanceof SnapshotJob.Restore)) {
+      return completedFuture(context.getMap());
+    }
+    long deadlineNanos =
+        openingDeadlinesByJobId.computeIfAbsent(
+            job.id(), _ -> context.getNanos() + OPENING_TIMEOUT.toNanos());
+    return schemas
+        .changeSchema(
+            planner -> planner.openRestoredIndices(job),
+            context.getNanos() + Controller.REQUEST_TIMEOUT.toNanos())
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    context.getNanos() - deadlineNanos < 0
+                        ? failure
+                        : ErrorType.SNAPSHOT_FAILED.createException(
+                            "%s", KavraException.from(failure).getMessage())));
   }
 
   private CompletableFuture<ClusterMap> runJob(SnapshotJob job) {
     return runner
         .runJob(
             job, () -> !isStopped.getAsBoolean() && context.getMap().isSnapshotJobActive(job.id()))
-        .thenCompose(
-            _ ->
-                schemas.changeSchema(
-                    planner -> planner.openRestoredIndices(job.getRestoredIndexIds()),
-                    context.getNanos() + Controller.REQUEST_TIMEOUT.toNanos()))
-        .handle(
+        .thenComposeAsync(_ -> openRestoredIndices(job), context.getExecutor())
+        .handleAsync(
             (_, failure) ->
-                recordOutcome(job, failure == null ? null : KavraException.from(failure)))
+                recordOutcome(job, failure == null ? null : KavraException.from(failure)),
+            context.getExecutor())
         .thenCompose(commit -> commit);
   }
 

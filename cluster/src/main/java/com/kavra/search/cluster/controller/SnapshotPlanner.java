@@ -4,6 +4,7 @@ import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -11,6 +12,7 @@ import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.GenerationState;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
@@ -18,6 +20,7 @@ import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -53,7 +56,7 @@ final class SnapshotPlanner {
   }
 
   static List<MapChange> planStart(ClusterMap map, SnapshotJob job) {
-    if (map.isSnapshotJobActive(job.id())) {
+    if (map.findSnapshotJob(job.id()) != null) {
       return List.of();
     }
     if (map.getSnapshotJobs().stream().filter(SnapshotJob::isActive).count()
@@ -81,6 +84,52 @@ final class SnapshotPlanner {
     }
     changes.add(new MapChange.PutSnapshotJob(job));
     return changes;
+  }
+
+  /** Fails the first restore, running or waiting, that has lost an index or a shard's majority. */
+  static List<MapChange> planRestoreFailure(ClusterMap map) {
+    return map.getSnapshotJobs().stream()
+        .filter(SnapshotJob::isActive)
+        .flatMap(
+            job ->
+                findRestoreFailure(map, job).map(reason -> planFailure(map, job, reason)).stream())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /**
+   * Returns why the indices of {@code job} must not be opened. A node that counts as lost may still
+   * run, but an unopened index has acknowledged no write, so dropping it loses none.
+   */
+  static Optional<String> findRestoreFailure(ClusterMap map, SnapshotJob job) {
+    if (!(job.task() instanceof SnapshotJob.Restore restore)
+        || job.getRestoredIndexIds().stream()
+            .anyMatch(id -> map.findIndex(id) != null && map.getNewestDefinition(id).open())) {
+      return Optional.empty();
+    }
+    for (SnapshotJob.RestoredIndex restored : restore.indices()) {
+      IndexMetadata index = restored.definition();
+      if (map.findIndex(index.id()) == null || map.findSchemaChange(index.id()).isPresent()) {
+        return Optional.of("index [%s] was deleted".formatted(index.name()));
+      }
+      for (ShardInfo shard : map.getShards(index.id())) {
+        List<NodeId> lostVoters =
+            shard.getVoters().stream().filter(voter -> isLost(map, voter)).toList();
+        if (2 * lostVoters.size() >= shard.getVoters().size()) {
+          return Optional.of(
+              "shard %s of index [%s] has no majority without the lost nodes %s"
+                  .formatted(shard.id(), index.name(), map.getSortedNodeNames(lostVoters)));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isLost(ClusterMap map, NodeId nodeId) {
+    NodeState state = map.getNode(nodeId).state();
+    return state == NodeState.LOST
+        || state == NodeState.SUPERSEDED
+        || map.getExpelledNodes().contains(nodeId);
   }
 
   /** Records the failure, forgets the oldest ones, and removes the indices of a restore. */

@@ -30,7 +30,7 @@ final class ShardRepair {
     List<MoveInfo> moves =
         map.getMoves().stream().filter(move -> move.involvesShard(shard.id())).toList();
     List<ShardCommand> commands = new ArrayList<>();
-    commands.add(new ShardCommand.ChangeSchema(map.getIndex(shard.indexId()).schema()));
+    commands.add(new ShardCommand.ChangeSchema(map.getNewestDefinition(shard.indexId()).schema()));
     commands.add(
         new ShardCommand.ResetPartitions(
             AssignedPartition.listForShard(map, shard),

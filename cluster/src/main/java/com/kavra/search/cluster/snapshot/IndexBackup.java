@@ -10,17 +10,18 @@ import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.mapping.IndexSchema;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,18 +32,17 @@ import org.slf4j.LoggerFactory;
 final class IndexBackup {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexBackup.class);
 
-  /** Both must be used up: an outage fails many attempts quickly, and a restart few slowly. */
-  private static final int MIN_ATTEMPT_COUNT = 6;
-
-  private static final Duration MIN_RETRY_PERIOD = Duration.ofSeconds(30);
-
   private final JobRun run;
   private final SnapshotContext context;
   private final IndexMetadata index;
   private final Duration tombstoneRetention;
   private final ReplicaChoice replicaChoice = new ReplicaChoice();
+  private final RetryBudget retryBudget = new RetryBudget();
+
+  /** For each upload of the current attempt, the size of the files that it has yet to store. */
+  private final Map<String, Long> missingBytesByCaptureId = new HashMap<>();
+
   private int failureCount;
-  private long firstFailureNanos;
   private String lastFailureMessage = "";
 
   IndexBackup(JobRun run, IndexMetadata index, Duration tombstoneRetention) {
@@ -93,16 +93,33 @@ final class IndexBackup {
     capturesByPartition.forEach(
         (partition, capture) ->
             partitionsByCapture.computeIfAbsent(capture, _ -> new ArrayList<>()).add(partition));
-    IndexSchema newestSchema =
-        partitionsByCapture.keySet().stream()
-            .map(Capture::schema)
-            .max(Comparator.comparingLong(IndexSchema::epoch))
-            .orElseThrow();
+    IndexMetadata definition =
+        selectDefinition(
+            partitionsByCapture.keySet().stream()
+                .mapToLong(capture -> capture.schema().epoch())
+                .max()
+                .orElseThrow());
     return Futures.collectUntilFailure(
             partitionsByCapture.entrySet().stream()
                 .map(entry -> uploadCapture(entry.getKey(), entry.getValue()))
                 .toList())
-        .thenApply(shards -> new StoredIndex(index.withSchema(newestSchema), shards));
+        .thenApply(shards -> new StoredIndex(definition, shards));
+  }
+
+  /** Returns the settings and the schema of one epoch, which is at least {@code capturedEpoch}. */
+  private IndexMetadata selectDefinition(long capturedEpoch) {
+    ClusterMap map = context.getMap();
+    return Stream.of(
+            JobRun.requireIndex(map, index.id(), index.name()), map.getNewestDefinition(index.id()))
+        .filter(definition -> definition.schema().epoch() >= capturedEpoch)
+        .findFirst()
+        .map(
+            definition -> index.withSettings(definition.settings()).withSchema(definition.schema()))
+        .orElseThrow(
+            () ->
+                ErrorType.UNAVAILABLE.createException(
+                    "a shard has schema epoch %d, which the controller's map lacks",
+                    capturedEpoch));
   }
 
   private CompletableFuture<StoredShard> uploadCapture(
@@ -111,6 +128,7 @@ final class IndexBackup {
     dropped.removeAll(Set.copyOf(partitions));
     UploadRequest request = new UploadRequest(capture.id());
     int attemptNumber = failureCount;
+    missingBytesByCaptureId.put(capture.id(), capture.sizeBytes());
     return run.pollUntilPresent(
         () -> {
           // An upload of a failed attempt loses its pin, which is no fault of its node.
@@ -120,19 +138,26 @@ final class IndexBackup {
                   capture.nodeId(),
                   context.sendRequest(capture.nodeId(), SnapshotMessages.UPLOAD, request))
               .thenApply(
-                  result ->
-                      Optional.ofNullable(result.files())
-                          .map(files -> new StoredShard(partitions, dropped, files)));
+                  result -> {
+                    missingBytesByCaptureId.replace(
+                        capture.id(), capture.sizeBytes() - result.storedBytes());
+                    return Optional.ofNullable(result.files())
+                        .map(files -> new StoredShard(partitions, dropped, files));
+                  });
         });
   }
 
   private Optional<StoredIndex> handleFailure(Throwable failure) {
-    String message = KavraException.from(failure).getMessage();
-    if (failureCount++ == 0) {
-      firstFailureNanos = getNanos();
-    }
-    if (failureCount >= MIN_ATTEMPT_COUNT
-        && getNanos() - firstFailureNanos > MIN_RETRY_PERIOD.toNanos()) {
+    KavraException error = KavraException.from(failure);
+    String message = error.getMessage();
+    boolean wasInterrupted =
+        !missingBytesByCaptureId.isEmpty() && error.getType() == ErrorType.UNAVAILABLE;
+    long missingBytes =
+        missingBytesByCaptureId.values().stream().reduce(Long::sum).orElse(Long.MAX_VALUE);
+    missingBytesByCaptureId.clear();
+    failureCount++;
+    JobRun.requireIndex(context.getMap(), index.id(), index.name());
+    if (!retryBudget.recordFailure(getNanos(), missingBytes, wasInterrupted)) {
       throw ErrorType.SNAPSHOT_FAILED.createException("index [%s]: %s", index.name(), message);
     }
     if (!message.equals(lastFailureMessage)) {

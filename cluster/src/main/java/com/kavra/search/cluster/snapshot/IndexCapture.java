@@ -17,6 +17,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.transport.TransportException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -94,11 +95,25 @@ final class IndexCapture {
     NodeId nodeId = replicaChoice.selectReplica(map, shard);
     CaptureRequest request =
         new CaptureRequest(run.reference(), index.name(), attemptId, shard.id());
+    Duration timeout = replicaChoice.getCaptureTimeout(nodeId);
+    long deadlineNanos = context.getExecutor().getMonotonicNanos() + timeout.toNanos();
     return replicaChoice.recordOutcome(
-        nodeId, run.pollUntilPresent(() -> sendRequest(nodeId, request)));
+        nodeId,
+        run.pollUntilPresent(
+            () -> {
+              if (context.getExecutor().getMonotonicNanos() - deadlineNanos >= 0) {
+                replicaChoice.recordCaptureTimeout(nodeId, timeout);
+                throw ErrorType.UNAVAILABLE.createException(
+                    "node [%s] wrote no checkpoint of shard %s in %d s",
+                    map.getNodeName(nodeId), shard.id(), timeout.toSeconds());
+              }
+              return sendRequest(nodeId, request);
+            }));
   }
 
-  /** A checkpoint may take minutes, so a timeout is a failure only if the node is unreachable. */
+  /**
+   * A checkpoint may outlast a message, whose timeout is a failure only if the node is unreachable.
+   */
   private CompletableFuture<Optional<Capture>> sendRequest(NodeId nodeId, CaptureRequest request) {
     return context
         .sendRequest(nodeId, SnapshotMessages.CAPTURE, request)

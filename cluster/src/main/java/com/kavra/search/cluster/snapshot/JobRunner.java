@@ -1,17 +1,23 @@
 package com.kavra.search.cluster.snapshot;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.JobReference;
+import com.kavra.search.cluster.snapshot.repository.PendingSnapshot;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredIndex;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
 import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,17 +42,8 @@ public record JobRunner(
             new JobReference(job.id(), job.repository(), context.getMap().getVersion()),
             isActive);
     return switch (job.task()) {
-      case SnapshotJob.Create create ->
-          context
-              .callRepository(
-                  job.repository(),
-                  repository -> repository.beginSnapshot(job.id(), job.snapshot()))
-              .thenCompose(
-                  isUnfinished ->
-                      isUnfinished ? createSnapshot(run, job, create) : completedFuture(null));
-      case SnapshotJob.Delete delete ->
-          context.runOnRepository(
-              job.repository(), repository -> repository.deleteSnapshots(delete.snapshotIds()));
+      case SnapshotJob.Create create -> runCreation(run, job, create);
+      case SnapshotJob.Delete delete -> deleteSnapshots(job.repository(), delete.snapshotIds());
       case SnapshotJob.Restore restore ->
           context
               .callRepository(
@@ -55,8 +52,72 @@ public record JobRunner(
     };
   }
 
-  private CompletableFuture<Void> createSnapshot(
+  /**
+   * Deletes {@code snapshotIds}, the snapshots whose jobs ended unfinished, and unused files. A job
+   * is in the map before it has files, so one that a later confirmed map lacks has ended.
+   */
+  public CompletableFuture<Void> deleteSnapshots(RepositoryInfo info, List<String> snapshotIds) {
+    long clusterId = context.getMap().getClusterId();
+    return context
+        .callRepository(info, repository -> repository.listPendingSnapshots(clusterId))
+        .thenCompose(
+            pending ->
+                context
+                    .mapSource()
+                    .confirmLatestMap()
+                    .thenApply(map -> selectAbandonedIds(pending, map)))
+        .thenCompose(
+            abandonedIds ->
+                context.runOnRepository(
+                    info, repository -> repository.deleteSnapshots(snapshotIds, abandonedIds)));
+  }
+
+  private List<String> selectAbandonedIds(List<PendingSnapshot> snapshots, ClusterMap map) {
+    return snapshots.stream()
+        .filter(snapshot -> snapshot.isAbandoned(map, context.getExecutor().getEpochMillis()))
+        .map(PendingSnapshot::id)
+        .toList();
+  }
+
+  /** Another controller's attempt may finish the snapshot before or during this one. */
+  private CompletableFuture<Void> runCreation(
       JobRun run, SnapshotJob job, SnapshotJob.Create create) {
+    long clusterId = context.getMap().getClusterId();
+    return context
+        .callRepository(
+            job.repository(),
+            repository -> repository.beginSnapshot(job.id(), job.snapshot(), clusterId))
+        .thenCompose(
+            attemptDirectory ->
+                confirmJobActive(job)
+                    .thenCompose(_ -> createSnapshot(run, job, create, attemptDirectory)))
+        .exceptionallyCompose(
+            failure ->
+                context
+                    .callRepository(
+                        job.repository(), repository -> repository.isDurablyFinished(job.id()))
+                    .thenCompose(
+                        isFinished -> isFinished ? completedFuture(null) : failedFuture(failure)));
+  }
+
+  /**
+   * A deletion that is requested after this check finds the attempt's directory, and removes it.
+   */
+  private CompletableFuture<Void> confirmJobActive(SnapshotJob job) {
+    return context
+        .mapSource()
+        .confirmLatestMap()
+        .thenAcceptAsync(
+            map -> {
+              if (!map.isSnapshotJobActive(job.id())) {
+                throw ErrorType.SNAPSHOT_FAILED.createException("the job was aborted");
+              }
+            },
+            context.getExecutor());
+  }
+
+  private CompletableFuture<Void> createSnapshot(
+      JobRun run, SnapshotJob job, SnapshotJob.Create create, Path attemptDirectory) {
     List<CompletableFuture<StoredIndex>> backups = new ArrayList<>();
     for (int i = 0; i < create.indexIds().size(); i++) {
       IndexMetadata index =
@@ -78,7 +139,9 @@ public record JobRunner(
                       create.metadata());
               return context.runOnRepository(
                   job.repository(),
-                  repository -> repository.commitSnapshot(summary, new SnapshotContent(indices)));
+                  repository ->
+                      repository.commitSnapshot(
+                          attemptDirectory, summary, new SnapshotContent(indices)));
             });
   }
 

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,7 +16,11 @@ import java.util.concurrent.CompletableFuture;
  * only the same choice as last time makes the copy incremental. Confined to the control executor.
  */
 final class ReplicaChoice {
+  private static final Duration FIRST_CAPTURE_TIMEOUT = Duration.ofSeconds(30);
+  private static final int CAPTURE_TIMEOUT_FACTOR = 4;
+
   private final Map<NodeId, Integer> failureCounts = new HashMap<>();
+  private final Map<NodeId, Duration> captureTimeouts = new HashMap<>();
 
   NodeId selectReplica(ClusterMap map, ShardInfo shard) {
     return Collections.min(
@@ -34,5 +39,14 @@ final class ReplicaChoice {
             failureCounts.merge(nodeId, 1, Integer::sum);
           }
         });
+  }
+
+  /** The timeout grows, because a slow checkpoint cannot be told from one on a hung disk. */
+  Duration getCaptureTimeout(NodeId nodeId) {
+    return captureTimeouts.getOrDefault(nodeId, FIRST_CAPTURE_TIMEOUT);
+  }
+
+  void recordCaptureTimeout(NodeId nodeId, Duration expiredTimeout) {
+    captureTimeouts.put(nodeId, expiredTimeout.multipliedBy(CAPTURE_TIMEOUT_FACTOR));
   }
 }

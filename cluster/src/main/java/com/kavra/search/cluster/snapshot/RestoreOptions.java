@@ -2,12 +2,15 @@ package com.kavra.search.cluster.snapshot;
 
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
+import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNames;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.IndexSettings;
 import java.util.List;
 import java.util.function.Function;
@@ -49,14 +52,28 @@ public record RestoreOptions(
   private IndexMetadata defineIndex(IndexMetadata source, IndexId indexId) {
     String name = renameIndex.apply(source.name());
     IndexNames.validateIndexName(name);
+    IndexMetadata changed = applySettingChanges(source);
     return new IndexMetadata(
         indexId,
         name,
         source.creationEpochMillis(),
         /* open= */ false,
         source.slotCount(),
-        source.settings().merge(settingChanges),
-        source.schema(),
+        changed.settings(),
+        changed.schema(),
         includeAliases ? source.aliases().stream().map(renameAlias).toList() : List.of());
+  }
+
+  private IndexMetadata applySettingChanges(IndexMetadata source) {
+    if (settingChanges.values().isEmpty()) {
+      return source;
+    }
+    IndexSchema schema = source.schema();
+    AnalysisSettings analysis = schema.analysis().merge(settingChanges);
+    if (!analysis.equals(schema.analysis())) {
+      IndexAnalyzers.validateChange(schema.mapping(), schema.analysis(), analysis);
+    }
+    return source.createSuccessor(
+        source.settings().merge(settingChanges), analysis, schema.mapping(), source.aliases());
   }
 }

@@ -21,10 +21,11 @@ public record ShardProgress(
     List<StoredFile> copiedFiles =
         files.stream().filter(file -> file.uploaderId().equals(snapshotId)).toList();
     return new ShardProgress(
-        indexName, true, files.size(), sumSizes(files), copiedFiles.size(), sumSizes(copiedFiles));
-  }
-
-  private static long sumSizes(List<StoredFile> files) {
-    return files.stream().mapToLong(StoredFile::sizeBytes).sum();
+        indexName,
+        true,
+        files.size(),
+        StoredFile.sumSizes(files),
+        copiedFiles.size(),
+        StoredFile.sumSizes(copiedFiles));
   }
 }

@@ -47,14 +47,8 @@ public record SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
             indices.stream().map(IndexMetadata::name).toList(),
             metadata);
     return context
-        .callRepository(repository, Repository::listSnapshots)
-        .thenCompose(
-            summaries -> {
-              if (summaries.stream().anyMatch(summary -> summary.name().equals(name))) {
-                throw Repository.createNameInUseException(name);
-              }
-              return startJob(repository, name, () -> task);
-            });
+        .runOnRepository(repository, files -> files.checkNameUnused(name))
+        .thenCompose(_ -> startJob(repository, name, () -> task));
   }
 
   /** Starts to delete {@code snapshots}, which aborts those that are running, and unused files. */
@@ -72,7 +66,7 @@ public record SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
   public CompletableFuture<SnapshotJob> startRestore(
       SnapshotInfo snapshot, RestoreOptions options) {
     SnapshotSummary summary = snapshot.summary();
-    if (snapshot.state() != SnapshotInfo.State.SUCCESS) {
+    if (snapshot.state() != SnapshotInfo.State.SUCCESS && !summary.isDamaged()) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "snapshot [%s] cannot be restored in state %s", summary.name(), snapshot.state());
     }
@@ -111,8 +105,7 @@ public record SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
               summaries.forEach(
                   summary ->
                       snapshotsByName.put(
-                          summary.name(),
-                          new SnapshotInfo(repository, summary, SnapshotInfo.State.SUCCESS, null)));
+                          summary.name(), SnapshotInfo.ofStoredSummary(repository, summary)));
               unfinished.stream()
                   .filter(snapshot -> snapshot.repository().name().equals(repository.name()))
                   .forEach(

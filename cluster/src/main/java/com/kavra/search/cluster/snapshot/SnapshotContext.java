@@ -6,6 +6,7 @@ import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.CorruptStateException;
 import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.cluster.snapshot.repository.RepositoryRoots;
+import com.kavra.search.cluster.snapshot.repository.StallDetector;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
@@ -30,6 +31,12 @@ public record SnapshotContext(
   @FunctionalInterface
   interface FileFunction<T, R> {
     R apply(T input) throws IOException;
+  }
+
+  /** A blocking operation on one file that reports its progress. */
+  @FunctionalInterface
+  interface CopyFunction<T, R> {
+    R copyFile(T file, StallDetector stallDetector) throws IOException;
   }
 
   /** A blocking operation on a repository that has no result. */
@@ -62,10 +69,40 @@ public record SnapshotContext(
         .whenCompleteAsync((_, _) -> {}, getExecutor());
   }
 
+  /** Fails if {@code function} stalls, which may then still take effect. */
   <R> CompletableFuture<R> callRepository(
       RepositoryInfo info, FileFunction<Repository, R> function) {
-    return callBlocking(
-        environment.fileExecutor(), info, _ -> function.apply(roots.openRepository(info)));
+    StallDetector stallDetector = new StallDetector();
+    CompletableFuture<R> result =
+        callBlocking(
+            environment.fileExecutor(),
+            info,
+            _ -> function.apply(roots.openRepository(info, stallDetector)));
+    watchForStall(
+        stallDetector,
+        result,
+        () ->
+            result.completeExceptionally(
+                ErrorType.SNAPSHOT_FAILED.createException(
+                    "a file operation in repository [%s] made no progress for %d s",
+                    info.name(), StallDetector.TIMEOUT_SECONDS)));
+    return result;
+  }
+
+  /** Runs {@code action} at each tick at which {@code operation} is unfinished and stalled. */
+  void watchForStall(StallDetector stallDetector, CompletableFuture<?> operation, Runnable action) {
+    getExecutor()
+        .schedule(
+            StallDetector.TICK_INTERVAL,
+            () -> {
+              if (!operation.isDone()) {
+                stallDetector.recordTick();
+                if (stallDetector.isStalled()) {
+                  action.run();
+                }
+                watchForStall(stallDetector, operation, action);
+              }
+            });
   }
 
   CompletableFuture<Void> runOnRepository(RepositoryInfo info, RepositoryAction action) {

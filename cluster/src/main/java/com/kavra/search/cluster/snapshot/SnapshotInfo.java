@@ -47,4 +47,14 @@ public record SnapshotInfo(
     }
     return snapshots;
   }
+
+  static SnapshotInfo ofStoredSummary(RepositoryInfo repository, SnapshotSummary summary) {
+    return summary.isDamaged()
+        ? new SnapshotInfo(
+            repository,
+            summary,
+            State.FAILED,
+            "its summary file is damaged, so it is listed under its uuid; restore or delete it by that name")
+        : new SnapshotInfo(repository, summary, State.SUCCESS, null);
+  }
 }

@@ -51,12 +51,18 @@ final class SnapshotMessages {
       String id,
       IndexSchema schema,
       List<PartitionId> coveredPartitions,
-      List<PartitionId> heldPartitions) {}
+      List<PartitionId> heldPartitions,
+      long sizeBytes) {}
 
   record UploadRequest(String captureId) {}
 
-  /** {@code files} is null until all of them are durable in the repository. */
-  record UploadResult(@Nullable List<StoredFile> files) {}
+  /**
+   * The state of an upload.
+   *
+   * @param files null until all of them are durable in the repository
+   * @param storedBytes the size of those that are
+   */
+  record UploadResult(@Nullable List<StoredFile> files, long storedBytes) {}
 
   record DownloadRequest(
       JobReference job, ShardId shardId, ExportId export, List<StoredFile> files) {}
@@ -64,6 +70,8 @@ final class SnapshotMessages {
   enum DownloadState {
     RUNNING,
     READY,
+    /** The node's disk, or its mount of the repository, makes no progress. */
+    STALLED,
     /** The node or its replica is down. */
     UNAVAILABLE
   }

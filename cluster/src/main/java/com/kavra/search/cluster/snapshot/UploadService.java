@@ -14,6 +14,7 @@ import com.kavra.search.cluster.snapshot.SnapshotMessages.UploadRequest;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.UploadResult;
 import com.kavra.search.cluster.snapshot.repository.CheckpointUpload;
 import com.kavra.search.cluster.snapshot.repository.FileCopier;
+import com.kavra.search.cluster.snapshot.repository.StallDetector;
 import com.kavra.search.cluster.snapshot.repository.StoredFile;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.model.ErrorType;
@@ -67,6 +68,11 @@ public final class UploadService {
   }
 
   private CompletableFuture<Capture> joinOrStartCapture(CaptureRequest request) {
+    ShardReplica replica = shardService.findReplica(request.shardId());
+    if (replica != null && replica.getGroup().isStalled()) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "the disk of the replica of shard %s does not complete its writes", request.shardId());
+    }
     CompletableFuture<Capture> capture =
         runningCaptures.computeIfAbsent(request, this::captureShard);
     return capture.whenCompleteAsync(
@@ -105,11 +111,13 @@ public final class UploadService {
             checkpoint.totalBytes.addAndGet(Files.size(files.directory().resolve(fileName)));
           }
           return describeCapture(
-              captureId, replica.getStateMachine().readCheckpointMetadata(files));
+              captureId,
+              replica.getStateMachine().readCheckpointMetadata(files),
+              checkpoint.totalBytes.get());
         });
   }
 
-  private Capture describeCapture(String captureId, ShardMetadata metadata) {
+  private Capture describeCapture(String captureId, ShardMetadata metadata, long sizeBytes) {
     List<PartitionId> covered = new ArrayList<>();
     List<PartitionId> held = new ArrayList<>();
     metadata
@@ -125,7 +133,12 @@ public final class UploadService {
               }
             });
     return new Capture(
-        context.environment().getLocalNodeId(), captureId, metadata.getSchema(), covered, held);
+        context.environment().getLocalNodeId(),
+        captureId,
+        metadata.getSchema(),
+        covered,
+        held,
+        sizeBytes);
   }
 
   private CompletableFuture<UploadResult> pollUpload(UploadRequest request) {
@@ -135,9 +148,15 @@ public final class UploadService {
           "checkpoint %s is no longer pinned", request.captureId());
     }
     CompletableFuture<List<StoredFile>> upload = checkpoint.ensureUploadStarted();
+    if (checkpoint.transfer.isStalled()) {
+      throw ErrorType.SNAPSHOT_FAILED.createException(
+          "copying a file to the repository made no progress for %d s",
+          StallDetector.TIMEOUT_SECONDS);
+    }
+    long storedBytes = checkpoint.storedBytes.get();
     return upload.isDone()
-        ? upload.thenApply(UploadResult::new)
-        : completedFuture(new UploadResult(null));
+        ? upload.thenApply(files -> new UploadResult(files, storedBytes))
+        : completedFuture(new UploadResult(null, storedBytes));
   }
 
   private CompletableFuture<NodeProgress> getProgress(String jobId) {
@@ -163,7 +182,9 @@ public final class UploadService {
     final CaptureRequest request;
     final AtomicLong totalBytes = new AtomicLong();
     private final FileSet files;
+    private final CopyLimits.Transfer transfer;
     private final FileCopier copier;
+    private final AtomicLong storedBytes = new AtomicLong();
     private @Nullable CompletableFuture<List<StoredFile>> upload;
     private boolean isReleased;
 
@@ -171,7 +192,8 @@ public final class UploadService {
       this.request = request;
       this.files = files;
       RepositoryInfo repository = request.job().repository();
-      copier = limits.createCopier(repository, repository.getSnapshotBytesPerSecond());
+      transfer = limits.createTransfer(repository, repository.getSnapshotBytesPerSecond());
+      copier = transfer.copier;
     }
 
     CompletableFuture<List<StoredFile>> ensureUploadStarted() {
@@ -189,10 +211,20 @@ public final class UploadService {
                             files.directory(),
                             engineFactory,
                             copier))
-                .thenCompose(uploader -> limits.copyFiles(files.fileNames(), uploader::storeFile))
+                .thenCompose(this::storeFiles)
                 .whenComplete((_, _) -> release());
       }
       return upload;
+    }
+
+    private CompletableFuture<List<StoredFile>> storeFiles(CheckpointUpload uploader) {
+      return transfer.copyFiles(
+          files.fileNames(),
+          (fileName, stallDetector) -> {
+            StoredFile file = uploader.storeFile(fileName, stallDetector);
+            storedBytes.addAndGet(file.sizeBytes());
+            return file;
+          });
     }
 
     ShardProgress getProgress() {

@@ -13,6 +13,7 @@ import com.kavra.search.model.mapping.Mapping;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,8 @@ public final class IndexAnalyzers {
   public static void validateChange(
       Mapping mapping, AnalysisSettings current, AnalysisSettings changed) {
     for (FieldMapping field : mapping.getVisibleFields()) {
-      if (!describeIndexing(field, current).equals(describeIndexing(field, changed))) {
+      if (forSettings(current).findIndexAnalyzer(field).isPresent()
+          && !describeIndexing(field, current).equals(describeIndexing(field, changed))) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "index.analysis can change only what is used for searching, but this changes how field [%s] is indexed;"
                 + " put synonyms in its [search_analyzer]",
@@ -130,6 +132,18 @@ public final class IndexAnalyzers {
       return getAnalyzer(field.type() == FieldType.TEXT ? field.getAnalyzerName() : "keyword");
     }
     return requireDefined(normalizers.get(name), "normalizer", name);
+  }
+
+  /**
+   * Like {@link #getIndexAnalyzer}, but empty if that is undefined. Release 0.2.0 logged such
+   * fields for restored indices. They have no terms.
+   */
+  public Optional<TextAnalyzer> findIndexAnalyzer(FieldMapping field) {
+    try {
+      return Optional.of(getIndexAnalyzer(field));
+    } catch (KavraException _) {
+      return Optional.empty();
+    }
   }
 
   /** Returns the analyzer for query text on {@code field}. */

@@ -244,6 +244,15 @@ public final class ClusterMap {
     return job != null && job.isActive();
   }
 
+  /** Returns the definition that a pending change gives an index, or else the published one. */
+  public IndexMetadata getNewestDefinition(IndexId indexId) {
+    return getSchemaChanges().stream()
+        .flatMap(change -> change.updatedIndices().stream())
+        .filter(index -> index.id().equals(indexId))
+        .findFirst()
+        .orElseGet(() -> getIndex(indexId));
+  }
+
   /** Returns whether an index is unopened because its restore has not finished. */
   public boolean isBeingRestored(IndexMetadata index) {
     return !index.open()

@@ -9,17 +9,21 @@ import com.kavra.search.cluster.metadata.CorruptStateException;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Stores the files of one checkpoint that the repository does not hold yet. Thread-safe; blocks.
  */
 public final class CheckpointUpload {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointUpload.class);
+
   /**
    * More than one, because a replica that was down for one snapshot has files in an earlier one.
    */
@@ -31,7 +35,9 @@ public final class CheckpointUpload {
   private final EngineFactory engineFactory;
   private final FileCopier copier;
   private final Map<String, String> fileIds;
-  private final Map<String, StoredFile> storedFilesByKey = new HashMap<>();
+  private final Map<String, SharedFile> sharedFilesByKey = new HashMap<>();
+
+  private record SharedFile(String baseSnapshotId, StoredFile file) {}
 
   /** Reads the newest snapshots that hold {@code indexName}. */
   public CheckpointUpload(
@@ -54,22 +60,51 @@ public final class CheckpointUpload {
         .forEach(this::addBaseSnapshot);
   }
 
-  /** Returns the blob of a file, writing it unless this or an earlier snapshot has. */
-  public StoredFile storeFile(String fileName) throws IOException {
+  /**
+   * Returns the blob of a file, writing it unless this or an earlier snapshot has an intact one.
+   */
+  public StoredFile storeFile(String fileName, StallDetector stallDetector) throws IOException {
     copier.checkNotCancelled();
     Path source = checkpoint.resolve(fileName);
+    long sizeBytes = Files.size(source);
+    stallDetector.startStep(sizeBytes);
     String key = computeKey(fileName);
-    StoredFile shared = storedFilesByKey.get(key);
-    if (shared != null && repository.hasBlob(shared)) {
-      return shared.withName(fileName);
+    SharedFile shared = sharedFilesByKey.get(key);
+    if (shared != null && tryPinBlob(shared) && isBlobIntact(shared.file(), stallDetector)) {
+      return shared.file().withName(fileName);
     }
+    stallDetector.startStep(sizeBytes);
     engineFactory.verifyCheckpointFile(checkpoint, fileName);
     Path blob = repository.getBlobPath(snapshotId, key);
-    int checksum =
-        Files.exists(blob)
-            ? MoreFiles.asByteSource(source).hash(Hashing.crc32c()).asInt()
-            : writeBlob(source, blob);
-    return new StoredFile(fileName, snapshotId, key, Files.size(source), checksum);
+    if (Files.exists(blob)) {
+      stallDetector.startStep(sizeBytes);
+      int checksum = MoreFiles.asByteSource(source).hash(Hashing.crc32c()).asInt();
+      StoredFile earlierCopy = new StoredFile(fileName, snapshotId, key, sizeBytes, checksum);
+      if (isBlobIntact(earlierCopy, stallDetector)) {
+        return earlierCopy;
+      }
+    }
+    return new StoredFile(
+        fileName, snapshotId, key, sizeBytes, writeBlob(source, blob, stallDetector));
+  }
+
+  /** A deletion that removes the base snapshot after this check finds the pin. */
+  private boolean tryPinBlob(SharedFile shared) throws IOException {
+    String pinName = Repository.getPinName(shared.file().uploaderId(), shared.file().key());
+    Files.write(repository.getPendingDirectory().resolve(snapshotId).resolve(pinName), new byte[0]);
+    return repository.isFinished(shared.baseSnapshotId());
+  }
+
+  private boolean isBlobIntact(StoredFile file, StallDetector stallDetector) {
+    try {
+      copier.verifyBlob(repository, file, stallDetector);
+      return true;
+    } catch (IOException e) {
+      LOGGER.warn(
+          "Copying a file again; the snapshots that use its damaged blob cannot be restored: {}",
+          e.toString());
+      return false;
+    }
   }
 
   private void addBaseSnapshot(SnapshotSummary summary) {
@@ -77,10 +112,10 @@ public final class CheckpointUpload {
       repository
           .readContent(summary.id())
           .streamFiles()
-          .forEach(file -> storedFilesByKey.putIfAbsent(file.key(), file));
-    } catch (CorruptStateException e) {
-      LoggerFactory.getLogger(CheckpointUpload.class)
-          .warn("Sharing no file with snapshot [{}]: {}", summary.name(), e.getMessage());
+          .forEach(
+              file -> sharedFilesByKey.putIfAbsent(file.key(), new SharedFile(summary.id(), file)));
+    } catch (CorruptStateException | UncheckedIOException e) {
+      LOGGER.warn("Sharing no file with snapshot [{}]: {}", summary.name(), e.getMessage());
     }
   }
 
@@ -93,10 +128,10 @@ public final class CheckpointUpload {
     return identity.hash(Hashing.sha256()).toString();
   }
 
-  private int writeBlob(Path source, Path blob) throws IOException {
+  private int writeBlob(Path source, Path blob, StallDetector stallDetector) throws IOException {
     Path partial = blob.resolveSibling(UUID.randomUUID() + ".partial");
     try {
-      int checksum = copier.copyFile(source, partial);
+      int checksum = copier.uploadFile(source, partial, stallDetector);
       DurableFiles.renameDurably(partial, blob);
       return checksum;
     } finally {

@@ -6,20 +6,18 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
-import java.nio.file.DirectoryNotEmptyException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -27,19 +25,30 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * kavra-blobs/ID/KEY     immutable file contents, written by the snapshot ID
- * kavra-pending/ID/      a snapshot that is being written
- * kavra-snapshots/ID/    its summary and content, renamed from there as the last step
+ * kavra-pending/ID/      a running snapshot: a directory for each controller's attempt, and an
+ *                        empty file for each blob that it shares
+ * kavra-snapshots/ID/    summary and content: an attempt's directory, renamed as the last step
+ * kavra-aborted/ID/      empty; the snapshot was discarded unfinished, and cannot begin again
  * </pre>
  *
- * <p>No step changes a file that a finished snapshot uses, so a crash leaves only garbage. A
- * deposed controller that keeps working is harmless too: see {@link #deleteUnusedFiles}.
+ * <p>No step changes a file that a finished snapshot uses, so a crash leaves only garbage. Any two
+ * operations may run concurrently, as those of a deposed controller or of a second cluster do: see
+ * {@link BlobCollector}.
+ *
+ * @param stallDetector receives the progress of the one operation for which this was opened
  */
-public record Repository(Path directory) {
+public record Repository(Path directory, StallDetector stallDetector) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Repository.class);
 
   /** Creates the repository if needed, and a file by which nodes can check that they share it. */
   public void writeProbe(String token) throws IOException {
     for (Path child :
-        List.of(getBlobsDirectory(), getPendingDirectory(), getSnapshotsDirectory())) {
+        List.of(
+            getBlobsDirectory(),
+            getPendingDirectory(),
+            getSnapshotsDirectory(),
+            getAbortedDirectory(),
+            getTrashDirectory())) {
       DurableFiles.createDirectories(child);
     }
     Files.createFile(getProbePath(token));
@@ -54,15 +63,19 @@ public record Repository(Path directory) {
     Files.deleteIfExists(getProbePath(token));
   }
 
-  /** Returns the finished snapshots, oldest first. One whose summary is damaged is left out. */
+  /**
+   * Returns the finished snapshots, oldest first, including {@link SnapshotSummary#isDamaged} ones.
+   */
   public List<SnapshotSummary> listSnapshots() throws IOException {
     List<SnapshotSummary> summaries = new ArrayList<>();
-    for (Path snapshot : DurableFiles.listDirectory(getSnapshotsDirectory())) {
+    for (String snapshotId : listNames(getSnapshotsDirectory())) {
+      stallDetector.recordProgress();
       try {
-        summaries.add(getSummaryFile(snapshot).read());
-      } catch (CorruptStateException e) {
-        if (Files.exists(snapshot)) {
-          LoggerFactory.getLogger(Repository.class).warn("Ignoring a snapshot: {}", e.getMessage());
+        summaries.add(getSummaryFile(getSnapshotsDirectory().resolve(snapshotId)).read());
+      } catch (CorruptStateException | UncheckedIOException e) {
+        if (isFinished(snapshotId)) {
+          LOGGER.warn("Snapshot [{}] is damaged: {}", snapshotId, e.getMessage());
+          summaries.add(SnapshotSummary.createDamaged(snapshotId));
         }
       }
     }
@@ -72,42 +85,105 @@ public record Repository(Path directory) {
 
   /** Throws {@link CorruptStateException} if the snapshot is damaged or was deleted. */
   public SnapshotContent readContent(String snapshotId) {
+    stallDetector.recordProgress();
     return getContentFile(getSnapshotsDirectory().resolve(snapshotId)).read();
   }
 
-  /** Starts or resumes a snapshot, before it reads any other. Returns false if it is finished. */
-  public boolean beginSnapshot(String snapshotId, String name) throws IOException {
-    for (SnapshotSummary existing : listSnapshots()) {
-      if (existing.id().equals(snapshotId)) {
-        return false;
-      }
-      if (existing.name().equals(name)) {
-        throw createNameInUseException(name);
-      }
+  /** Like {@link #isFinished}, and makes the commit of an attempt that was interrupted durable. */
+  public boolean isDurablyFinished(String snapshotId) throws IOException {
+    boolean isFinished = isFinished(snapshotId);
+    if (isFinished) {
+      DurableFiles.syncDirectory(getSnapshotsDirectory());
     }
-    Files.createDirectories(getPendingDirectory().resolve(snapshotId));
+    return isFinished;
+  }
+
+  /** Returns whether the snapshot is committed and not deleted. An I/O error is no absence. */
+  boolean isFinished(String snapshotId) throws IOException {
+    try {
+      Files.size(getSnapshotsDirectory().resolve(snapshotId));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  /** Starts or resumes a snapshot, and returns the directory of this attempt. */
+  public Path beginSnapshot(String snapshotId, String name, long clusterId) throws IOException {
+    checkNameUnused(name);
+    Path attemptDirectory =
+        getPendingDirectory()
+            .resolve(snapshotId)
+            .resolve(getAttemptPrefix(clusterId) + UUID.randomUUID());
+    DurableFiles.createDirectories(attemptDirectory);
+    if (Files.exists(getAbortedDirectory().resolve(snapshotId))) {
+      throw new IOException("a deletion has discarded the unfinished snapshot " + snapshotId);
+    }
     DurableFiles.createDirectories(getBlobsDirectory().resolve(snapshotId));
-    return true;
+    return attemptDirectory;
   }
 
-  /** Makes a snapshot visible, durably, after checking that every blob has arrived. */
-  public void commitSnapshot(SnapshotSummary summary, SnapshotContent content) throws IOException {
+  /**
+   * Makes a snapshot visible, durably, after checking that every blob has arrived. Of several
+   * attempts only the first succeeds, because a rename replaces no directory that has files.
+   */
+  public void commitSnapshot(
+      Path attemptDirectory, SnapshotSummary summary, SnapshotContent content) throws IOException {
     for (StoredFile file : content.streamFiles().toList()) {
-      if (!hasBlob(file)) {
-        throw new NoSuchFileException(getBlobPath(file.uploaderId(), file.key()).toString());
+      stallDetector.recordProgress();
+      Path blob = getBlobPath(file.uploaderId(), file.key());
+      if (Files.size(blob) != file.sizeBytes()) {
+        throw new IOException("%s does not have %d bytes".formatted(blob, file.sizeBytes()));
       }
     }
-    Path pending = getPendingDirectory().resolve(summary.id());
-    getContentFile(pending).replace(content);
-    getSummaryFile(pending).replace(summary);
-    DurableFiles.renameDurably(pending, getSnapshotsDirectory().resolve(summary.id()));
+    getContentFile(attemptDirectory).replace(content);
+    getSummaryFile(attemptDirectory).replace(summary);
+    checkNameUnused(summary.name());
+    Files.move(
+        attemptDirectory,
+        getSnapshotsDirectory().resolve(summary.id()),
+        StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncDirectory(getSnapshotsDirectory());
+    discardEntry(getPendingDirectory(), summary.id());
   }
 
-  /** Deletes those of {@code snapshotIds} that exist, and every file that no snapshot uses. */
-  public void deleteSnapshots(List<String> snapshotIds) throws IOException {
-    discardEntries(getPendingDirectory(), _ -> true);
-    discardEntries(getSnapshotsDirectory(), snapshotIds::contains);
-    deleteUnusedFiles();
+  /** Returns the snapshots that are running, or were left unfinished. */
+  public List<PendingSnapshot> listPendingSnapshots(long clusterId) throws IOException {
+    List<PendingSnapshot> snapshots = new ArrayList<>();
+    for (String snapshotId : listNames(getPendingDirectory())) {
+      Path pending = getPendingDirectory().resolve(snapshotId);
+      snapshots.add(
+          new PendingSnapshot(
+              snapshotId,
+              listNamesIfPresent(pending).stream()
+                  .anyMatch(name -> name.startsWith(getAttemptPrefix(clusterId))),
+              Math.max(
+                  readNewestModification(pending),
+                  readNewestModification(getBlobsDirectory().resolve(snapshotId)))));
+    }
+    return snapshots;
+  }
+
+  /**
+   * Deletes snapshots, and then every blob that no finished or running snapshot uses.
+   *
+   * @param snapshotIds deleted whether or not they have finished
+   * @param abandonedIds deleted only if they have not finished
+   */
+  public void deleteSnapshots(List<String> snapshotIds, List<String> abandonedIds)
+      throws IOException {
+    for (String snapshotId : listNames(getPendingDirectory())) {
+      if (snapshotIds.contains(snapshotId) || abandonedIds.contains(snapshotId)) {
+        abortSnapshot(snapshotId);
+      }
+    }
+    for (String snapshotId : snapshotIds) {
+      discardEntry(getSnapshotsDirectory(), snapshotId);
+    }
+    for (String name : listNamesIfPresent(getTrashDirectory())) {
+      deleteTree(getTrashDirectory().resolve(name));
+    }
+    new BlobCollector(this).deleteUnusedBlobs();
   }
 
   public static KavraException createNameInUseException(String name) {
@@ -119,68 +195,112 @@ public record Repository(Path directory) {
     return getBlobsDirectory().resolve(uploaderId).resolve(key);
   }
 
-  boolean hasBlob(StoredFile file) throws IOException {
-    Path blob = getBlobPath(file.uploaderId(), file.key());
-    return Files.exists(blob) && Files.size(blob) == file.sizeBytes();
+  /** Returns the name of the file by which a running snapshot keeps a shared blob from deletion. */
+  static String getPinName(String uploaderId, String key) {
+    return uploaderId + "@" + key;
   }
 
-  /**
-   * The order makes this safe however long it pauses. A snapshot that began before the pending
-   * directories were discarded has finished, and is read here, or can never finish. A later one
-   * uses only its own blobs, which were not listed, and those of finished snapshots.
-   */
-  private void deleteUnusedFiles() throws IOException {
-    Map<Path, List<Path>> blobsByUploader = new LinkedHashMap<>();
-    for (Path uploader : DurableFiles.listDirectory(getBlobsDirectory())) {
-      blobsByUploader.put(uploader, DurableFiles.listDirectory(uploader));
-    }
-    discardEntries(getPendingDirectory(), _ -> true);
-    Set<Path> usedBlobs = new HashSet<>();
-    for (Path snapshot : DurableFiles.listDirectory(getSnapshotsDirectory())) {
-      getContentFile(snapshot)
-          .read()
-          .streamFiles()
-          .forEach(file -> usedBlobs.add(getBlobPath(file.uploaderId(), file.key())));
-    }
-    for (Map.Entry<Path, List<Path>> entry : blobsByUploader.entrySet()) {
-      List<Path> unusedBlobs =
-          entry.getValue().stream().filter(blob -> !usedBlobs.contains(blob)).toList();
-      for (Path blob : unusedBlobs) {
-        Files.deleteIfExists(blob);
-      }
-      if (unusedBlobs.size() == entry.getValue().size()) {
-        try {
-          Files.deleteIfExists(entry.getKey());
-        } catch (DirectoryNotEmptyException _) {
-          // An aborted upload is still ending. The next deletion removes what it leaves.
-        }
-      }
+  List<String> listNames(Path parent) throws IOException {
+    stallDetector.recordProgress();
+    return DurableFiles.listDirectory(parent).stream()
+        .map(path -> String.valueOf(path.getFileName()))
+        .toList();
+  }
+
+  /** Like {@link #listNames}, for a directory that a concurrent operation may have removed. */
+  List<String> listNamesIfPresent(Path parent) throws IOException {
+    try {
+      return listNames(parent);
+    } catch (NoSuchFileException _) {
+      return List.of();
     }
   }
 
-  /** Removes the accepted entries of {@code parent}, each in one durable step. */
-  private void discardEntries(Path parent, Predicate<String> nameFilter) throws IOException {
-    Path trash = directory.resolve("kavra-trash");
-    DurableFiles.deleteRecursively(trash);
-    Files.createDirectories(trash);
-    for (Path entry : DurableFiles.listDirectory(parent)) {
-      if (nameFilter.test(String.valueOf(entry.getFileName()))) {
-        Files.move(entry, trash.resolve(entry.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+  /** Returns the modification time of {@code path} in epoch milliseconds, or 0 if it is absent. */
+  long readModification(Path path) throws IOException {
+    stallDetector.recordProgress();
+    try {
+      return Files.getLastModifiedTime(path).toMillis();
+    } catch (NoSuchFileException _) {
+      return 0;
+    }
+  }
+
+  private long readNewestModification(Path parent) throws IOException {
+    long epochMillis = readModification(parent);
+    for (String name : listNamesIfPresent(parent)) {
+      epochMillis = Math.max(epochMillis, readModification(parent.resolve(name)));
+    }
+    return epochMillis;
+  }
+
+  /** Throws a 400 if a finished snapshot has {@code name}. */
+  public void checkNameUnused(String name) throws IOException {
+    if (listSnapshots().stream().anyMatch(existing -> existing.name().equals(name))) {
+      throw createNameInUseException(name);
+    }
+  }
+
+  /** Turns the pending directory into the marker by one rename, which needs no free space. */
+  private void abortSnapshot(String snapshotId) throws IOException {
+    Path marker = Files.createDirectories(getAbortedDirectory()).resolve(snapshotId);
+    if (Files.exists(marker)) {
+      discardEntry(getPendingDirectory(), snapshotId);
+    } else {
+      moveEntryIfPresent(getPendingDirectory(), snapshotId, marker);
+    }
+    for (String name : listNamesIfPresent(marker)) {
+      deleteTree(marker.resolve(name));
+    }
+  }
+
+  /** Removes an entry of {@code parent} in one durable step. */
+  private void discardEntry(Path parent, String name) throws IOException {
+    Path target =
+        Files.createDirectories(getTrashDirectory()).resolve(UUID.randomUUID().toString());
+    moveEntryIfPresent(parent, name, target);
+    deleteTree(target);
+  }
+
+  private void moveEntryIfPresent(Path parent, String name, Path target) throws IOException {
+    stallDetector.recordProgress();
+    try {
+      Files.move(parent.resolve(name), target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException e) {
+      if (!Files.notExists(parent.resolve(name))) {
+        throw e;
       }
     }
     DurableFiles.syncDirectory(parent);
-    DurableFiles.deleteRecursively(trash);
   }
 
-  private Path getBlobsDirectory() {
+  private void deleteTree(Path path) throws IOException {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      for (String name : listNamesIfPresent(path)) {
+        deleteTree(path.resolve(name));
+      }
+    }
+    stallDetector.recordProgress();
+    Files.deleteIfExists(path);
+  }
+
+  private Path getTrashDirectory() {
+    return directory.resolve("kavra-trash");
+  }
+
+  private Path getAbortedDirectory() {
+    return directory.resolve("kavra-aborted");
+  }
+
+  Path getBlobsDirectory() {
     return directory.resolve("kavra-blobs");
   }
 
-  private Path getPendingDirectory() {
+  Path getPendingDirectory() {
     return directory.resolve("kavra-pending");
   }
 
-  private Path getSnapshotsDirectory() {
+  Path getSnapshotsDirectory() {
     return directory.resolve("kavra-snapshots");
   }
 
@@ -194,5 +314,9 @@ public record Repository(Path directory) {
 
   private static StateFile<SnapshotContent> getContentFile(Path snapshot) {
     return new StateFile<>(snapshot.resolve("content"), SnapshotContent.CODEC);
+  }
+
+  private static String getAttemptPrefix(long clusterId) {
+    return "attempt-" + clusterId + "-";
   }
 }

@@ -12,19 +12,32 @@ import java.util.List;
 public record RepositoryRoots(List<Path> directories) {
 
   /** Returns a repository's files. A relative location is under the first root. Blocks. */
-  public Repository openRepository(RepositoryInfo info) throws IOException {
+  public Repository openRepository(RepositoryInfo info, StallDetector stallDetector)
+      throws IOException {
     String location = info.getLocation();
     if (!directories.isEmpty() && location.indexOf(0) < 0) {
       Path path = resolveLinks(directories.getFirst().resolve(location));
       for (Path root : directories) {
         if (path.startsWith(resolveLinks(root))) {
-          return new Repository(path);
+          return new Repository(path, stallDetector);
         }
       }
     }
     throw ErrorType.INVALID_REPOSITORY.createException(
         "location [%s] of repository [%s] is outside the node setting path.repo, which is %s",
         location, info.name(), directories);
+  }
+
+  /** Returns the same string for all spellings of a location. It follows no symbolic link. */
+  public String normalizeLocation(RepositoryInfo info) {
+    return directories.isEmpty()
+        ? info.getLocation()
+        : directories
+            .getFirst()
+            .resolve(info.getLocation())
+            .toAbsolutePath()
+            .normalize()
+            .toString();
   }
 
   /** Like {@link Path#toRealPath}, for a path whose end need not exist. */

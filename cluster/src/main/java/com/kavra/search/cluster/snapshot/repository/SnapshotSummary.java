@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.snapshot.repository;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.kavra.search.model.codec.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,4 +19,14 @@ public record SnapshotSummary(
     long endEpochMillis,
     @Nullable String metadata) {
   static final Codec<SnapshotSummary> CODEC = Codec.ofRecord(SnapshotSummary.class);
+
+  static SnapshotSummary createDamaged(String id) {
+    return new SnapshotSummary(id, id, List.of(), 0, 0, 0, null);
+  }
+
+  /** Returns whether the stored summary is unreadable, so that only the id is known. */
+  @JsonIgnore
+  public boolean isDamaged() {
+    return name.equals(id);
+  }
 }

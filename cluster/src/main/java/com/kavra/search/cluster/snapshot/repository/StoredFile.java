@@ -25,4 +25,8 @@ public record StoredFile(String name, String uploaderId, String key, long sizeBy
   StoredFile withName(String newName) {
     return new StoredFile(newName, uploaderId, key, sizeBytes, checksum);
   }
+
+  public static long sumSizes(List<StoredFile> files) {
+    return files.stream().mapToLong(StoredFile::sizeBytes).sum();
+  }
 }

@@ -9,6 +9,7 @@ import com.kavra.search.engine.buffer.TokenLimitException;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.engine.storage.write.PreparedDocument.OverflowField;
 import com.kavra.search.engine.storage.write.TokenCounter.FieldCount;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.document.ParsedDocument;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +43,12 @@ public final class DocumentPreparer {
   private static final int MAX_ORDINARY_TEXT_BYTES = 1 << 20;
 
   private final Mapping mapping;
-  private final List<TextAnalyzer> analyzersByOrdinal;
+  private final List<Optional<TextAnalyzer>> analyzersByOrdinal;
 
   DocumentPreparer(IndexSchema schema) {
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
     mapping = schema.mapping();
-    analyzersByOrdinal = mapping.getFields().stream().map(analyzers::getIndexAnalyzer).toList();
+    analyzersByOrdinal = mapping.getFields().stream().map(analyzers::findIndexAnalyzer).toList();
   }
 
   public Mapping getMapping() {
@@ -201,7 +203,12 @@ public final class DocumentPreparer {
     if (field.type().isNumeric()) {
       return;
     }
-    TextAnalyzer analyzer = analyzersByOrdinal.get(field.ordinal());
+    TextAnalyzer analyzer = analyzersByOrdinal.get(field.ordinal()).orElse(null);
+    if (analyzer == null) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "the analyzer or normalizer of field [%s] is not defined; define it with PUT _settings",
+          field.name());
+    }
     if (mapping.getLevels().isInNestedLevel(field)) {
       new NestedFieldEncoder(analyzer, tokens).addTokens(field, values, overflowFields);
     } else {

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.snapshot.RestoreOptions;
 import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
@@ -162,7 +163,7 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
                 names.getExactNames().forEach(name -> requireSnapshot(request, snapshots, name));
               }
               return snapshots.stream()
-                  .filter(snapshot -> names.matches(snapshot.summary().name()))
+                  .filter(snapshot -> isSelected(names, snapshot.summary()))
                   .toList();
             });
   }
@@ -186,5 +187,12 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
 
   private static RestResponse renderList(List<ObjectNode> snapshots) {
     return RestResponse.ofValue(Map.of("snapshots", snapshots));
+  }
+
+  /** A pattern that was meant for other names must not match the id of a damaged snapshot. */
+  private static boolean isSelected(NameExpression names, SnapshotSummary summary) {
+    return summary.isDamaged()
+        ? names.terms().contains("*") || names.terms().contains(summary.name())
+        : names.matches(summary.name());
   }
 }

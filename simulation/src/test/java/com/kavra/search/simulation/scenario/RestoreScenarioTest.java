@@ -1,0 +1,155 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.workload.InsertWorkload;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore ends whatever fails, with all of its indices or with none. */
+@ParameterizedClass(name = "seed {0}")
+@ValueSource(longs = {1, 2})
+final class RestoreScenarioTest {
+  private static final String ONE_COPY = "{\"number_of_replicas\": 0}";
+
+  private final SnapshotScenario scenario;
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final SimulatedNode victim;
+
+  RestoreScenarioTest(long seed) {
+    scenario = new SnapshotScenario(seed);
+    cluster = scenario.cluster;
+    simulator = scenario.simulator;
+    victim = scenario.getOtherNodes().getFirst();
+    scenario.createWideIndex(/* replicaCount= */ 2);
+    scenario.awaitFailure(scenario.startSnapshot("first", "listings", "wide"));
+  }
+
+  @Test
+  void indexSettingsReachTheSchemaOfTheShards() {
+    scenario.assertRestored(
+        scenario.startRestore(
+            "first",
+            """
+        {"max_result_window": 50000, "analysis.analyzer.folded.tokenizer": "standard"}"""));
+
+    for (ShardInfo shard :
+        cluster.getNewestMap().getShards(scenario.getIndex("restored-listings").id())) {
+      IndexSchema schema =
+          cluster
+              .findNewestReplica(shard.id())
+              .orElseThrow()
+              .getStateMachine()
+              .getMetadata()
+              .getSchema();
+      assertThat(schema.maxResultWindow()).isEqualTo(50_000);
+      assertThat(schema.analysis().analyzers()).containsOnlyKeys("folded");
+    }
+  }
+
+  @Test
+  void invalidAnalysisSettingsAreRefused() {
+    assertThatThrownBy(
+            () ->
+                scenario.startRestore(
+                    "first", "{\"analysis.analyzer.folded.tokenizer\": \"absent\"}"))
+        .hasStackTraceContaining("[absent]");
+  }
+
+  @Test
+  void writeToARestoredAliasCreatesNoIndex() {
+    var downloads = scenario.holdMessages("snapshot.download");
+    SnapshotJob job = scenario.startRestore("first", "{}");
+
+    new InsertWorkload().insertDocument(scenario.client.getClusterNode(), "restored-live");
+    simulator.runFor(Duration.ofSeconds(5));
+    downloads.release();
+
+    scenario.assertRestored(job);
+    assertThat(scenario.getIndex("restored-live").name()).isEqualTo("restored-wide");
+  }
+
+  @Test
+  void deletingACompleteIndexCancelsTheRestore() {
+    var commands =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.CommandRequest request
+                        && request.command() instanceof ShardCommand.Restore restore
+                        && restore.partitions().size() > 1);
+    SnapshotJob job = scenario.startRestore("first", "{}");
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(commands.getHeldCount()).isPositive();
+
+    simulator.waitFor(
+        scenario.client.getClusterNode().getAdmin().deleteIndices("restored-listings"));
+    commands.release();
+
+    assertFailedCleanly(job, "index [restored-listings] was deleted");
+  }
+
+  @Test
+  void restoreFailsOnceTheOnlyNodeOfAShardIsLost() {
+    var downloads = scenario.holdMessages("snapshot.download");
+    SnapshotJob job = scenario.startRestore("first", ONE_COPY);
+    simulator.runFor(Duration.ofSeconds(2));
+
+    victim.crash();
+    downloads.release();
+
+    assertFailedCleanly(job, "without the lost nodes [" + victim.getName() + "]");
+  }
+
+  @Test
+  void restoreContinuesWithoutAVoterWhoseDiskHangs() {
+    scenario.assertRestored(startRestoreWithHungDisk("{}"));
+  }
+
+  @Test
+  void restoreFailsIfTheOnlyDiskOfAShardHangs() {
+    SnapshotJob job = startRestoreWithHungDisk(ONE_COPY);
+    scenario.awaitFailure(job);
+    victim.ensureRunning();
+
+    assertFailedCleanly(job, "does not complete its file operations");
+  }
+
+  @Test
+  void restoreThatWouldUseTheDiskReserveFails() {
+    cluster.getNodes().forEach(node -> node.getMachine().fillDisk(/* freeBytes= */ 512 << 10));
+
+    assertFailedCleanly(scenario.startRestore("first", "{}"), "not enough disk space");
+  }
+
+  private SnapshotJob startRestoreWithHungDisk(String settings) {
+    var downloads = scenario.holdMessages("snapshot.download");
+    SnapshotJob job = scenario.startRestore("first", settings);
+    simulator.runFor(Duration.ofSeconds(2));
+    victim.getProcess().blockDisk();
+    downloads.release();
+    return job;
+  }
+
+  private void assertFailedCleanly(SnapshotJob job, String expectedCause) {
+    assertThat(scenario.awaitFailure(job)).contains(expectedCause);
+    assertThat(cluster.getNewestMap().getIndices())
+        .extracting(IndexMetadata::name)
+        .containsExactlyInAnyOrder("listings", "wide");
+    scenario.createSnapshot("second");
+  }
+}

@@ -1,0 +1,154 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A snapshot or deletion ends whatever fails, and a finished snapshot restores. */
+@ParameterizedClass(name = "seed {0}")
+@ValueSource(longs = {1, 2})
+final class SnapshotScenarioTest {
+  private final SnapshotScenario scenario;
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+
+  SnapshotScenarioTest(long seed) {
+    scenario = new SnapshotScenario(seed);
+    cluster = scenario.cluster;
+    simulator = scenario.simulator;
+  }
+
+  @Test
+  void damagedBlobIsCopiedAgainInsteadOfShared() throws IOException {
+    scenario.createSnapshot("first");
+    Path blob = scenario.listBlobs().getFirst();
+    byte[] content = Files.readAllBytes(blob);
+    content[content.length / 2] ^= 1;
+    Files.write(blob, content);
+
+    scenario.createSnapshot("second");
+
+    scenario.assertRestorable("second");
+    assertThat(scenario.listBlobs()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void snapshotUsesAnotherReplicaThanOneWhoseDiskHangs(int nodeIndex) {
+    SimulatedNode victim = cluster.getNodes().get(nodeIndex);
+    scenario.client = cluster.getNodes().get((nodeIndex + 1) % 3);
+    victim.getProcess().blockDisk();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    scenario.createSnapshot("first");
+
+    victim.ensureRunning();
+    scenario.assertRestorable("first");
+  }
+
+  @Test
+  void snapshotContinuesThroughRepeatedRestarts() {
+    scenario.createWideIndex(/* replicaCount= */ 0);
+    var uploads = scenario.holdMessages("snapshot.upload");
+    SnapshotJob job = scenario.startSnapshot("first", "wide");
+    for (int restart = 0; restart < 10; restart++) {
+      scenario.getOtherNodes().get(restart % 2).restart();
+      simulator.runFor(Duration.ofSeconds(9));
+    }
+    uploads.release();
+
+    assertThat(scenario.awaitFailure(job)).isEmpty();
+  }
+
+  @Test
+  void failedSnapshotFreesItsFiles() throws IOException {
+    SnapshotJob job = scenario.startSnapshot("first", SimulatedCluster.INDEX_NAME);
+    scenario.awaitFailure(job);
+    List<Path> usedBlobs = scenario.listBlobs();
+    scenario.createWideIndex(/* replicaCount= */ 2);
+    AtomicInteger uploadCount = new AtomicInteger();
+    cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.typeName().equals("snapshot.upload") && uploadCount.incrementAndGet() > 3);
+    job = scenario.startSnapshot("second", "wide");
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(scenario.listBlobs()).hasSizeGreaterThan(usedBlobs.size());
+
+    simulator.waitFor(scenario.client.getClusterNode().getAdmin().deleteIndices("wide"));
+
+    assertThat(scenario.awaitFailure(job)).contains("index [wide] was deleted");
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(scenario.listBlobs()).isEqualTo(usedBlobs);
+  }
+
+  @Test
+  void deletionLeavesTheRunningSnapshotOfAnotherName() throws IOException {
+    Files.createSymbolicLink(
+        cluster.getSharedDirectory().resolve("link"), scenario.getRepositoryDirectory());
+    RepositoryInfo link = SnapshotScenario.createRepository("link", "link");
+    simulator.waitFor(scenario.client.getClusterNode().getRepositoryAdmin().putRepository(link));
+    scenario.createWideIndex(/* replicaCount= */ 2);
+    scenario.awaitFailure(scenario.startSnapshot("first", "listings", "wide"));
+    var uploads = scenario.holdMessages("snapshot.upload");
+    SnapshotJob job = scenario.startSnapshot("second", "listings", "wide");
+    simulator.runFor(Duration.ofSeconds(2));
+
+    SnapshotJob deletion =
+        simulator.waitFor(
+            scenario
+                .getAdmin()
+                .startDeletion(link, "first", List.of(scenario.getSnapshot("first"))));
+
+    assertThat(scenario.awaitFailure(deletion)).isEmpty();
+    uploads.release();
+    assertThat(scenario.awaitFailure(job)).isEmpty();
+    scenario.assertRestorable("second");
+  }
+
+  @Test
+  void damagedSnapshotBlocksNoDeletionAndCanBeDeleted() throws IOException {
+    String damagedId = scenario.createSnapshot("first").summary().id();
+    SnapshotInfo second = scenario.createSnapshot("second");
+    for (String fileName : List.of("summary", "content")) {
+      truncateSnapshotFile(damagedId, fileName);
+    }
+
+    scenario.deleteSnapshots(List.of(second));
+
+    assertThat(scenario.listBlobs()).hasSize(2);
+    assertThat(scenario.getSnapshot(damagedId).state()).isEqualTo(SnapshotInfo.State.FAILED);
+    scenario.deleteSnapshots(scenario.listSnapshots());
+    assertThat(scenario.listBlobs()).isEmpty();
+  }
+
+  @Test
+  void snapshotWithADamagedSummaryRestoresByItsId() throws IOException {
+    String damagedId = scenario.createSnapshot("first").summary().id();
+    truncateSnapshotFile(damagedId, "summary");
+
+    scenario.assertRestorable(damagedId);
+  }
+
+  private void truncateSnapshotFile(String snapshotId, String fileName) throws IOException {
+    Files.write(
+        scenario.getRepositoryDirectory().resolve("kavra-snapshots", snapshotId, fileName),
+        new byte[0]);
+  }
+}
