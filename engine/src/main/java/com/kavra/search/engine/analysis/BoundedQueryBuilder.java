@@ -19,10 +19,27 @@ final class BoundedQueryBuilder extends QueryBuilder {
   /** The tokens of the graph and of all its paths. Either may have 1,024, the limit of clauses. */
   private static final int MAX_TOKEN_COUNT = 4096;
 
+  private final TokenStreamCache streams;
   private int tokenCount;
 
-  BoundedQueryBuilder(Analyzer analyzer) {
+  BoundedQueryBuilder(Analyzer analyzer, TokenStreamCache streams) {
     super(analyzer);
+    this.streams = streams;
+  }
+
+  @Override
+  protected Query createFieldQuery(
+      Analyzer textAnalyzer,
+      BooleanClause.Occur operator,
+      String field,
+      String text,
+      boolean quoted,
+      int slop) {
+    try {
+      return super.createFieldQuery(textAnalyzer, operator, field, text, quoted, slop);
+    } finally {
+      streams.recordText(text);
+    }
   }
 
   /** Lucene calls this for the text, and again for each path. */

@@ -48,6 +48,7 @@ final class ExpansionMeter {
   private long filteredCharCount;
   private long retainedCharCount;
   private long reservedBytes;
+  private int maxTokenLength;
 
   private ExpansionMeter() {}
 
@@ -97,6 +98,15 @@ final class ExpansionMeter {
         filteredCharCount + charCount,
         Math.min(charCountLimit, MAX_FILTERED_CHAR_COUNT));
     reserveMemory(charCount);
+  }
+
+  /** Returns the size to which the last text grew the buffers of its chain, and then 0. */
+  long takeHeldBytes() {
+    long heldBytes = BYTES_PER_HELD_CHAR * (filteredCharCount + retainedCharCount + maxTokenLength);
+    filteredCharCount = 0;
+    retainedCharCount = 0;
+    maxTokenLength = 0;
+    return heldBytes;
   }
 
   /** Counts the output of a character filter. */
@@ -189,6 +199,7 @@ final class ExpansionMeter {
         return false;
       }
       meter.checkTokenLength(term.length());
+      meter.maxTokenLength = Math.max(meter.maxTokenLength, term.length());
       lengthConsumer.accept(meter, term.length());
       return true;
     }

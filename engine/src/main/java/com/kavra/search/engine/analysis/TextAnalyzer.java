@@ -38,6 +38,7 @@ public final class TextAnalyzer {
   /** Analyzers here treat every field alike, so the name that Lucene asks for is arbitrary. */
   private static final String FIELD_NAME = "text";
 
+  private final TokenStreamCache streams = new TokenStreamCache();
   private final Analyzer analyzer;
   private final Kind kind;
 
@@ -53,7 +54,7 @@ public final class TextAnalyzer {
   }
 
   TextAnalyzer(Analyzer analyzer, Kind kind) {
-    this.analyzer = analyzer;
+    this.analyzer = streams.wrapAnalyzer(analyzer);
     this.kind = kind;
   }
 
@@ -85,6 +86,8 @@ public final class TextAnalyzer {
       return increment.getPositionIncrement();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      streams.recordText(text);
     }
   }
 
@@ -139,6 +142,8 @@ public final class TextAnalyzer {
         baseOffset += value.length() + 1;
       } catch (IOException e) {
         throw new UncheckedIOException(e);
+      } finally {
+        streams.recordText(value);
       }
     }
     return tokens;
@@ -151,7 +156,7 @@ public final class TextAnalyzer {
 
   /** Returns a builder of Lucene queries from this analyzer's tokens. */
   public QueryBuilder createQueryBuilder() {
-    QueryBuilder builder = new BoundedQueryBuilder(analyzer);
+    QueryBuilder builder = new BoundedQueryBuilder(analyzer, streams);
     builder.setEnableGraphQueries(kind != Kind.SHINGLES);
     return builder;
   }
