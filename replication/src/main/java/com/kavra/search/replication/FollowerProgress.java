@@ -2,6 +2,16 @@ package com.kavra.search.replication;
 
 import com.kavra.search.model.NodeId;
 
-/** What a follower last reported to the leader. */
+/**
+ * What a follower last reported to the leader.
+ *
+ * @param isBacklogStalled see {@link StateMachine#isBacklogStalled}
+ * @param reachedMemoryLimitBytes see {@link StateMachine#getReachedMemoryLimitBytes}
+ */
 public record FollowerProgress(
-    NodeId node, long appliedIndex, long backlogBytes, long maxHeapBytes) {}
+    NodeId node,
+    long appliedIndex,
+    long backlogBytes,
+    boolean isBacklogStalled,
+    long reachedMemoryLimitBytes,
+    long maxHeapBytes) {}

@@ -79,4 +79,33 @@ public interface StateMachine<R> {
   default long getBacklogBytes() {
     return 0;
   }
+
+  /**
+   * Returns whether there is a backlog that cannot shrink, because file writes fail or hang. Called
+   * on any thread.
+   */
+  default boolean isBacklogStalled() {
+    return false;
+  }
+
+  /**
+   * Returns whether the backlog is further past its limit than the leader's refusals would let it
+   * grow.
+   */
+  default boolean isBacklogOverrun() {
+    return false;
+  }
+
+  /**
+   * Returns the limit on the memory of stored data if the node has reached it, or else 0. Followers
+   * report it to the leader.
+   */
+  default long getReachedMemoryLimitBytes() {
+    return 0;
+  }
+
+  /** Like {@link #isBacklogOverrun}, for the memory of stored data. */
+  default boolean isMemoryOverrun() {
+    return false;
+  }
 }

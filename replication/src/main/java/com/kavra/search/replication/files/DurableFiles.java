@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 
 /** Blocking file operations whose effect survives a power loss once they return. */
 public final class DurableFiles {
+  /** The JDK keeps a direct buffer of the size of each thread's largest read. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
   private DurableFiles() {}
 
   /** Makes the creations, renames and deletions in {@code directory} durable. */
@@ -100,7 +103,8 @@ public final class DurableFiles {
   /** Reads exactly {@code length} bytes at {@code offset}. */
   public static byte[] readFully(FileChannel channel, long offset, int length) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(length);
-    while (buffer.hasRemaining()) {
+    while (buffer.position() < length) {
+      buffer.limit(Math.min(length, buffer.position() + MAX_READ_BYTES));
       if (channel.read(buffer, offset + buffer.position()) < 0) {
         throw new EOFException(
             "the file ends before %d bytes at offset %d".formatted(length, offset));

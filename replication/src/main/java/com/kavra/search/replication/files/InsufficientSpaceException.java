@@ -8,6 +8,11 @@ import java.nio.file.Path;
 public final class InsufficientSpaceException extends UncheckedIOException {
   private static final long serialVersionUID = 1;
 
+  /** Reports a copy that does not fit into the heap beside the state that it replaces. */
+  public InsufficientSpaceException(RuntimeException heapFailure) {
+    super(new IOException(heapFailure.getMessage(), heapFailure));
+  }
+
   InsufficientSpaceException(Path directory, long requiredBytes, long freeBytes) {
     super(
         new IOException(

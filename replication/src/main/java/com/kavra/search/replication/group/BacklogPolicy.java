@@ -7,7 +7,9 @@ import com.kavra.search.replication.log.ReplicatedLog;
 /**
  * Decides who waits when a replica's state machine has a backlog. Normally the replica reports it,
  * and the leader refuses writes. A replica that is no voter, is catching up after a restart, or has
- * a stalled disk must not stop the group, so it reports nothing and stops applying.
+ * a stalled disk must not stop the group, so it reports nothing and stops applying. A follower
+ * whose backlog is stalled stops only once the leader has continued without it, because the leader
+ * may need it for a majority.
  *
  * <p>Confined to the group's executor.
  */
@@ -15,8 +17,13 @@ record BacklogPolicy(
     NodeId localNode, ReplicatedLog log, StateMachine<?> stateMachine, AppliedLog appliedLog) {
   boolean shouldPauseApplying(boolean isLeader) {
     boolean isCatchingUp = !isLeader && !appliedLog.getPublishedState().isRecovered();
+    if (!appliedLog.mayBeLogVoter(localNode)) {
+      return stateMachine.getBacklogBytes() > 0 || stateMachine.isMemoryOverrun();
+    }
     return stateMachine.getBacklogBytes() > 0
-        && (!appliedLog.mayBeLogVoter(localNode) || isCatchingUp || log.isStalled());
+        && (isCatchingUp
+            || log.isStalled()
+            || (!isLeader && stateMachine.isBacklogStalled() && stateMachine.isBacklogOverrun()));
   }
 
   long getReportedBacklogBytes() {

@@ -4,6 +4,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -47,6 +48,10 @@ final class CheckpointRestorer {
         .exceptionallyComposeAsync(
             failure -> {
               Throwable cause = KavraException.unwrap(failure);
+              if (cause instanceof InsufficientSpaceException spaceFailure) {
+                // The owner replaces the replica, which frees its damaged files first.
+                throw spaceFailure;
+              }
               LOGGER.info(
                   "Cannot restore {} from node {}: {}", context.groupId(), peer, cause.toString());
               downloader.reportFailure(peer, cause);

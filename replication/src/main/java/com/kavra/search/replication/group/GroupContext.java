@@ -17,6 +17,7 @@ record GroupContext(
     SerialExecutor executor,
     Executor fileExecutor,
     FileTransfer fileTransfer,
+    ApplyBudget applyBudget,
     ReplicationSettings settings) {
 
   NodeId getLocalNode() {

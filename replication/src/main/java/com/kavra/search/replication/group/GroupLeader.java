@@ -10,6 +10,7 @@ import com.kavra.search.replication.log.ReplicatedLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * What a replica does during one term as leader: appends commands, acknowledges them when they are
@@ -107,17 +108,20 @@ final class GroupLeader<R> {
     voterChanger.advance(appliedLog, quorumAppliedIndex);
   }
 
-  void onTick(boolean isApplyBlocked) {
+  void onTick(boolean isApplyBlocked, boolean isBacklogStalled) {
     pendingAppends.expireFutures(context.getMonotonicNanos());
     if (isApplyBlocked || hasSkippedCommands) {
-      yieldLeadership();
+      yieldLeadership(_ -> true);
+    } else if (isBacklogStalled) {
+      yieldLeadership(progress -> !progress.isBacklogStalled());
     }
     advance();
   }
 
-  /** Lets the follower that has applied most take over. */
-  private void yieldLeadership() {
+  /** Lets the eligible follower that has applied most take over. */
+  private void yieldLeadership(Predicate<FollowerProgress> isEligible) {
     tracker.getFollowerProgress().stream()
+        .filter(isEligible)
         .filter(progress -> appliedLog.getLogVoters().contains(progress.node()))
         .filter(progress -> progress.appliedIndex() >= appliedLog.getIndex())
         .max(Comparator.comparingLong(FollowerProgress::appliedIndex))

@@ -14,7 +14,13 @@ final class GroupMessages {
   static final long NO_INDEX = -1;
 
   /** Sent by a follower to its leader after each run of entries, and once a second. */
-  record ProgressReport(GroupId groupId, long appliedIndex, long backlogBytes, long maxHeapBytes) {}
+  record ProgressReport(
+      GroupId groupId,
+      long appliedIndex,
+      long backlogBytes,
+      boolean isBacklogStalled,
+      long reachedMemoryLimitBytes,
+      long maxHeapBytes) {}
 
   record CheckpointRequest(GroupId groupId, long minimumIndex) {}
 
@@ -39,12 +45,16 @@ final class GroupMessages {
                 writer
                     .writeVarLong(report.appliedIndex)
                     .writeVarLong(report.backlogBytes)
+                    .writeBoolean(report.isBacklogStalled)
+                    .writeVarLong(report.reachedMemoryLimitBytes)
                     .writeVarLong(report.maxHeapBytes);
               },
               reader ->
                   new ProgressReport(
                       GroupId.CODEC.read(reader),
                       reader.readVarLong(),
+                      reader.readVarLong(),
+                      reader.readBoolean(),
                       reader.readVarLong(),
                       reader.readVarLong())));
 

@@ -169,7 +169,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public boolean isStalled() {
-    return log.isStalled();
+    return log.isStalled() || stateMachine.isBacklogStalled();
   }
 
   @Override
@@ -205,7 +205,12 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   void receiveProgress(NodeId follower, ProgressReport report) {
     FollowerProgress progress =
         new FollowerProgress(
-            follower, report.appliedIndex(), report.backlogBytes(), report.maxHeapBytes());
+            follower,
+            report.appliedIndex(),
+            report.backlogBytes(),
+            report.isBacklogStalled(),
+            report.reachedMemoryLimitBytes(),
+            report.maxHeapBytes());
     context.executor().execute(() -> recordProgress(progress));
   }
 
@@ -270,7 +275,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       checkpointInstaller.installIfReady();
       if (checkpointInstaller.isApplyBlocked()
           || backlogPolicy.shouldPauseApplying(leadership.isLeader())
-          || !applyRun()) {
+          || !applyRunWithinBudget()) {
         return;
       }
       stateMachine.publish(appliedLog.getIndex());
@@ -317,6 +322,30 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     leadership.forgetLeaderNode();
     stopWork("stopped: " + cause);
     updateStatus();
+  }
+
+  /** Like {@link #applyRun}, but postpones the run while other replicas use the node's budget. */
+  private boolean applyRunWithinBudget() {
+    long runBytes = log.measureCommitted(appliedLog.getIndex() + 1, MAX_APPLY_RUN_BYTES);
+    Runnable grantAction = () -> context.executor().execute(this::applyGrantedRun);
+    if (runBytes == 0
+        || !context.applyBudget().tryReserve(context.groupId(), runBytes, grantAction)) {
+      return false;
+    }
+    try {
+      return applyRun();
+    } finally {
+      context.applyBudget().release(context.groupId());
+    }
+  }
+
+  private void applyGrantedRun() {
+    try {
+      applyCommittedEntries();
+    } finally {
+      // Applying may have been blocked or paused during the wait.
+      context.applyBudget().release(context.groupId());
+    }
   }
 
   /** Applies the next committed entries, and returns whether there were any. */
@@ -394,7 +423,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     leadership.expireReports();
     checkpointWriter.onTick();
     checkpointInstaller.onTick();
-    leadership.runIfLeader(leader -> leader.onTick(checkpointInstaller.isApplyBlocked()));
+    leadership.runIfLeader(
+        leader ->
+            leader.onTick(checkpointInstaller.isApplyBlocked(), stateMachine.isBacklogStalled()));
   }
 
   private void updateStatus() {
@@ -426,6 +457,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   private CompletableFuture<Void> stopWork(String cause) {
+    context.applyBudget().cancel(context.groupId());
     leadership.endLeadership(cause);
     recoveryCheck.stop();
     return CompletableFuture.allOf(

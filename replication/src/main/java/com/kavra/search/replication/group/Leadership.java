@@ -143,6 +143,8 @@ final class Leadership<R> {
               context.groupId(),
               appliedLog.getPublishedState().appliedIndex(),
               backlogPolicy.getReportedBacklogBytes(),
+              backlogPolicy.stateMachine().isBacklogStalled(),
+              backlogPolicy.stateMachine().getReachedMemoryLimitBytes(),
               MAX_HEAP_BYTES);
       context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
     }

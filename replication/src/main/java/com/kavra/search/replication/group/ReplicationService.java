@@ -33,6 +33,7 @@ public final class ReplicationService {
   private final FileTransfer fileTransfer;
   private final ReplicationSettings settings;
   private final BarrierRoundScheduler roundScheduler;
+  private final ApplyBudget applyBudget = new ApplyBudget(Runtime.getRuntime().maxMemory() / 128);
   private final Map<GroupId, GroupReplica<?>> replicas = new ConcurrentHashMap<>();
 
   /**
@@ -75,7 +76,14 @@ public final class ReplicationService {
     GroupId groupId = config.groupId();
     GroupContext context =
         new GroupContext(
-            groupId, config.directory(), transport, executor, fileExecutor, fileTransfer, settings);
+            groupId,
+            config.directory(),
+            transport,
+            executor,
+            fileExecutor,
+            fileTransfer,
+            applyBudget,
+            settings);
     return executor.submit(
         () -> {
           GroupCheckpoint checkpoint = GroupCheckpoint.decode(config.checkpointState());
@@ -122,7 +130,14 @@ public final class ReplicationService {
       SerialExecutor executor) {
     GroupContext context =
         new GroupContext(
-            groupId, directory, transport, executor, fileExecutor, fileTransfer, settings);
+            groupId,
+            directory,
+            transport,
+            executor,
+            fileExecutor,
+            fileTransfer,
+            applyBudget,
+            settings);
     List<NodeId> peers =
         hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
     return CompletableFuture.supplyAsync(

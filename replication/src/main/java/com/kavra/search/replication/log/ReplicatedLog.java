@@ -32,6 +32,15 @@ public interface ReplicatedLog {
    */
   List<LogEntry> readCommitted(long firstIndex, int maxBytes);
 
+  /** Returns about the size of the result of {@link #readCommitted}. */
+  default long measureCommitted(long firstIndex, int maxBytes) {
+    long sizeBytes = 0;
+    for (LogEntry entry : readCommitted(firstIndex, maxBytes)) {
+      sizeBytes += entry.getSizeBytes();
+    }
+    return sizeBytes;
+  }
+
   /**
    * Reports that {@code peer} has committed {@code index}, so that the log may copy the entries
    * from it if the leader is silent. May be called on any thread.

@@ -66,6 +66,19 @@ final class RaftLog implements ReplicatedLog {
     return store.readFromDisk(firstIndex, lastIndexOnDisk, maxBytes);
   }
 
+  /** Loads no entry from the disk. */
+  @Override
+  public long measureCommitted(long firstIndex, int maxBytes) {
+    long lastIndexOnDisk;
+    synchronized (store) {
+      lastIndexOnDisk = Math.min(member.getCommitIndex(), store.getFirstCachedIndex() - 1);
+      if (firstIndex > lastIndexOnDisk) {
+        return ReplicatedLog.super.measureCommitted(firstIndex, maxBytes);
+      }
+    }
+    return store.measureDiskRead(firstIndex, lastIndexOnDisk, maxBytes);
+  }
+
   @Override
   public void requestCommittedEntries(NodeId peer, long index) {
     member.runIfActive(() -> member.requestCommittedEntries(peer, index));

@@ -10,6 +10,7 @@ import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.log.LogListener;
 import com.kavra.search.replication.log.ReplicatedLog;
+import com.kavra.search.replication.raft.storage.LogMemory;
 import com.kavra.search.replication.raft.storage.LogStore;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Lane;
@@ -52,6 +53,7 @@ public final class RaftLogFactory implements LogFactory {
   private final Executor diskExecutor;
   private final RaftSettings settings;
   private final SplittableRandom random;
+  private final LogMemory memory = new LogMemory(Runtime.getRuntime().maxMemory() / 16);
   private final Map<GroupId, RaftLog> logs = new ConcurrentHashMap<>();
 
   /**
@@ -105,7 +107,8 @@ public final class RaftLogFactory implements LogFactory {
   private LogStore openStore(
       Path directory, List<NodeId> foundingVoters, LogCheckpoint checkpoint) {
     try {
-      return LogStore.open(directory, foundingVoters, checkpoint, settings.storage(), diskExecutor);
+      return LogStore.open(
+          directory, foundingVoters, checkpoint, settings.storage(), memory, diskExecutor);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -31,6 +31,9 @@ public final class ListStateMachine implements StateMachine<Integer> {
   private long unappliableValue = -1;
   private int pinCount;
   private volatile int installCount;
+  long backlogBytes;
+  boolean isBacklogStalled;
+  boolean isBacklogOverrun;
 
   public ListStateMachine(Path directory, Executor fileExecutor) {
     this.directory = directory;
@@ -168,5 +171,20 @@ public final class ListStateMachine implements StateMachine<Integer> {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public boolean isBacklogStalled() {
+    return isBacklogStalled;
+  }
+
+  @Override
+  public boolean isBacklogOverrun() {
+    return isBacklogOverrun;
+  }
+
+  @Override
+  public long getBacklogBytes() {
+    return backlogBytes;
   }
 }

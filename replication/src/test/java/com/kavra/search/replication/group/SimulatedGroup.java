@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 
 /** One group of {@link ListStateMachine}s on simulated machines. The first nodes found it. */
 final class SimulatedGroup {
-  private static final GroupId GROUP_ID = new GroupId("list");
+  static final GroupId GROUP_ID = new GroupId("list");
 
   final Simulator simulator;
   final SimulatedNetwork network;
@@ -34,6 +34,7 @@ final class SimulatedGroup {
     final SimulatedMachine machine;
     SimulatedProcess process;
     ListStateMachine stateMachine;
+    ReplicationService service;
     private CompletableFuture<ReplicatedGroup<Integer>> opening;
 
     private Node(int number) {
@@ -60,15 +61,15 @@ final class SimulatedGroup {
               machine.getDataDirectory().resolve("group"),
               foundingVoters,
               stateMachine.getRecoveredGroupState());
-      opening =
+      service =
           new ReplicationService(
-                  boot.transport(),
-                  boot.logFactory(),
-                  process.createSerialExecutor(),
-                  process.getFileExecutor(),
-                  () -> readQueueDelay.toNanos(),
-                  settings)
-              .openGroup(config, stateMachine, process.createSerialExecutor());
+              boot.transport(),
+              boot.logFactory(),
+              process.createSerialExecutor(),
+              process.getFileExecutor(),
+              () -> readQueueDelay.toNanos(),
+              settings);
+      opening = service.openGroup(config, stateMachine, process.createSerialExecutor());
     }
 
     String getHost() {

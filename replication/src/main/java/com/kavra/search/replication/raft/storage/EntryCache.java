@@ -7,11 +7,14 @@ import java.util.List;
 /** The last entries of a log: at least those that are not durable yet. Not thread-safe. */
 final class EntryCache {
   private final int maxBytes;
+  private final LogMemory memory;
   private final List<LogEntry> entries = new ArrayList<>();
   private long firstIndex;
   private long sizeBytes;
+  private boolean isReleased;
 
-  EntryCache(int maxBytes, long firstIndex) {
+  EntryCache(int maxBytes, LogMemory memory, long firstIndex) {
+    this.memory = memory;
     this.maxBytes = maxBytes;
     this.firstIndex = firstIndex;
   }
@@ -26,7 +29,7 @@ final class EntryCache {
 
   void addEntry(LogEntry entry) {
     entries.add(entry);
-    sizeBytes += entry.getSizeBytes();
+    addSizeBytes(entry.getSizeBytes());
   }
 
   /** Returns at least one entry, from {@code index} up to {@code lastIndex} or the byte limit. */
@@ -42,7 +45,7 @@ final class EntryCache {
 
   void truncateFrom(long index) {
     while (!entries.isEmpty() && entries.getLast().index() >= index) {
-      sizeBytes -= entries.removeLast().getSizeBytes();
+      addSizeBytes(-entries.removeLast().getSizeBytes());
     }
     if (entries.isEmpty()) {
       firstIndex = index;
@@ -51,20 +54,36 @@ final class EntryCache {
 
   void clear(long newFirstIndex) {
     entries.clear();
-    sizeBytes = 0;
+    addSizeBytes(-sizeBytes);
     firstIndex = newFirstIndex;
   }
 
   /** When over the limit, evicts down to three quarters of it, but nothing past the given index. */
   void evict(long lastEvictableIndex) {
-    if (sizeBytes <= maxBytes) {
+    long limitBytes = Math.min(maxBytes, memory.getCacheShareBytes());
+    if (sizeBytes <= limitBytes) {
       return;
     }
     int count = 0;
-    while (sizeBytes > maxBytes / 4 * 3L && firstIndex <= lastEvictableIndex) {
-      sizeBytes -= entries.get(count++).getSizeBytes();
+    while (sizeBytes > limitBytes / 4 * 3 && firstIndex <= lastEvictableIndex) {
+      addSizeBytes(-entries.get(count++).getSizeBytes());
       firstIndex++;
     }
     entries.subList(0, count).clear();
+  }
+
+  /** Stops counting against the node's limit, because the log is closed. */
+  void release() {
+    if (!isReleased) {
+      memory.recordSizeChange(sizeBytes, 0);
+      isReleased = true;
+    }
+  }
+
+  private void addSizeBytes(long byteCount) {
+    if (!isReleased) {
+      memory.recordSizeChange(sizeBytes, sizeBytes + byteCount);
+    }
+    sizeBytes += byteCount;
   }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log's directory: a vote file and one or more {@link Segment}s. Every change is ordered so that
@@ -142,12 +143,14 @@ final class LogFiles implements Closeable {
   /** Returns entries from {@code firstIndex}, or none if that one has been discarded. */
   synchronized List<LogEntry> read(long firstIndex, long lastIndex, int maxBytes)
       throws IOException {
-    for (Segment segment : segments) {
-      if (segment.getFirstIndex() <= firstIndex && firstIndex < segment.getNextIndex()) {
-        return segment.read(firstIndex, lastIndex, maxBytes);
-      }
-    }
-    return List.of();
+    Segment segment = findSegment(firstIndex);
+    return segment == null ? List.of() : segment.read(firstIndex, lastIndex, maxBytes);
+  }
+
+  /** Returns the size of the records that {@link #read} would read. */
+  synchronized int measureRead(long firstIndex, long lastIndex, int maxBytes) {
+    Segment segment = findSegment(firstIndex);
+    return segment == null ? 0 : segment.measureRead(firstIndex, lastIndex, maxBytes);
   }
 
   synchronized long getSizeBytes() {
@@ -170,10 +173,18 @@ final class LogFiles implements Closeable {
     }
   }
 
+  private @Nullable Segment findSegment(long index) {
+    for (Segment segment : segments) {
+      if (segment.getFirstIndex() <= index && index < segment.getNextIndex()) {
+        return segment;
+      }
+    }
+    return null;
+  }
+
   private void recoverSegment(Path file, LogOutline outline, LogCheckpoint checkpoint)
       throws IOException {
-    List<LogEntry> entries = new ArrayList<>();
-    Segment segment = Segment.recover(file, entries::add);
+    Segment segment = Segment.open(file);
     segments.add(segment);
     long previousIndex = segment.getFirstIndex() - 1;
     if (previousIndex != outline.getLastIndex()
@@ -185,6 +196,6 @@ final class LogFiles implements Closeable {
       discardBefore(segment.getFirstIndex());
       outline.reset(new LogCheckpoint(segment.getPreviousTerm(), previousIndex, List.of()));
     }
-    entries.forEach(outline::addEntry);
+    segment.recoverRecords(outline::addEntry);
   }
 }

@@ -46,6 +46,7 @@ public final class LogStore {
   private final LogFiles files;
   private final LogOutline outline;
   private final EntryCache cache;
+  private final LogMemory memory;
   private final StorageSettings settings;
   private final Executor diskExecutor;
   private final CompletableFuture<Void> closeCompletion = new CompletableFuture<>();
@@ -73,10 +74,12 @@ public final class LogStore {
       LogOutline outline,
       Vote vote,
       StorageSettings settings,
+      LogMemory memory,
       Executor diskExecutor) {
     this.files = files;
     this.outline = outline;
-    this.cache = new EntryCache(settings.cacheBytes(), outline.getLastIndex() + 1);
+    this.memory = memory;
+    this.cache = new EntryCache(settings.cacheBytes(), memory, outline.getLastIndex() + 1);
     this.settings = settings;
     this.diskExecutor = diskExecutor;
     this.vote = vote;
@@ -90,6 +93,7 @@ public final class LogStore {
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
       StorageSettings settings,
+      LogMemory memory,
       Executor diskExecutor)
       throws IOException {
     LogFiles files = new LogFiles(directory, settings.segmentBytes());
@@ -106,7 +110,7 @@ public final class LogStore {
         vote = new Vote(outline.getLastTerm(), null, vote.isAdmitted());
         files.writeVote(vote);
       }
-      return new LogStore(files, outline, vote, settings, diskExecutor);
+      return new LogStore(files, outline, vote, settings, memory, diskExecutor);
     } catch (IOException | RuntimeException e) {
       files.close();
       throw e;
@@ -145,7 +149,9 @@ public final class LogStore {
 
   /** Returns whether the disk is so far behind that no more entries should be accepted (I12). */
   public boolean isBacklogged() {
-    return cache.getSizeBytes() > MAX_UNSYNCED_BYTES + settings.cacheBytes();
+    return cache.getSizeBytes()
+            > Math.min(MAX_UNSYNCED_BYTES + settings.cacheBytes(), memory.getUnsyncedShareBytes())
+        && durableIndex < outline.getLastIndex();
   }
 
   /** Returns a number that identifies the batch that is being written, or -1 if there is none. */
@@ -256,6 +262,11 @@ public final class LogStore {
     }
   }
 
+  /** Returns the size of the result of {@link #readFromDisk}, and blocks like it. */
+  public int measureDiskRead(long firstIndex, long lastIndex, int maxBytes) {
+    return files.measureRead(firstIndex, lastIndex, maxBytes);
+  }
+
   /** Updates {@link #isDiskAlmostFull} soon. */
   public void checkFreeSpace() {
     if (isCheckingFreeSpace) {
@@ -347,6 +358,8 @@ public final class LogStore {
       durableVote = batchVote;
       cache.evict(durableIndex);
       Objects.requireNonNull(listener).onSynced();
+    } else {
+      cache.release();
     }
     if (!isBatchDue) {
       isWriting = false;

@@ -3,6 +3,7 @@ package com.kavra.search.replication.raft.storage;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -10,8 +11,10 @@ import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogEntry;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -21,6 +24,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,12 @@ final class Segment implements Closeable {
 
   /** The JDK keeps a direct buffer of the size of each thread's largest read or write. */
   private static final int MAX_WRITE_BYTES = 256 << 10;
+
+  private static final int SCAN_BUFFER_BYTES = 64 << 10;
+
+  /** A node opens all its logs at once, and each scan holds one record of up to 16 MiB twice. */
+  private static final Semaphore SCAN_PERMITS =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 29, 1, 16));
 
   private final Path file;
   private final FileChannel channel;
@@ -83,23 +93,17 @@ final class Segment implements Closeable {
     return Long.parseLong(MoreFiles.getNameWithoutExtension(file));
   }
 
-  /** Opens a segment, drops a torn tail, makes the rest durable, and passes on each entry. */
-  static Segment recover(Path file, Consumer<LogEntry> entryConsumer) throws IOException {
+  /** Reads the header of a stored segment. {@link #recoverRecords} must follow. */
+  static Segment open(Path file) throws IOException {
     byte[] bytes;
-    try (var input = Files.newInputStream(file)) {
-      bytes = input.readAllBytes();
+    try (InputStream input = Files.newInputStream(file)) {
+      bytes = input.readNBytes(HEADER_BYTES);
     }
     BinaryReader header = Checksums.openBlock(file, MAGIC, bytes, HEADER_BYTES);
     Segment segment = new Segment(file, header.readLong(), header.readLong());
-    try {
-      segment.syncedLength = header.readInt();
-      segment.hasSuccessor = header.readBoolean();
-      segment.recoverRecords(bytes, entryConsumer);
-      return segment;
-    } catch (IOException | RuntimeException e) {
-      segment.close();
-      throw e;
-    }
+    segment.syncedLength = header.readInt();
+    segment.hasSuccessor = header.readBoolean();
+    return segment;
   }
 
   long getFirstIndex() {
@@ -171,11 +175,7 @@ final class Segment implements Closeable {
   /** Returns at least one entry, from {@code index} up to {@code lastIndex} or {@code maxBytes}. */
   List<LogEntry> read(long index, long lastIndex, int maxBytes) throws IOException {
     int start = (int) (index - firstIndex);
-    int limit = (int) Math.min(entryCount, lastIndex - firstIndex + 1);
-    int end = start + 1;
-    while (end < limit && offsets[end] - offsets[start] < maxBytes) {
-      end++;
-    }
+    int end = findReadEnd(start, lastIndex, maxBytes);
     byte[] bytes = DurableFiles.readFully(channel, offsets[start], offsets[end] - offsets[start]);
     List<LogEntry> entries = new ArrayList<>(end - start);
     BinaryReader reader = new BinaryReader(bytes);
@@ -187,6 +187,12 @@ final class Segment implements Closeable {
       entries.add(entry);
     }
     return entries;
+  }
+
+  /** Returns the size of the records that {@link #read} would read. */
+  int measureRead(long index, long lastIndex, int maxBytes) {
+    int start = (int) (index - firstIndex);
+    return offsets[findReadEnd(start, lastIndex, maxBytes)] - offsets[start];
   }
 
   /** Appends {@code suffix} to the file's name, so that it is no longer part of the log. */
@@ -208,25 +214,71 @@ final class Segment implements Closeable {
     channel.close();
   }
 
-  private void recoverRecords(byte[] bytes, Consumer<LogEntry> entryConsumer) throws IOException {
-    BinaryReader reader = new BinaryReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
-    for (LogEntry entry; (entry = readRecord(reader, getNextIndex())) != null; ) {
-      entryConsumer.accept(entry);
-      addOffset(bytes.length - reader.getRemainingBytes());
+  /** Passes on each entry, drops a torn tail, and makes the rest durable. */
+  void recoverRecords(Consumer<LogEntry> entryConsumer) throws IOException {
+    SCAN_PERMITS.acquireUninterruptibly();
+    try {
+      scanRecords(entryConsumer);
+    } finally {
+      SCAN_PERMITS.release();
     }
     if (getLength() < syncedLength) {
       throw new CorruptLogException("entry %d in %s is damaged".formatted(getNextIndex(), file));
     }
     if (!hasSuccessor) {
-      // After a failed fsync the kernel keeps the pages but considers them clean, so an fsync alone
-      // would not write them.
-      writeBytes(bytes, syncedLength, getLength() - syncedLength, syncedLength);
+
       channel.truncate(getLength());
       channel.force(true);
       syncedLength = getLength();
       writeHeader();
     }
     allocatedLength = getLength();
+  }
+
+  private void scanRecords(Consumer<LogEntry> entryConsumer) throws IOException {
+    long fileLength = channel.size();
+    try (InputStream input =
+        new BufferedInputStream(Files.newInputStream(file), SCAN_BUFFER_BYTES)) {
+      input.skipNBytes(HEADER_BYTES);
+      while (true) {
+        byte[] bytes = readRecordBytes(input, fileLength - getLength());
+        LogEntry entry = readRecord(new BinaryReader(bytes), getNextIndex());
+        if (entry == null) {
+          return;
+        }
+        if (!hasSuccessor && getLength() >= syncedLength) {
+          // After a failed fsync the kernel keeps the pages but considers them clean, so an fsync
+          // alone would not write them.
+          writeBytes(bytes, 0, bytes.length, getLength());
+        }
+        entryConsumer.accept(entry);
+        addOffset(getLength() + bytes.length);
+      }
+    }
+  }
+
+  /** Returns the next record with its header, or no bytes if it exceeds {@code remainingBytes}. */
+  private static byte[] readRecordBytes(InputStream input, long remainingBytes) throws IOException {
+    byte[] header = input.readNBytes(RECORD_HEADER_BYTES);
+    int length = header.length < RECORD_HEADER_BYTES ? 0 : new BinaryReader(header).readInt();
+    if (length <= 0 || length > remainingBytes - RECORD_HEADER_BYTES) {
+      return new byte[0];
+    }
+    byte[] bytes = Arrays.copyOf(header, RECORD_HEADER_BYTES + length);
+    for (int offset = RECORD_HEADER_BYTES; offset < bytes.length; offset += SCAN_BUFFER_BYTES) {
+      ByteStreams.readFully(
+          input, bytes, offset, Math.min(SCAN_BUFFER_BYTES, bytes.length - offset));
+    }
+    return bytes;
+  }
+
+  private int findReadEnd(int start, long lastIndex, int maxBytes) {
+    int limit = (int) Math.min(entryCount, lastIndex - firstIndex + 1);
+    int end = start + 1;
+    while (end < limit && offsets[end] - offsets[start] < maxBytes) {
+      end++;
+    }
+    return end;
   }
 
   private static void appendRecord(BinaryWriter records, LogEntry entry) {

@@ -164,7 +164,9 @@ final class LogStoreTest implements LogStore.Listener {
 
   private void reopen(LogCheckpoint checkpoint) throws IOException {
     diskTasks.clear();
-    store = LogStore.open(directory, VOTERS, checkpoint, SETTINGS, diskTasks::add);
+    store =
+        LogStore.open(
+            directory, VOTERS, checkpoint, SETTINGS, new LogMemory(1 << 20), diskTasks::add);
     store.setListener(this);
   }
 

@@ -1,0 +1,40 @@
+package com.kavra.search.replication.raft.storage;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The heap that the cached entries of all logs of a node take. A log may use more than an equal
+ * share only while the node is under its limit. Thread-safe.
+ */
+public final class LogMemory {
+  private final long cacheLimitBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicInteger nonEmptyCacheCount = new AtomicInteger();
+
+  /** Entries that are not durable yet may raise the total to twice {@code cacheLimitBytes}. */
+  public LogMemory(long cacheLimitBytes) {
+    this.cacheLimitBytes = cacheLimitBytes;
+  }
+
+  void recordSizeChange(long oldBytes, long newBytes) {
+    usedBytes.addAndGet(newBytes - oldBytes);
+    nonEmptyCacheCount.addAndGet(Long.signum(newBytes) - Long.signum(oldBytes));
+  }
+
+  /** Returns the size above which a log evicts durable entries. */
+  long getCacheShareBytes() {
+    return computeShareBytes(cacheLimitBytes);
+  }
+
+  /** Returns the size above which a log accepts no entry until its earlier ones are durable. */
+  long getUnsyncedShareBytes() {
+    return computeShareBytes(2 * cacheLimitBytes);
+  }
+
+  private long computeShareBytes(long limitBytes) {
+    return usedBytes.get() <= limitBytes
+        ? limitBytes
+        : limitBytes / Math.max(1, nonEmptyCacheCount.get());
+  }
+}
