@@ -68,9 +68,13 @@ final class CachedRanking {
     return true;
   }
 
-  /** Returns the ranking as the first documents to evaluate, or null if none is cached. */
-  @Nullable TierSource openTiers() {
-    tiers = matches == null ? null : matches.openTiers(query, collector);
+  /**
+   * Returns the ranking as the first documents to evaluate, or null if none is cached.
+   *
+   * @param target receives the documents, and its threshold decides when the ranking is complete
+   */
+  @Nullable TierSource openTiers(HitCollector target) {
+    tiers = matches == null ? null : matches.openTiers(query, target);
     return tiers;
   }
 

@@ -171,7 +171,7 @@ final class LeafPlanner {
     SortPlan sort = state.search().getSort();
     if (scorer != null && sort.isLedByRelevance()) {
       return new ScorePruning(
-          scorer, collector, cachedRanking == null ? null : cachedRanking.openTiers());
+          scorer, collector, cachedRanking == null ? null : cachedRanking.openTiers(collector));
     }
     if (!sort.needsAllScores()
         && sort.keys().getFirst() instanceof SortKey.Doc(boolean descending)

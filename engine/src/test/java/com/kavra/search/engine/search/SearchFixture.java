@@ -50,12 +50,29 @@ final class SearchFixture implements AutoCloseable {
   }
 
   SearchFixture(Path directory, String propertiesJson, String analysisJson) throws IOException {
+    this(directory, propertiesJson, analysisJson, 16_384, 2);
+  }
 
+  SearchFixture(
+      Path directory,
+      String propertiesJson,
+      String analysisJson,
+      int chunkDocumentCount,
+      int mergeFactor)
+      throws IOException {
     harness =
         new EngineHarness(
             directory,
             new EngineSettings(
-                16_384, 1 << 26, Duration.ZERO, 1 << 30, 64, 2, 0.3, 50_000, 1 << 30));
+                chunkDocumentCount,
+                1 << 26,
+                Duration.ZERO,
+                1 << 30,
+                64,
+                mergeFactor,
+                0.3,
+                50_000,
+                1 << 30));
     setSchema(propertiesJson, "{\"analysis\":" + analysisJson + "}");
   }
 
@@ -119,6 +136,14 @@ final class SearchFixture implements AutoCloseable {
 
   /** Like {@link #search(String)}, with {@code drift} applied to each statistic. */
   Response search(String json, LongUnaryOperator drift) {
+    return search(json, drift, searcher);
+  }
+
+  Response searchWithoutCache(String json) {
+    return search(json, LongUnaryOperator.identity(), new LeafSearcher(new SearchCache(0)));
+  }
+
+  private Response search(String json, LongUnaryOperator drift, SnapshotSearcher searcher) {
     SearchRequest request = SearchRequestParser.parse(json.getBytes(UTF_8));
     CompiledSearch search = CompiledSearch.compile(request, new IndexId(1), schema, 0);
     EngineSnapshot snapshot = harness.getEngine().createSnapshot();
