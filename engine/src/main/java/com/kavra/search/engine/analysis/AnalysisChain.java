@@ -12,10 +12,23 @@ import org.apache.lucene.analysis.Tokenizer;
  * Character filters, a tokenizer and token filters, within the limits of an {@link ExpansionMeter}.
  */
 final class AnalysisChain extends Analyzer {
+  /** Lucene selects a normalization by field name. This one leaves {@code trim} out. */
+  private static final String LITERAL_FIELD_NAME = "literal";
+
   private final List<UnaryOperator<Reader>> charFilters;
   private final Supplier<Tokenizer> tokenizerFactory;
   private final List<UnaryOperator<TokenStream>> filters;
-  private final List<UnaryOperator<TokenStream>> normalizingFilters;
+  private final Normalization normalization;
+
+  /**
+   * The filters that suit a part of a word.
+   *
+   * @param literalFilters {@code filters} without {@code trim}
+   */
+  record Normalization(
+      List<UnaryOperator<Reader>> charFilters,
+      List<UnaryOperator<TokenStream>> filters,
+      List<UnaryOperator<TokenStream>> literalFilters) {}
 
   /**
    * @param normalizingFilters those of {@code filters} that suit a part of a word
@@ -25,24 +38,40 @@ final class AnalysisChain extends Analyzer {
       Supplier<Tokenizer> tokenizerFactory,
       List<UnaryOperator<TokenStream>> filters,
       List<UnaryOperator<TokenStream>> normalizingFilters) {
-    this.normalizingFilters = List.copyOf(normalizingFilters);
+    this(
+        charFilters,
+        tokenizerFactory,
+        filters,
+        new Normalization(List.of(), normalizingFilters, normalizingFilters));
+  }
+
+  AnalysisChain(
+      List<UnaryOperator<Reader>> charFilters,
+      Supplier<Tokenizer> tokenizerFactory,
+      List<UnaryOperator<TokenStream>> filters,
+      Normalization normalization) {
+    this.normalization = normalization;
     this.charFilters = List.copyOf(charFilters);
     this.tokenizerFactory = tokenizerFactory;
     this.filters = List.copyOf(filters);
   }
 
+  /** Normalizes a literal of a pattern, of which {@code trim} changes only the two ends. */
+  String normalizeLiteral(String literal, boolean isFirst, boolean isLast) {
+    String normalized = normalize(LITERAL_FIELD_NAME, literal).utf8ToString();
+    boolean hasTrimFilter = normalization.filters().size() > normalization.literalFilters().size();
+    normalized = hasTrimFilter && isFirst ? normalized.stripLeading() : normalized;
+    return hasTrimFilter && isLast ? normalized.stripTrailing() : normalized;
+  }
+
   @Override
   protected Reader initReader(String fieldName, Reader text) {
-    Reader output = ExpansionMeter.getCurrent().startText(text);
-    for (UnaryOperator<Reader> charFilter : charFilters) {
-      output = ExpansionMeter.meterChars(charFilter.apply(output));
-    }
-    return output;
+    return applyCharFilters(charFilters, text);
   }
 
   @Override
   protected Reader initReaderForNormalization(String fieldName, Reader text) {
-    return ExpansionMeter.getCurrent().startText(text);
+    return applyCharFilters(normalization.charFilters(), text);
   }
 
   @Override
@@ -53,7 +82,19 @@ final class AnalysisChain extends Analyzer {
 
   @Override
   protected TokenStream normalize(String fieldName, TokenStream stream) {
-    return applyFilters(normalizingFilters, stream);
+    return applyFilters(
+        fieldName.equals(LITERAL_FIELD_NAME)
+            ? normalization.literalFilters()
+            : normalization.filters(),
+        stream);
+  }
+
+  private static Reader applyCharFilters(List<UnaryOperator<Reader>> charFilters, Reader text) {
+    Reader output = ExpansionMeter.getCurrent().startText(text);
+    for (UnaryOperator<Reader> charFilter : charFilters) {
+      output = ExpansionMeter.meterChars(charFilter.apply(output));
+    }
+    return output;
   }
 
   private static TokenStream applyFilters(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
@@ -53,6 +54,15 @@ record ChainDefinition(
 
   /** Builds the analyzer, or throws a 400. */
   TextAnalyzer createAnalyzer() {
+    return buildChain(/* isNormalizer= */ false);
+  }
+
+  /** Like {@link #createAnalyzer}, but every component also applies to a part of a value. */
+  TextAnalyzer createNormalizer() {
+    return buildChain(/* isNormalizer= */ true);
+  }
+
+  private TextAnalyzer buildChain(boolean isNormalizer) {
     if (charFilters.size() + filters.size() > MAX_FILTER_COUNT) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "an analyzer may have at most %d filters, got %d",
@@ -65,6 +75,7 @@ record ChainDefinition(
     // Synonym rules pass through the earlier filters, but cannot have two tokens at one position.
     List<UnaryOperator<TokenStream>> ruleStages = new ArrayList<>();
     List<UnaryOperator<TokenStream>> normalizingStages = new ArrayList<>();
+    List<UnaryOperator<TokenStream>> literalStages = new ArrayList<>();
     boolean hasShingles = false;
     for (ComponentParameters filter : filters) {
       UnaryOperator<TokenStream> stage =
@@ -77,14 +88,24 @@ record ChainDefinition(
       if (!TokenFilters.stacksTokens(type)) {
         ruleStages.add(singleTokenStage);
       }
-      if (TokenFilters.isNormalizing(type)) {
+      if (TokenFilters.isNormalizing(type) && (isNormalizer || !type.equals("pattern_replace"))) {
         normalizingStages.add(singleTokenStage);
+        if (!type.equals("trim")) {
+          literalStages.add(singleTokenStage);
+        }
       }
       hasShingles |= type.equals("shingle") || type.equals("cjk_bigram");
     }
+    List<UnaryOperator<Reader>> normalizingReaders =
+        IntStream.range(0, readers.size())
+            .filter(index -> isNormalizer || !charFilters.get(index).getType().equals("html_strip"))
+            .mapToObj(readers::get)
+            .toList();
+    var normalization =
+        new AnalysisChain.Normalization(normalizingReaders, normalizingStages, literalStages);
     TextAnalyzer analyzer =
         new TextAnalyzer(
-            new AnalysisChain(readers, tokenizerFactory, stages, normalizingStages),
+            new AnalysisChain(readers, tokenizerFactory, stages, normalization),
             hasShingles ? TextAnalyzer.Kind.SHINGLES : TextAnalyzer.Kind.GENERAL);
     try {
       // Some components check their arguments only when they are instantiated.

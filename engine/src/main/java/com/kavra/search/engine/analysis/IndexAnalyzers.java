@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in and custom analyzers and normalizers of an index. Immutable and thread-safe. */
@@ -165,9 +166,12 @@ public final class IndexAnalyzers {
 
   /** Returns {@code value} after the normalizer of {@code field}, if that has one. */
   public String normalizeValue(FieldMapping field, String value) {
-    return field.options().getNormalizer() == null
-        ? value
-        : getIndexAnalyzer(field).listTokens(List.of(value)).getFirst().term();
+    if (field.options().getNormalizer() == null) {
+      return value;
+    }
+    // As in the index, half a surrogate pair that a filter leaves becomes U+FFFD.
+    return new BytesRef(getIndexAnalyzer(field).listTokens(List.of(value)).getFirst().term())
+        .utf8ToString();
   }
 
   /** Returns a built-in or custom analyzer, or throws a 400. */
@@ -228,6 +232,6 @@ public final class IndexAnalyzers {
         throw filter.createError("normalizer [" + name + "] may not use it");
       }
     }
-    return chain.createAnalyzer();
+    return chain.createNormalizer();
   }
 }

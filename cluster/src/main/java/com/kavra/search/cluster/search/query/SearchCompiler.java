@@ -8,16 +8,19 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.FloodDetector;
+import com.kavra.search.scheduler.InlineStep;
 import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Compiles the searches that this node coordinates (I12). A short search takes microseconds, and is
  * compiled on the calling I/O thread. Synonyms and field patterns can make that milliseconds, so
- * while they do, the searches of that index are compiled on the workers. Thread-safe.
+ * while they do, the searches of that index are compiled on the workers. So is a search with a new
+ * regular expression, which can take seconds. Thread-safe.
  */
 final class SearchCompiler {
   private static final int MAX_INLINE_BYTES = 1024;
@@ -39,21 +42,25 @@ final class SearchCompiler {
       ReadScope scope, ParsedSearch search, List<IndexMetadata> indices, long nowMillis) {
     int shape = indices.isEmpty() ? 0 : indices.getFirst().id().hashCode();
     long startNanos = clock.getMonotonicNanos();
-    boolean isInTask = CurrentTask.isChargedTo(scope.getMemoryAccount());
-    if (!isInTask
-        && ((long) search.json().length * indices.size() > MAX_INLINE_BYTES
-            || slowIndices.isFlooding(() -> shape, startNanos))) {
-      return scope.submitTask(
-          ResumableTask.fromStep(() -> compileForEachIndex(scope, search, indices, nowMillis)));
+    Supplier<List<CompiledSearch>> step =
+        () -> compileForEachIndex(scope, search, indices, nowMillis);
+    if (CurrentTask.isChargedTo(scope.getMemoryAccount())) {
+      // The request's task knows nothing of this search's deadline.
+      return CompletableFuture.completedFuture(CurrentTask.callCancellably(scope::isClosed, step));
+    }
+    if ((long) search.json().length * indices.size() > MAX_INLINE_BYTES
+        || slowIndices.isFlooding(() -> shape, startNanos)) {
+      return scope.submitTask(ResumableTask.fromStep(step));
     }
     try {
-      // The request's task knows nothing of this search's deadline.
-      return CompletableFuture.completedFuture(
-          CurrentTask.callCancellably(
-              scope::isClosed, () -> compileForEachIndex(scope, search, indices, nowMillis)));
+      List<CompiledSearch> compiled =
+          InlineStep.tryCall(() -> CurrentTask.callCancellably(scope::isClosed, step));
+      return compiled == null
+          ? scope.submitTask(ResumableTask.fromStep(step))
+          : CompletableFuture.completedFuture(compiled);
     } finally {
       long endNanos = clock.getMonotonicNanos();
-      if (!isInTask && endNanos - startNanos > SLOW_COMPILATION_NANOS) {
+      if (endNanos - startNanos > SLOW_COMPILATION_NANOS) {
         slowIndices.recordLongSlice(shape, endNanos - startNanos, endNanos);
       }
     }

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches 18 shards of one partition each, whose results the coordinator limits and extends. */
@@ -134,6 +135,20 @@ class SearchPhasesTest {
     assertThat(searcher.searchedScopes).hasSize(SHARD_COUNT + targetNode.sliceCount);
     assertThat(targetNode.sliceCount).isLessThan(SHARD_COUNT);
     assertThat(Duration.ofNanos(cluster.simulator.getNowNanos())).isLessThan(Duration.ofMillis(50));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"term, 0", "regexp, 1"})
+  void compilesRegularExpressionOnAWorker(String queryType, int expectedTaskCount) {
+    String json = "{\"query\":{\"%s\":{\"title\":\"(.*a?){7}\"}}}".formatted(queryType);
+
+    cluster.simulator.waitFor(
+        coordinator.search(
+            "listings",
+            ParsedSearch.parse(json.getBytes(UTF_8)),
+            MemoryBudget.createUnlimited().openAccount()));
+
+    assertThat(cluster.nodes.getLast().sliceCount).isEqualTo(expectedTaskCount);
   }
 
   /** Also runs the search from which the coordinator learns the size. */

@@ -20,6 +20,11 @@ record Boost(boolean isScoring, float factor) {
             isScoring, Math.min(Math.abs(factor * Math.min(nodeBoost, MAX_FACTOR)), MAX_FACTOR));
   }
 
+  /** Keeps the factor, on which the matches of an inner {@code min_score} depend. */
+  Boost withoutScoring() {
+    return new Boost(/* isScoring= */ false, factor);
+  }
+
   /** Returns {@code filter} with this boost as the score of its matches. */
   QueryPlan scoreConstantly(QueryPlan filter) {
     return isScoring ? new QueryPlan.Constant(filter, factor) : filter;

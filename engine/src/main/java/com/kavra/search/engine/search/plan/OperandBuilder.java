@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Maps;
+import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
@@ -19,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -49,8 +49,8 @@ final class OperandBuilder {
 
   /** Creates the query for one field. */
   interface FieldQueryFactory {
-    /** {@code normalizer} applies the field's filters to a part of a word. */
-    SearchQuery createQuery(String field, UnaryOperator<String> normalizer, float boost);
+    /** {@code analyzer} has the filters that the factory must apply to a part of a word. */
+    SearchQuery createQuery(String field, TextAnalyzer analyzer, float boost);
   }
 
   /** Carries a query through Lucene's parser. */
@@ -139,15 +139,15 @@ final class OperandBuilder {
         ? matchText(boostsByField, text, MultiMatchType.BOOL_PREFIX, 0)
         : matchPattern(
             boostsByField,
-            (field, normalizer, boost) ->
-                new SearchQuery.Prefix(field, normalizer.apply(text), false, boost));
+            (field, analyzer, boost) ->
+                new SearchQuery.Prefix(field, analyzer.normalizeTerm(text), false, boost));
   }
 
   Query matchFuzzy(Map<FieldMapping, Float> boostsByField, String text, Fuzziness fuzziness) {
     return matchPattern(
         boostsByField,
-        (field, normalizer, boost) ->
-            new SearchQuery.Fuzzy(field, normalizer.apply(text), fuzziness, boost));
+        (field, analyzer, boost) ->
+            new SearchQuery.Fuzzy(field, analyzer.normalizeTerm(text), fuzziness, boost));
   }
 
   /** Matches a pattern, which a lenient query does not try in numeric fields. */
@@ -164,11 +164,7 @@ final class OperandBuilder {
         (field, boost) ->
             queries.add(
                 factory.createQuery(
-                    field.name(),
-                    field.type().isNumeric()
-                        ? UnaryOperator.identity()
-                        : texts.getAnalyzer(field, options)::normalizeTerm,
-                    boost)));
+                    field.name(), texts.getPartialTermAnalyzer(field, options), boost)));
     return new Operand(new SearchQuery.DisMax(queries, words.tieBreaker(), 1));
   }
 

@@ -136,10 +136,7 @@ public final class QueryCompiler {
           boost.scoreConstantly(
               values.compileGlob(
                   "prefix", field, prefix, text -> Glob.fromLiteral(text, true, ignoresCase)));
-      case SearchQuery.Wildcard(String field, String pattern, boolean ignoresCase, _) ->
-          boost.scoreConstantly(
-              values.compileGlob(
-                  "wildcard", field, pattern, text -> Glob.parse(text, ignoresCase)));
+      case SearchQuery.Wildcard wildcard -> boost.scoreConstantly(values.compileWildcard(wildcard));
       case SearchQuery.Nested nested -> compileNested(nested, boost);
       case SearchQuery.Bool bool -> compileBool(bool, boost);
       case SearchQuery.ConstantScore constant ->
@@ -190,7 +187,7 @@ public final class QueryCompiler {
     NestedScoreMode mode = boost.isScoring() ? nested.scoreMode() : NestedScoreMode.NONE;
     QueryPlan inner =
         enterLevel(nested.path())
-            .compile(nested.query(), mode == NestedScoreMode.NONE ? Boost.FILTER : boost);
+            .compile(nested.query(), mode == NestedScoreMode.NONE ? boost.withoutScoring() : boost);
     QueryPlan plan = new QueryPlan.Nested(nested.path(), inner, mode);
     float score =
         switch (mode) {
@@ -209,7 +206,7 @@ public final class QueryCompiler {
       functions.add(compileFunction(function, filter));
     }
     if (!boost.isScoring() && query.minScore() == null) {
-      return compileFilter(query.query());
+      return compile(query.query(), boost);
     }
     // As in OpenSearch, the boost applies to the inner query, before the functions.
     Boost innerBoost = new Boost(/* isScoring= */ true, boost.factor());

@@ -7,7 +7,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import com.kavra.search.engine.analysis.PatternNormalizer;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.RequestStrings;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.BoostedField;
@@ -98,9 +100,9 @@ final class QueryStringExpander extends QueryParser {
         (name, normalizer, boost) ->
             new SearchQuery.Range(
                 name,
-                lower == null ? null : new Scalar.Text(normalizer.apply(lower)),
+                lower == null ? null : new Scalar.Text(normalizer.normalizeTerm(lower)),
                 includeLower,
-                upper == null ? null : new Scalar.Text(normalizer.apply(upper)),
+                upper == null ? null : new Scalar.Text(normalizer.normalizeTerm(upper)),
                 includeUpper,
                 null,
                 boost));
@@ -121,7 +123,8 @@ final class QueryStringExpander extends QueryParser {
       return operands.matchPattern(
           resolveFields(fieldName),
           (name, normalizer, boost) ->
-              new SearchQuery.Wildcard(name, normalizer.apply(text), false, boost));
+              new SearchQuery.Wildcard(
+                  name, new PatternNormalizer(normalizer).normalizeWildcard(text), false, boost));
     }
     List<BoostedField> patterns = query.words().fields();
     if (fieldName == null && patterns.size() > 1) {
@@ -138,7 +141,12 @@ final class QueryStringExpander extends QueryParser {
     return operands.matchPattern(
         resolveFields(fieldName),
         (name, normalizer, boost) ->
-            new SearchQuery.Regexp(name, normalizer.apply(text), true, false, boost));
+            new SearchQuery.Regexp(
+                name,
+                new PatternNormalizer(normalizer).normalizeRegexp(text, true),
+                true,
+                false,
+                boost));
   }
 
   @Override
@@ -158,6 +166,8 @@ final class QueryStringExpander extends QueryParser {
 
   private @Nullable Query matchText(
       @Nullable String fieldName, String text, MultiMatchType type, int slop) {
+    // Lucene's syntax has Unicode escapes of its own.
+    RequestStrings.checkSurrogates("query", text);
     return switch (fieldName) {
       case "_exists_" ->
           OperandBuilder.wrapQuery(new SearchQuery.Exists(checkSearchable("exists", text), 1));

@@ -332,6 +332,14 @@ final class TextQueryCompiler {
         : analyzers.getAnalyzer(options.analyzer());
   }
 
+  /** Returns no filters for a field with a normalizer, which the query of the term applies. */
+  TextAnalyzer getPartialTermAnalyzer(FieldMapping field, MatchOptions options) {
+    return field.type().isNumeric()
+            || (field.type() == FieldType.KEYWORD && options.analyzer() == null)
+        ? analyzers.getAnalyzer("keyword")
+        : getAnalyzer(field, options);
+  }
+
   private static void checkFieldType(FieldMapping field, Matching matching) {
     if (matching.isPrefix()) {
       throw ErrorType.INVALID_QUERY.createException(

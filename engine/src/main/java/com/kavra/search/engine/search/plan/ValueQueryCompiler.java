@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.plan;
 
 import com.google.common.collect.Lists;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.engine.analysis.PatternNormalizer;
 import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermExpression;
@@ -177,14 +178,34 @@ final class ValueQueryCompiler {
                 List.of(parser.apply(analyzers.normalizeValue(field, pattern)))));
   }
 
+  QueryPlan compileWildcard(SearchQuery.Wildcard query) {
+    PatternNormalizer normalizer = findNormalizer(query.field());
+    Glob glob =
+        Glob.parse(
+            normalizer == null ? query.pattern() : normalizer.normalizeWildcard(query.pattern()),
+            query.caseInsensitive());
+    return compilePattern("wildcard", query.field(), _ -> new TermPattern.AnyGlob(List.of(glob)));
+  }
+
   QueryPlan compileRegexp(SearchQuery.Regexp query) {
-    // Not normalized: lowercase would turn \D into \d.
+    PatternNormalizer normalizer = findNormalizer(query.field());
     TermExpression expression =
         new TermExpression(
-            query.expression(), query.hasOptionalOperators(), query.caseInsensitive());
+            normalizer == null
+                ? query.expression()
+                : normalizer.normalizeRegexp(query.expression(), query.hasOptionalOperators()),
+            query.hasOptionalOperators(),
+            query.caseInsensitive());
     // Rejects an invalid expression even if no leaf has terms in the field.
     expression.createPredicate();
     return compilePattern("regexp", query.field(), _ -> expression);
+  }
+
+  private @Nullable PatternNormalizer findNormalizer(String fieldName) {
+    FieldMapping field = mapping.findField(fieldName);
+    return field == null || field.options().getNormalizer() == null
+        ? null
+        : new PatternNormalizer(analyzers.getIndexAnalyzer(field));
   }
 
   private QueryPlan compilePattern(

@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.kavra.search.engine.analysis.RegexpTokens;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.scheduler.CurrentTask;
+import com.kavra.search.scheduler.InlineStep;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automaton;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record TermExpression(String expression, boolean hasOptionalOperators, boolean ignoresCase)
     implements TermPattern {
   private static final int MAX_EXPRESSION_SIZE = 1000;
+
+  /** Lucene's parser recurses into groups. */
+  private static final int MAX_GROUP_DEPTH = 100;
 
   /** About the most states of a numeric interval such as {@code <1-2000>}. */
   private static final int INTERVAL_SIZE = 80;
@@ -78,11 +83,13 @@ public record TermExpression(String expression, boolean hasOptionalOperators, bo
   }
 
   private Compiled compileExpression() {
+    InlineStep.requireWorker();
     try {
       checkArgument(
           expression.length() <= MAX_EXPRESSION_SIZE,
           "it has more than %s characters",
           MAX_EXPRESSION_SIZE);
+      checkGroupDepth();
       RegExp parsed =
           new RegExp(
               expression,
@@ -112,6 +119,20 @@ public record TermExpression(String expression, boolean hasOptionalOperators, bo
     } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "invalid regular expression [%.100s]: %s", expression, e.getMessage());
+    }
+  }
+
+  private void checkGroupDepth() {
+    int depth = 0;
+    boolean expectsOperand = false;
+    for (String token : RegexpTokens.splitExpression(expression, hasOptionalOperators)) {
+      depth =
+          Math.max(
+              0, depth + (token.equals("(") ? 1 : token.equals(")") && !expectsOperand ? -1 : 0));
+      // There, the parser reads a closing parenthesis as a literal.
+      expectsOperand = token.equals("|") || (hasOptionalOperators && token.equals("&"));
+      checkArgument(
+          depth <= MAX_GROUP_DEPTH, "its groups nest more than %s levels deep", MAX_GROUP_DEPTH);
     }
   }
 

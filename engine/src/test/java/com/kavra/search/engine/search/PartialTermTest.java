@@ -1,0 +1,105 @@
+package com.kavra.search.engine.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The literals of a pattern pass a field's filters, and its operators do not. */
+final class PartialTermTest {
+  private static SearchFixture fixture;
+
+  @BeforeAll
+  static void indexDocuments(@TempDir Path directory) throws IOException {
+    fixture =
+        new SearchFixture(
+            directory,
+            """
+            {"sku": {"type": "keyword", "normalizer": "sku"},
+             "brand": {"type": "keyword", "normalizer": "trimmed"},
+             "doubled": {"type": "keyword", "normalizer": "doubled"},
+             "code": {"type": "text", "analyzer": "code"},
+             "title": {"type": "text", "analyzer": "title"}}""",
+            """
+            {"char_filter": {
+               "alphanumeric": {"type": "pattern_replace", "pattern": "[^A-Za-z0-9]", "replacement": ""},
+               "umlauts": {"type": "mapping", "mappings": ["ö => oe", "ü => ue", "ß => ss"]},
+               "doubled": {"type": "mapping", "mappings": ["a => aa", "x => *"]}},
+             "filter": {
+               "alphanumeric": {"type": "pattern_replace", "pattern": "[^a-z0-9]", "replacement": ""}},
+             "normalizer": {
+               "sku": {"char_filter": ["alphanumeric"], "filter": ["lowercase"]},
+               "trimmed": {"filter": ["trim", "lowercase"]},
+               "doubled": {"char_filter": ["doubled"]}},
+             "analyzer": {
+               "code": {"tokenizer": "whitespace", "filter": ["lowercase", "alphanumeric"]},
+               "title": {"tokenizer": "standard", "char_filter": ["html_strip", "umlauts"],
+                 "filter": ["lowercase"]}}}""");
+    fixture.addDocuments(
+        """
+        {"sku": "AB-12", "code": "AB-12", "brand": "Red Oak", "doubled": "abx", "title": "Möbel Füße"}
+        {"sku": "AB-1234", "code": "AB-1234", "brand": "Redoak", "doubled": "abc", "title": "Mobel"}
+        {"sku": "XY-77", "code": "XY-77", "brand": "123", "title": "Mbel"}
+        """
+            .lines()
+            .toArray(String[]::new));
+  }
+
+  @AfterAll
+  static void closeFixture() {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          {"wildcard": {"sku": "AB-*"}}; 0 1
+          {"wildcard": {"sku": "AB-12??"}}; 1
+          {"wildcard": {"brand": " Red *"}}; 0
+          {"wildcard": {"brand": "* *"}}; 0
+          {"wildcard": {"brand": "Red\\\\*"}}; ''
+          {"wildcard": {"doubled": "abx"}}; 0
+          {"regexp": {"sku": "AB-?1.*"}}; 0 1
+          {"regexp": {"sku": "[A-Z]{2}-<70-80>"}}; 2
+          {"regexp": {"sku": "\\"AB-\\"\\\\d{4}"}}; 1
+          {"regexp": {"brand": "Red .*"}}; 0
+          {"regexp": {"brand": "\\\\D+"}}; 0 1
+          {"regexp": {"brand": "[^A-Z]+"}}; 2
+          {"regexp": {"doubled": "abx"}}; 0
+          {"query_string": {"query": "sku:*12*"}}; 0 1
+          {"query_string": {"query": "sku:AB\\\\-1?"}}; 0
+          {"query_string": {"query": "code:*12*"}}; 0 1
+          {"query_string": {"query": "code:/ab12.+/"}}; 1
+          {"query_string": {"query": "doubled:a*"}}; 0 1
+          {"query_string": {"query": "doubled:a?c"}}; 1
+          {"query_string": {"query": "title:Füß*"}}; 0
+          {"query_string": {"query": "title:*öbel"}}; 0
+          {"query_string": {"query": "title:[Möa TO Möz]"}}; 0
+          {"query_string": {"query": "title:/Mö?bel/"}}; 0 2
+          {"simple_query_string": {"query": "Füße~1", "fields": ["title"]}}; 0
+          """)
+  void patternMatchesNormalizedTerms(String query, String expectedIds) {
+    assertThat(fixture.search("{\"sort\": \"_id\", \"query\": %s}".formatted(query)).listIds())
+        .isEqualTo(Splitter.on(' ').omitEmptyStrings().splitToList(expectedIds));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(", "([)]", "(\\\\)"})
+  void deeplyNestedRegexpIsRefused(String group) {
+    assertThatThrownBy(
+            () ->
+                fixture.search(
+                    "{\"query\": {\"regexp\": {\"code\": \"%s\"}}}".formatted(group.repeat(240))))
+        .hasMessageContaining("groups nest more than 100 levels");
+  }
+}
