@@ -154,8 +154,15 @@ public final class JsonCursor {
     return readList(elementReader);
   }
 
-  /** Reads a string, or the text of a number or boolean. */
+  /** Reads a string that obeys {@link RequestStrings}, or the text of a number or boolean. */
   public String readString() {
+    String text = readUncheckedString();
+    RequestStrings.checkSurrogates(getFieldName(), text);
+    return text;
+  }
+
+  /** Like {@link #readString}, for a caller that fails only one item on an unpaired surrogate. */
+  public String readUncheckedString() {
     if (isNull() || !getToken().isScalarValue()) {
       throw rejectValue("a string");
     }
@@ -246,11 +253,30 @@ public final class JsonCursor {
 
   /** Returns the bytes of the current object, exactly as the client wrote them. */
   public byte[] readRawObject() {
+    return copyObject(this::checkChildren);
+  }
+
+  /** Like {@link #readRawObject}, for a document, whose values may have unpaired surrogates. */
+  public byte[] readRawDocument() {
+    return copyObject(parser::skipChildren);
+  }
+
+  private void checkChildren() {
+    for (int depth = 1; depth > 0; ) {
+      JsonToken token = parser.nextToken();
+      depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      if (token == JsonToken.VALUE_STRING) {
+        RequestStrings.checkSurrogates(getFieldName(), parser.getString());
+      }
+    }
+  }
+
+  private byte[] copyObject(Runnable childConsumer) {
     if (!isObject()) {
       throw rejectValue("an object");
     }
     int start = offset + (int) parser.currentTokenLocation().getByteOffset();
-    parser.skipChildren();
+    childConsumer.run();
     int end = offset + (int) parser.currentTokenLocation().getByteOffset() + 1;
     return Arrays.copyOfRange(bytes, start, end);
   }

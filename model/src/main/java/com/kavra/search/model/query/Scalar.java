@@ -12,7 +12,9 @@ public sealed interface Scalar {
     return switch (cursor.getToken()) {
       case VALUE_STRING -> new Text(cursor.readString());
       case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
-          cursor.isLong() ? new Integral(cursor.readLong()) : new Decimal(cursor.readDouble());
+          cursor.isLong()
+              ? new Integral(cursor.readLong())
+              : new Decimal(cursor.readDouble(), cursor.readString());
       case VALUE_TRUE, VALUE_FALSE -> new Bool(cursor.readBoolean());
       default -> throw cursor.rejectValue("a string, number or boolean");
     };
@@ -34,11 +36,15 @@ public sealed interface Scalar {
     }
   }
 
-  /** Any other JSON number. */
-  record Decimal(double value) implements Scalar {
+  /** Any other JSON number, with the {@code text} that the request has for it. */
+  record Decimal(double value, String text) implements Scalar {
+    public Decimal(double value) {
+      this(value, Double.toString(value));
+    }
+
     @Override
     public String asText() {
-      return Double.toString(value);
+      return text;
     }
   }
 

@@ -3,8 +3,8 @@ package com.kavra.search.model.search;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
 
-import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.codec.RequestTrees;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ public record Collapse(String field, Map<String, ObjectNode> innerHits) {
     field = require(field, "collapse", "field");
     Map<String, ObjectNode> innerHits = new LinkedHashMap<>();
     for (byte[] definition : definitions) {
-      ObjectNode options = (ObjectNode) Json.MAPPER.readTree(definition);
+      ObjectNode options = RequestTrees.parseObject(definition);
       String name = InnerHitsRequest.removeName(options, field, innerHits.keySet());
       InnerHitsRequest.parseOptions(options, List.of());
       innerHits.put(name, options);

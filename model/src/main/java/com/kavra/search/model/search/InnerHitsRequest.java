@@ -1,9 +1,11 @@
 package com.kavra.search.model.search;
 
 import static com.kavra.search.model.codec.JsonCursor.createError;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.query.InnerHitsClause;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.SearchQuery;
@@ -28,7 +30,7 @@ public record InnerHitsRequest(String name, SearchQuery.Nested query, SearchRequ
     }
     Map<String, InnerHitsRequest> requests = new LinkedHashMap<>();
     for (InnerHitsClause clause : clauses) {
-      ObjectNode options = (ObjectNode) Json.MAPPER.readTree(clause.optionsJson());
+      ObjectNode options = RequestTrees.parseObject(clause.optionsJson().getBytes(UTF_8));
       String name = removeName(options, clause.query().path(), requests.keySet());
       requests.put(
           name,
@@ -42,7 +44,11 @@ public record InnerHitsRequest(String name, SearchQuery.Nested query, SearchRequ
    * usedNames}.
    */
   static String removeName(ObjectNode options, String defaultName, Set<String> usedNames) {
-    String name = options.has("name") ? options.remove("name").asString("") : defaultName;
+    String name =
+        options.has("name")
+            ? JsonCursor.parse(
+                Json.MAPPER.writeValueAsBytes(options.remove("name")), JsonCursor::readString)
+            : defaultName;
     if (usedNames.contains(name) || usedNames.size() == MAX_COUNT) {
       throw createError(
           "[inner_hits] may have at most %d entries, with distinct names, got [%s]",

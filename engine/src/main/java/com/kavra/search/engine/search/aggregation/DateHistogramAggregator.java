@@ -11,6 +11,9 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.DateMath;
 import com.kavra.search.model.mapping.EncodedRange;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldOptions;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
@@ -85,13 +88,21 @@ final class DateHistogramAggregator extends KeyedAggregator {
     Scalar missing =
         definition.missing() == null
             ? null
-            : new Scalar.Integral(parseDate(definition.missing(), definition, pattern, nowMillis));
+            : new Scalar.Integral(
+                parseDate(
+                    new Scalar.Text(definition.missing().asText()),
+                    definition,
+                    pattern,
+                    nowMillis));
     FieldValues values = FieldValues.resolve(mapping, definition.field(), missing);
+    // The missing value is in milliseconds by now, whatever the format of the field is.
+    FieldMapping readField =
+        values.field().type() == FieldType.DATE
+            ? new FieldMapping(
+                0, values.field().name(), FieldType.LONG, FieldOptions.DEFAULTS, null)
+            : values.field();
     return new FieldValues(
-        values.storedField(),
-        values.field(),
-        new ValueFormat(ValueFormat.Kind.DATE, pattern),
-        missing);
+        values.storedField(), readField, new ValueFormat(ValueFormat.Kind.DATE, pattern), missing);
   }
 
   static AggregationPlan.Factory compileFactory(

@@ -84,9 +84,7 @@ public record FieldValues(
 
   /** Returns the encoding of a request's value in a numeric field, or throws a 400. */
   long encodeValue(Scalar value) {
-    if (field.type() == FieldType.DATE && value instanceof Scalar.Integral(long millis)) {
-      return millis;
-    }
+
     try {
       return field.encodeValue(value.asText());
     } catch (IllegalArgumentException e) {

@@ -74,7 +74,7 @@ public final class NumericSortColumn implements FieldSortColumn {
           new SortValue.OfLong(
               switch (value) {
                 case Scalar.Integral(long number) -> number;
-                case Scalar.Decimal(double number) -> (long) number;
+                case Scalar.Decimal(double number, _) -> (long) number;
                 default -> field.encodeValue(text);
               });
     };

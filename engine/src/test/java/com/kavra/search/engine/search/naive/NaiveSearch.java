@@ -141,7 +141,7 @@ public final class NaiveSearch {
                 switch (scalar) {
                   case null -> new SortValue.Missing();
                   case Scalar.Integral(long value) -> new SortValue.OfLong(value);
-                  case Scalar.Decimal(double value) -> new SortValue.OfDouble(value);
+                  case Scalar.Decimal(double value, _) -> new SortValue.OfDouble(value);
                   default -> new SortValue.OfString(scalar.asText());
                 })
         .toList();

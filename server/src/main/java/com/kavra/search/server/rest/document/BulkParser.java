@@ -120,8 +120,8 @@ final class BulkParser {
 
   private static void readMetadata(JsonCursor cursor, String key, WriteBuilder write) {
     switch (key) {
-      case "_index" -> write.index = cursor.readString();
-      case "_id" -> write.id = cursor.readString();
+      case "_index" -> write.index = cursor.readUncheckedString();
+      case "_id" -> write.id = cursor.readUncheckedString();
       case "if_seq_no" -> write.ifSeqNo = cursor.readLong();
       case "if_primary_term" -> write.ifPrimaryTerm = cursor.readLong();
       case "version" -> write.version = cursor.readLong();

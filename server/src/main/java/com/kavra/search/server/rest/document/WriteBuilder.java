@@ -4,6 +4,7 @@ import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import static com.kavra.search.model.ErrorType.VALIDATION;
 
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.codec.RequestStrings;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
@@ -30,6 +31,7 @@ final class WriteBuilder {
    * coordinator validates the id and the document.
    */
   WriteRequest build(byte[] bytes, int offset, int length) {
+    RequestStrings.checkSurrogates("_index", index);
     WriteAction action =
         switch (kind) {
           case INDEX -> new WriteAction.Index(copyRange(bytes, offset, length));
@@ -68,8 +70,8 @@ final class WriteBuilder {
     boolean detectNoop = true;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
-        case "doc" -> patch = cursor.readRawObject();
-        case "upsert" -> upsert = cursor.readRawObject();
+        case "doc" -> patch = cursor.readRawDocument();
+        case "upsert" -> upsert = cursor.readRawDocument();
         case "doc_as_upsert" -> docAsUpsert = cursor.readBoolean();
         case "detect_noop" -> detectNoop = cursor.readBoolean();
         case "if_seq_no" -> ifSeqNo = cursor.readLong();

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.server.http.RestRequest;
@@ -98,7 +99,7 @@ public final class DeleteByQueryEndpoint {
             .put("seq_no_primary_term", true)
             .set(
                 "query",
-                Json.MAPPER.readTree(JsonCursor.require(query, "delete_by_query", "query")));
+                RequestTrees.parseObject(JsonCursor.require(query, "delete_by_query", "query")));
     return new QueryDeletion.Options(
         ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(search)),
         maxDocumentCount,

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.Explanation;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
@@ -29,8 +30,8 @@ record ExplainEndpoint(SearchCoordinator coordinator) {
     body.withObject("/query/bool")
         .set(
             "should",
-            Json.MAPPER
-                .readTree(SearchBodies.parseCount(request.getRequiredBody(), request).json())
+            RequestTrees.parseObject(
+                    SearchBodies.parseCount(request.getRequiredBody(), request).json())
                 .get("query"));
     body.withArray("/query/bool/filter/ids/values").add(request.getPathVariable("id"));
     ParsedSearch search = ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body));

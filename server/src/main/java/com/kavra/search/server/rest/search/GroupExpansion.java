@@ -7,6 +7,7 @@ import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.Collapse;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RestRequest;
@@ -51,7 +52,7 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
   }
 
   private ParsedSearch createSearch() {
-    JsonNode original = Json.MAPPER.readTree(search.json());
+    JsonNode original = RequestTrees.parseObject(search.json());
     ObjectNode topHits = Json.MAPPER.createObjectNode();
     collapse
         .innerHits()

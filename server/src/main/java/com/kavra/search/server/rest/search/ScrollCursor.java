@@ -13,7 +13,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Json;
-import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
@@ -58,7 +58,7 @@ record ScrollCursor(
 
   /** Returns the cursor before the first hit of {@code search}, or throws a 400. */
   static ScrollCursor create(List<IndexMetadata> indices, ParsedSearch search) {
-    ObjectNode body = (ObjectNode) Json.MAPPER.readTree(search.json());
+    ObjectNode body = RequestTrees.parseObject(search.json());
     SearchRequest request = search.request();
     if (request.size() == 0) {
       throw ErrorType.VALIDATION.createException("[size] cannot be [0] in a scroll context");
@@ -97,9 +97,11 @@ record ScrollCursor(
   /** Inverts {@link #encode}. A client may have changed the id, but can only describe a search. */
   static ScrollCursor decode(String scrollId) {
     try {
-      return Json.MAPPER.readValue(
-          JsonCursor.parse(Base64.getUrlDecoder().decode(scrollId), JsonCursor::readRawObject),
-          ScrollCursor.class);
+      byte[] json = Base64.getUrlDecoder().decode(scrollId);
+      ObjectNode tree = RequestTrees.parseObject(json);
+      ScrollCursor cursor = Json.MAPPER.readValue(json, ScrollCursor.class);
+      cursor.body.setAll(tree.withObjectProperty("body"));
+      return cursor;
 
     } catch (IllegalArgumentException | JacksonException | KavraException e) {
       throw ErrorType.NOT_FOUND.createException(

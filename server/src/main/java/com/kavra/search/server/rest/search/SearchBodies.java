@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequest;
@@ -66,9 +67,7 @@ final class SearchBodies {
     if (format.totalHitsAsInt()) {
       merged.put("track_total_hits", true);
     }
-    merged.setAll(
-        (ObjectNode)
-            JsonCursor.parse(json, cursor -> Json.MAPPER.readTree(cursor.readRawObject())));
+    merged.setAll(RequestTrees.parseObject(json));
     ParsedSearch search =
         ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(merged.setAll(overrides)));
     int countLimit = search.request().trackTotalHitsUpTo();
