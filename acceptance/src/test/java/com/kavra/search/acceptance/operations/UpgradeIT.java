@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.kavra.search.acceptance.Documents;
 import com.kavra.search.acceptance.PreviousRelease;
 import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.acceptance.storage.GeneratedWrites;
 import com.kavra.search.cli.local.LocalCluster;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
@@ -16,11 +17,13 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -135,6 +138,35 @@ final class UpgradeIT {
             .extracting(JsonNode::asInt)
             .hasSize(LARGE_DOCUMENT_COUNT)
             .containsOnly(2);
+      }
+    }
+  }
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("kavra.first.seed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seed.count", 3));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void everyReplicaKeepsTheOutcomesOfGeneratedWrites(long seed, @TempDir Path directory)
+      throws Exception {
+    int basePort = TestCluster.findBasePort(3);
+    GeneratedWrites writes;
+    try {
+      PreviousRelease.runClusterCommand(
+          "start", directory, "--base-port", "" + basePort, "--heap", "256m");
+      LocalCluster previous = LocalCluster.find(directory).orElseThrow();
+      writes = GeneratedWrites.sendWrites(previous.getNode(0).getClient(), seed);
+      previous.getNode(2).kill();
+    } finally {
+      PreviousRelease.runClusterCommand("stop", directory);
+    }
+
+    try (TestCluster cluster = TestCluster.start(directory, 3, Map.of(), basePort)) {
+      cluster.waitUntilGreen();
+      for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+        writes.assertSameAnswers(cluster.getClient(nodeIndex));
       }
     }
   }

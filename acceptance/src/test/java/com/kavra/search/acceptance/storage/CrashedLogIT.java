@@ -1,0 +1,65 @@
+package com.kavra.search.acceptance.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.acceptance.PreviousRelease;
+import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.cli.local.LocalCluster;
+import com.kavra.search.cli.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replays the log of {@link GeneratedWrites} that each release left when it was killed. */
+final class CrashedLogIT {
+  /** A data directory is tied to its address. This port is above those that other tests choose. */
+  private static final int HTTP_PORT = 31_740;
+
+  private static final String VERSION_PROPERTY = "kavra.format.version";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void replayGivesTheOutcomesOfTheEarlierRelease(int formatVersion) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 1, Map.of(), HTTP_PORT)) {
+      getFixture(formatVersion).assertSameAnswers(cluster);
+    }
+  }
+
+  /** Adds the fixture of the release in {@code previous.release}. */
+  @Test
+  @Tag("long")
+  @EnabledIfSystemProperty(named = VERSION_PROPERTY, matches = ".+")
+  void writeFixture() throws Exception {
+    StoredFormatFixture fixture = getFixture(Integer.getInteger(VERSION_PROPERTY));
+    assertThat(fixture.directory()).doesNotExist();
+    try {
+      PreviousRelease.runClusterCommand(
+          "start", directory, "--nodes=1", "--base-port=" + HTTP_PORT, "--heap=256m");
+      LocalNode node = LocalCluster.find(directory).orElseThrow().getNode(0);
+      GeneratedWrites writes = GeneratedWrites.sendWrites(node.getClient(), 1);
+      node.kill();
+
+      Files.createDirectories(fixture.directory());
+      fixture.writeAnswers(writes.getAnswers());
+      fixture.archiveData(node.getDataDirectory());
+    } finally {
+      PreviousRelease.runClusterCommand("stop", directory);
+    }
+  }
+
+  private static StoredFormatFixture getFixture(int formatVersion) {
+    return new StoredFormatFixture(
+        StoredFormatFixture.ROOT
+            .resolveSibling("crashed-logs")
+            .resolve("version-" + formatVersion));
+  }
+}
