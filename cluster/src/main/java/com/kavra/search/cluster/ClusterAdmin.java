@@ -35,10 +35,12 @@ public interface ClusterAdmin {
   CompletableFuture<Void> putMapping(String expression, JsonNode mappings);
 
   /**
-   * Adds the fields of {@code update} that the index does not have yet. A field that it has keeps
-   * its type, so the caller parses its document again.
+   * Adds the fields that were inferred under {@code schemaEpoch}. It adds nothing if a later change
+   * affects the inference, so the caller parses its documents again.
+   *
+   * @param extended the mapping of {@code schemaEpoch} with those fields
    */
-  CompletableFuture<Void> addDynamicFields(IndexId indexId, Mapping update);
+  CompletableFuture<Void> addDynamicFields(IndexId indexId, long schemaEpoch, Mapping extended);
 
   CompletableFuture<Void> updateSettings(String expression, JsonNode settings);
 

@@ -92,7 +92,12 @@ final class OutboundConnection {
 
   <Q, R> CompletableFuture<R> send(MessageType<Q, R> type, Q request, Duration timeout) {
     long requestId = lastRequestId.incrementAndGet();
-    BinaryWriter frame = Frames.encodeRequest(requestId, type.name(), type.requestCodec(), request);
+    BinaryWriter frame;
+    try {
+      frame = Frames.encodeRequest(requestId, type.name(), type.requestCodec(), request);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
 
     Call<R> call =
         new Call<>(

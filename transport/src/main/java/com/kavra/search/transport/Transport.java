@@ -21,7 +21,8 @@ public interface Transport {
 
   /**
    * Sends a request. The future fails with the handler's {@code KavraException}, or with a {@link
-   * TransportException}, which says whether the handler may have run.
+   * TransportException}, which says whether the handler may have run. If the request cannot be
+   * encoded, it fails with the codec's exception.
    */
   <Q, R> CompletableFuture<R> send(
       NodeId node, MessageType<Q, R> type, Q request, Duration timeout);

@@ -135,7 +135,9 @@ final class Controller {
       case ControllerRequest.PutMapping put ->
           changeSchema(planner -> planner.putMapping(put.expression(), put.update()));
       case ControllerRequest.AddDynamicFields add ->
-          changeSchema(planner -> planner.addDynamicFields(add.indexId(), add.update()));
+          changeSchema(
+              planner ->
+                  planner.addDynamicFields(add.indexId(), add.schemaEpoch(), add.extended()));
       case ControllerRequest.UpdateSettings update ->
           changeSchema(planner -> planner.updateSettings(update.expression(), update.update()));
       case ControllerRequest.UpdateAliases update ->

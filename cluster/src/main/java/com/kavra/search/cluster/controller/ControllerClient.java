@@ -115,8 +115,9 @@ public final class ControllerClient implements ClusterAdmin {
   }
 
   @Override
-  public CompletableFuture<Void> addDynamicFields(IndexId indexId, Mapping update) {
-    return sendChange(() -> new ControllerRequest.AddDynamicFields(indexId, update));
+  public CompletableFuture<Void> addDynamicFields(
+      IndexId indexId, long schemaEpoch, Mapping extended) {
+    return sendChange(() -> new ControllerRequest.AddDynamicFields(indexId, schemaEpoch, extended));
   }
 
   @Override

@@ -30,7 +30,8 @@ sealed interface ControllerRequest {
 
   record AutoCreateIndex(IndexMetadata index) implements Idempotent {}
 
-  record AddDynamicFields(IndexId indexId, Mapping update) implements Idempotent {}
+  record AddDynamicFields(IndexId indexId, long schemaEpoch, Mapping extended)
+      implements Idempotent {}
 
   record RollOver(IndexId indexId, int generation) implements Idempotent {}
 

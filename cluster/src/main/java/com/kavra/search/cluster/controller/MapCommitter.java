@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import tools.jackson.core.JacksonException;
 
 /**
  * Turns the controller's decisions into entries of the metadata log, one entry at a time.
@@ -60,8 +61,11 @@ final class MapCommitter {
     for (Decision decision : decisions) {
       try {
         List<? extends MapChange> planned = decision.planChanges().apply(working);
-        working = planned.isEmpty() ? working : working.applyChanges(planned);
-        changes.addAll(planned);
+        if (!planned.isEmpty()) {
+          checkEncoding(planned);
+          working = working.applyChanges(planned);
+          changes.addAll(planned);
+        }
       } catch (RuntimeException e) {
         decision.result().completeExceptionally(e);
       }
@@ -69,9 +73,9 @@ final class MapCommitter {
     CompletableFuture<Boolean> applied =
         changes.isEmpty()
             ? completedFuture(true)
-            : group.append(
-                MapUpdate.CODEC.encode(
-                    new MapUpdate(base.getVersion(), base.computeNextVersion(changes), changes)));
+            : completedFuture(
+                    new MapUpdate(base.getVersion(), base.computeNextVersion(changes), changes))
+                .thenCompose(update -> group.append(MapUpdate.CODEC.encode(update)));
     return applied.handle(
         (wasApplied, failure) -> {
           for (Decision decision : decisions) {
@@ -90,5 +94,15 @@ final class MapCommitter {
           }
           return null;
         });
+  }
+
+  /** An entry that cannot be decoded would stop every replica of the metadata group. */
+  private static void checkEncoding(List<? extends MapChange> changes) {
+    try {
+      MapUpdate.CODEC.decode(MapUpdate.CODEC.encode(new MapUpdate(0, 0, List.copyOf(changes))));
+    } catch (JacksonException e) {
+      throw new KavraException(
+          ErrorType.ILLEGAL_ARGUMENT, "the change cannot be stored: " + e.getOriginalMessage(), e);
+    }
   }
 }

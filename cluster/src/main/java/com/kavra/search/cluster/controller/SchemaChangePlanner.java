@@ -6,6 +6,7 @@ import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -144,14 +145,30 @@ final class SchemaChangePlanner {
     }
   }
 
-  void addDynamicFields(IndexId indexId, Mapping update) {
+  /** Throws only if {@code schemaEpoch} is current, so that the sender can take a 400 as final. */
+  void addDynamicFields(IndexId indexId, long schemaEpoch, Mapping extended) {
     IndexMetadata index = map.findIndex(indexId);
     if (index == null) {
-      throw IndexNameResolver.createNotFoundException(indexId.toString());
+      return;
     }
-    int fieldLimit = index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT);
-    Mapping merged = index.schema().mapping().mergeDynamic(update, fieldLimit);
-    IndexAnalyzers.validate(merged, index.schema().analysis());
+    affectedNames.add(index.name());
+    Mapping mapping = index.schema().mapping();
+    boolean isCurrent = schemaEpoch == index.schema().epoch();
+    if (!isCurrent && !mapping.agreesWith(extended)) {
+      return;
+    }
+    Mapping merged;
+    try {
+      merged =
+          mapping.mergeDynamic(
+              extended, index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+      IndexAnalyzers.validate(merged, index.schema().analysis());
+    } catch (KavraException e) {
+      if (isCurrent) {
+        throw e;
+      }
+      return;
+    }
     changeIndex(index, index.settings(), merged, index.aliases());
   }
 

@@ -2,13 +2,19 @@ package com.kavra.search.cluster.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.document.WriteOutcome;
-import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@link WriteCoordinator#write}, from admission until every write has an outcome.
@@ -18,34 +24,27 @@ import java.util.function.Consumer;
  * calling thread, then confined to the coordinator's executor.
  */
 final class PendingBulk {
+  /**
+   * What all bulks of a coordinator share.
+   *
+   * @param groupConsumer receives one group for each index or alias name of a chunk
+   */
+  record Context(
+      ChunkSelector chunkSelector, Consumer<WriteGroup> groupConsumer, SerialExecutor executor) {}
+
   private final List<PendingWrite> writes;
   private final long deadlineNanos;
-  private final int maxChunkBytes;
-  private final Consumer<WriteGroup> chunkConsumer;
-  private final Runnable completionAction;
+  private final Context context;
   private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
-  private int nextPosition;
+  private int firstUnfinishedPosition;
   private int unfinishedCount;
   private boolean hasUnknownOutcome;
+  private @Nullable CompletableFuture<ClusterMap> mapConfirmation;
 
-  PendingBulk(
-      List<WriteRequest> requests,
-      long deadlineNanos,
-      int maxChunkBytes,
-      Consumer<WriteGroup> chunkConsumer,
-      Runnable completionAction) {
+  PendingBulk(List<PendingWrite> writes, long deadlineNanos, Context context) {
+    this.writes = writes;
     this.deadlineNanos = deadlineNanos;
-    this.maxChunkBytes = maxChunkBytes;
-    this.chunkConsumer = chunkConsumer;
-    this.completionAction = completionAction;
-    writes = new ArrayList<>(requests.size());
-    for (WriteRequest request : requests) {
-      writes.add(new PendingWrite(request));
-    }
-  }
-
-  List<PendingWrite> getWrites() {
-    return writes;
+    this.context = context;
   }
 
   CompletableFuture<List<WriteOutcome>> getResult() {
@@ -56,39 +55,46 @@ final class PendingBulk {
     return nowNanos - deadlineNanos >= 0;
   }
 
+  Duration computeRemainingTime(long nowNanos) {
+    return Duration.ofNanos(Math.max(0, deadlineNanos - nowNanos));
+  }
+
+  /** Calls {@link ClusterMapSource#confirmLatestMap} at most once for this request. */
+  CompletableFuture<ClusterMap> confirmMap(ClusterMapSource mapSource) {
+    if (mapConfirmation == null) {
+      mapConfirmation = mapSource.confirmLatestMap();
+    }
+    return mapConfirmation;
+  }
+
   /** Hands over the next writes that validation has not failed, or completes the result. */
   void startNextChunk() {
-    List<PendingWrite> chunk = new ArrayList<>();
-    long chunkBytes = 0;
-    for (; nextPosition < writes.size(); nextPosition++) {
-      PendingWrite write = writes.get(nextPosition);
-      if (write.outcome == null) {
-        chunkBytes += PendingWrite.estimateSizeBytes(write.request);
-        if (chunkBytes > maxChunkBytes && !chunk.isEmpty()) {
-          break;
-        }
-        chunk.add(write);
-      }
-    }
-    unfinishedCount = chunk.size();
-    if (chunk.isEmpty()) {
+    List<PendingWrite> remaining = getRemainingWrites();
+    if (remaining.isEmpty()) {
       completeResult();
     } else if (hasUnknownOutcome) {
-      // That write could still apply, after a later write to the same id.
-      new WriteGroup(this, chunk)
-          .fail(
-              ErrorType.UNAVAILABLE.createException(
-                  "not attempted, because the outcome of an earlier write of this request is unknown"));
+      failRemainingWrites(createOrderError());
+    } else if (isExpired(context.executor().getMonotonicNanos())) {
+      failRemainingWrites(
+          ErrorType.UNAVAILABLE.createException("no shard accepted the write within the timeout"));
     } else {
-      chunkConsumer.accept(new WriteGroup(this, chunk));
+      Collection<List<PendingWrite>> groups = context.chunkSelector().selectChunk(remaining);
+      groups.forEach(group -> unfinishedCount += group.size());
+      groups.forEach(group -> context.groupConsumer().accept(new WriteGroup(this, group)));
     }
   }
 
   /** Records that {@code count} more writes of the current chunk have their outcome. */
   void markFinished(int count) {
     unfinishedCount -= count;
-    if (count > 0 && unfinishedCount == 0) {
-      startNextChunk();
+    if (count == 0 || unfinishedCount > 0) {
+      return;
+    }
+    if (getRemainingWrites().isEmpty()) {
+      completeResult();
+    } else {
+      // A new task, because a chunk can end within the call that starts it.
+      context.executor().execute(this::startNextChunk);
     }
   }
 
@@ -96,12 +102,47 @@ final class PendingBulk {
     hasUnknownOutcome = true;
   }
 
+  /**
+   * Gives each of {@code nestedWrites} its outcome without calling {@link #markFinished}. Fails
+   * with a 503 if an outcome is unknown, since no later write to the same id may then be sent.
+   */
+  CompletableFuture<Void> executeNested(List<PendingWrite> nestedWrites) {
+    PendingBulk nested = new PendingBulk(nestedWrites, deadlineNanos, context);
+    nested.startNextChunk();
+    return nested.result.thenRun(
+        () -> {
+          if (nested.hasUnknownOutcome) {
+            markOutcomeUnknown();
+            throw createOrderError();
+          }
+        });
+  }
+
+  /** Returns the writes from the first one that has no outcome. */
+  private List<PendingWrite> getRemainingWrites() {
+    while (firstUnfinishedPosition < writes.size()
+        && writes.get(firstUnfinishedPosition).outcome != null) {
+      firstUnfinishedPosition++;
+    }
+    return writes.subList(firstUnfinishedPosition, writes.size());
+  }
+
+  private void failRemainingWrites(KavraException error) {
+    PendingWrite.failUnfinished(writes, error);
+    completeResult();
+  }
+
   private void completeResult() {
     List<WriteOutcome> outcomes = new ArrayList<>(writes.size());
     for (PendingWrite write : writes) {
       outcomes.add(requireNonNull(write.outcome));
     }
-    completionAction.run();
     result.complete(outcomes);
+  }
+
+  /** The earlier write could still apply, after a later write to the same id. */
+  private static KavraException createOrderError() {
+    return ErrorType.UNAVAILABLE.createException(
+        "not attempted, because the outcome of an earlier write of this request is unknown");
   }
 }

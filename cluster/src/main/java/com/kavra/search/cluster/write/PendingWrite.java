@@ -8,6 +8,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one write. Confined like its {@link PendingBulk}. */
@@ -17,8 +18,22 @@ final class PendingWrite {
 
   final WriteRequest request;
 
-  /** Set by validation, and cleared when a shard has another schema. */
+  /** The version of the map that gave {@link #validated} or {@link #refusal}, or neither. */
+  long validatedMapVersion = -1;
+
   @Nullable Validated validated;
+
+  /** Why the map refuses the write. It becomes the outcome once the map is confirmed (I1). */
+  @Nullable KavraException refusal;
+
+  /**
+   * Whether a write to the same id of another index is in flight too. This write is then refused if
+   * its name becomes an alias, which could put the two into one index in either order.
+   */
+  boolean requiresIndexName;
+
+  /** Whether {@link UpdateProbes} has found the document and checked the condition. */
+  boolean isProbed;
 
   /** Every older partition of the slot is known to be sealed and to lack the id (I9). */
   int generation;
@@ -50,11 +65,33 @@ final class PendingWrite {
     outcome = new WriteOutcome.Failure(error.toCompactForm());
   }
 
-  /** Forgets the validation and the route, because the name may now denote another index. */
-  void reset() {
-    validated = null;
+  void setRefusal(KavraException error) {
+    refusal = error.toCompactForm();
+  }
+
+  /** Returns whether the write waits for a new index or new fields. */
+  boolean needsSchemaChange() {
+    return outcome == null && validated == null && refusal == null;
+  }
+
+  /** Returns whether this is an update that needs an existing document, and has had no probe. */
+  boolean isUnprobedUpdate() {
+    return !isProbed
+        && request.action() instanceof WriteAction.Update update
+        && update.upsert() == null;
+  }
+
+  /** Forgets the route, because the name may now denote another index. */
+  void resetRoute() {
     generation = 0;
     redirectTarget = null;
+  }
+
+  /** Ends those of {@code writes} that have no outcome with {@code error}. */
+  static void failUnfinished(List<PendingWrite> writes, KavraException error) {
+    writes.stream()
+        .filter(write -> write.outcome == null)
+        .forEach(write -> write.setFailure(error));
   }
 
   static long estimateSizeBytes(WriteRequest request) {

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.math.IntMath;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
@@ -9,28 +10,33 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
-import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteAction;
-import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Validates the writes that the current schema does not cover, asking the controller to create
- * their indices and fields first. An invalid document adds nothing.
+ * Validates the writes that this node's map does not accept as they are. It asks the controller to
+ * create their indices and fields, and confirms the map before it refuses one (I1). An invalid
+ * document adds nothing.
  *
- * <p>The whole group waits for each change, which keeps its order and leaves all of it validated
- * against one cluster map. Confined to the coordinator's executor.
+ * <p>All writes to one id wait together, which keeps their order. Confined to the coordinator's
+ * executor.
  */
 final class SchemaResolver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SchemaResolver.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final WriteValidator validator;
@@ -49,114 +55,201 @@ final class SchemaResolver {
     this.executor = executor;
   }
 
-  /** Validates {@code group} from the start, fails what is invalid, and passes on the rest. */
+  /**
+   * Validates {@code group}, fails what is invalid, and passes on the rest in one or more groups.
+   */
   void resolveGroup(WriteGroup group, Consumer<WriteGroup> nextStep) {
-    if (group.bulk().isExpired(executor.getMonotonicNanos())) {
-      group.fail(
-          ErrorType.UNAVAILABLE.createException(
-              "a change of index or mapping did not finish within the timeout"));
-      return;
-    }
-    group.writes().forEach(PendingWrite::reset);
-    ClusterMap map = mapSource.getMap();
-    if (validator.validateUntilSchemaChange(group.writes(), map)) {
-      group.continueUnfinished(nextStep);
-      return;
-    }
-    PendingWrite blocked =
-        group.writes().stream()
-            .filter(write -> write.outcome == null && write.validated == null)
-            .findFirst()
-            .orElseThrow();
-    String indexName = blocked.request.index();
-    List<PendingWrite> waiting =
-        group.writes().stream()
-            .filter(
-                write ->
-                    write.outcome == null
-                        && write.validated == null
-                        && write.request.index().equals(indexName))
-            .toList();
-    IndexMetadata index = map.getNameResolver().findSingleIndex(indexName);
-    CompletableFuture<Void> change =
-        index == null ? resolveMissingIndex(indexName, waiting) : addFields(index, waiting);
-    var _ =
-        change.whenComplete(
-            (_, failure) ->
-                executor.schedule(
-                    failure == null ? Duration.ZERO : RETRY_DELAY,
-                    () -> group.continueUnfinished(rest -> resolveGroup(rest, nextStep))));
+    group.writes().forEach(PendingWrite::resetRoute);
+    new Resolution(group, nextStep).runRound();
   }
 
-  /** A delete creates no index, and neither does a document that is invalid under any mapping. */
-  private CompletableFuture<Void> resolveMissingIndex(String name, List<PendingWrite> writes) {
-    int fieldLimit = IndexSettings.DEFAULTS.getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT);
-    Map<PendingWrite, KavraException> errors = new LinkedHashMap<>();
-    for (PendingWrite write : writes) {
-      try {
-        WriteValidator.extendMapping(
-            Mapping.EMPTY,
-            write.request,
-            WriteValidator.scanWrites(Mapping.EMPTY, List.of(write), fieldLimit));
-        if (!(write.request.action() instanceof WriteAction.Delete)) {
-          return failOnRejection(admin.autoCreateIndex(name), writes);
-        }
-        errors.put(write, IndexNameResolver.createNotFoundException(name));
-      } catch (RuntimeException e) {
-        errors.put(write, KavraException.from(e));
-      }
-    }
-    return mapSource
-        .confirmLatestMap()
-        .thenAcceptAsync(
-            latest -> {
-              if (latest.getNameResolver().findIndices(name).isEmpty()) {
-                errors.forEach(PendingWrite::setFailure);
-              }
-            },
-            executor);
+  private static KavraException createTimeoutError() {
+    return ErrorType.UNAVAILABLE.createException(
+        "a change of index or mapping did not finish within the timeout");
   }
 
-  /** Adds the new fields of all {@code writes} in one change. */
-  private CompletableFuture<Void> addFields(IndexMetadata index, List<PendingWrite> writes) {
-    int fieldLimit = index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT);
-    Mapping mapping = index.schema().mapping();
-    InferenceContext inference = WriteValidator.scanWrites(mapping, writes, fieldLimit);
-    List<PendingWrite> extendingWrites = new ArrayList<>();
-    for (PendingWrite write : writes) {
-      try {
-        Mapping extended = WriteValidator.extendMapping(mapping, write.request, inference);
-        if (!extended.equals(mapping)) {
-          extendingWrites.add(write);
-          mapping = extended;
+  /** The progress of one group. */
+  private final class Resolution {
+    private final PendingBulk bulk;
+    private final String indexName;
+    private final Consumer<WriteGroup> nextStep;
+
+    /** The writes that are neither passed on nor reported to the bulk. */
+    private List<PendingWrite> waiting;
+
+    private boolean isMapConfirmed;
+
+    /** Halved when the controller rejects a change, until the write that is the cause is alone. */
+    private int maxWritesPerChange = Integer.MAX_VALUE;
+
+    Resolution(WriteGroup group, Consumer<WriteGroup> nextStep) {
+      this.bulk = group.bulk();
+      this.indexName = group.writes().getFirst().request.index();
+      this.nextStep = nextStep;
+      this.waiting = group.writes();
+    }
+
+    /** Whatever a round throws ends the waiting writes, none of which is in flight by then. */
+    void runRound() {
+      var _ =
+          completedFuture(this)
+              .thenCompose(Resolution::startRound)
+              .whenCompleteAsync((_, failure) -> finishRound(failure), executor);
+    }
+
+    private void finishRound(@Nullable Throwable failure) {
+      if (failure != null) {
+        KavraException error = KavraException.from(failure);
+        if (error.getType() == ErrorType.INTERNAL) {
+          LOGGER.error("Validation of a group of writes failed unexpectedly", failure);
         }
-      } catch (RuntimeException e) {
-        // An error that depends on fields which are not yet final is left to the next round.
-        if (extendingWrites.isEmpty()) {
-          write.setFailure(KavraException.from(e));
+        PendingWrite.failUnfinished(waiting, error);
+      }
+      new WriteGroup(bulk, waiting)
+          .continueUnfinished(
+              rest -> {
+                waiting = rest.writes();
+                runRound();
+              });
+    }
+
+    private CompletableFuture<Void> startRound() {
+      if (bulk.isExpired(executor.getMonotonicNanos())) {
+        throw createTimeoutError();
+      }
+      ClusterMap map = mapSource.getMap();
+      validator.validateAll(waiting, map);
+      if (isMapConfirmed) {
+        failRefusedWrites(UnaryOperator.identity());
+      }
+      passOnValidWrites();
+      if (waiting.isEmpty()) {
+        return completedFuture(null);
+      }
+      if (waiting.stream().anyMatch(write -> write.refusal != null)) {
+        return confirmMap();
+      }
+      IndexMetadata index = map.getNameResolver().findSingleIndex(indexName);
+      return index == null ? createIndex() : addFields(index);
+    }
+
+    private void passOnValidWrites() {
+      Set<String> blockedIds = new HashSet<>();
+      for (PendingWrite write : waiting) {
+        if (write.outcome == null && write.validated == null && write.request.id() != null) {
+          blockedIds.add(write.request.id());
+        }
+      }
+      List<PendingWrite> blocked = new ArrayList<>();
+      List<PendingWrite> others = new ArrayList<>();
+      for (PendingWrite write : waiting) {
+        boolean isBlocked =
+            write.outcome == null
+                && (write.validated == null || blockedIds.contains(write.request.id()));
+        (isBlocked ? blocked : others).add(write);
+      }
+      waiting = blocked;
+      new WriteGroup(bulk, others).continueUnfinished(nextStep);
+    }
+
+    private void failRefusedWrites(UnaryOperator<KavraException> toError) {
+      for (PendingWrite write : waiting) {
+        if (write.refusal != null) {
+          write.setFailure(toError.apply(write.refusal));
         }
       }
     }
-    if (extendingWrites.isEmpty()) {
+
+    private CompletableFuture<Void> confirmMap() {
+      return awaitUntilDeadline(bulk.confirmMap(mapSource))
+          .thenAccept(
+              error -> {
+                isMapConfirmed = error.isEmpty();
+                error.ifPresent(
+                    cause ->
+                        failRefusedWrites(
+                            refusal ->
+                                ErrorType.UNAVAILABLE.createException(
+                                    "this node's definition of [%s] refuses the write, but may be outdated (%s): %s",
+                                    indexName, cause.getMessage(), refusal.getMessage())));
+              });
+    }
+
+    /** A delete creates no index, and neither does a document that is invalid under any mapping. */
+    private CompletableFuture<Void> createIndex() {
+      for (PendingWrite write : waiting) {
+        MappingExtension.infer(Mapping.EMPTY, IndexSettings.DEFAULTS, List.of(write), 1);
+        if (write.request.action() instanceof WriteAction.Delete) {
+          write.setRefusal(IndexNameResolver.createNotFoundException(indexName));
+        } else if (write.refusal == null) {
+          return awaitChange(
+              admin.autoCreateIndex(indexName),
+              rejection -> PendingWrite.failUnfinished(waiting, rejection));
+        }
+      }
       return completedFuture(null);
     }
-    return failOnRejection(admin.addDynamicFields(index.id(), mapping), extendingWrites);
-  }
 
-  /**
-   * Fails {@code writes} if the controller rejects {@code change} as invalid. Other errors are
-   * retried.
-   */
-  private CompletableFuture<Void> failOnRejection(
-      CompletableFuture<Void> change, List<PendingWrite> writes) {
-    return change.whenCompleteAsync(
-        (_, failure) -> {
-          KavraException error = failure == null ? null : KavraException.from(failure);
-          if (error != null
-              && error.getType().getHttpStatus() == ErrorType.ILLEGAL_ARGUMENT.getHttpStatus()) {
-            writes.forEach(write -> write.setFailure(error));
-          }
-        },
-        executor);
+    private CompletableFuture<Void> addFields(IndexMetadata index) {
+      MappingExtension extension =
+          MappingExtension.infer(
+              index.schema().mapping(), index.settings(), waiting, maxWritesPerChange);
+      List<PendingWrite> extendingWrites = extension.extendingWrites();
+      if (extendingWrites.isEmpty()) {
+        return waiting.stream().anyMatch(write -> write.refusal != null)
+            ? completedFuture(null)
+            : UpdateProbes.probeUpdates(bulk, waiting);
+      }
+      maxWritesPerChange = IntMath.saturatedMultiply(maxWritesPerChange, 2);
+      return awaitChange(
+          admin.addDynamicFields(index.id(), index.schema().epoch(), extension.mapping()),
+          rejection -> {
+            maxWritesPerChange = Math.max(1, extendingWrites.size() / 2);
+            if (extendingWrites.size() == 1) {
+              extendingWrites.getFirst().setFailure(rejection);
+            }
+          });
+    }
+
+    /**
+     * Passes a rejection of {@code change} to {@code onRejection}. Other errors delay the next
+     * round.
+     */
+    private CompletableFuture<Void> awaitChange(
+        CompletableFuture<Void> change, Consumer<KavraException> onRejection) {
+      return awaitUntilDeadline(change)
+          .thenCompose(
+              error -> {
+                ErrorType type = error.map(KavraException::getType).orElse(null);
+                if (type == ErrorType.UNAVAILABLE || type == ErrorType.BUSY) {
+                  CompletableFuture<Void> delay = new CompletableFuture<>();
+                  executor.schedule(RETRY_DELAY, () -> delay.complete(null));
+                  return delay;
+                }
+                error.ifPresent(onRejection);
+                return completedFuture(null);
+              });
+    }
+
+    /**
+     * Completes on the executor with the error of {@code operation}, which is a 503 at the
+     * deadline.
+     */
+    private CompletableFuture<Optional<KavraException>> awaitUntilDeadline(
+        CompletableFuture<?> operation) {
+      CompletableFuture<Optional<KavraException>> error = new CompletableFuture<>();
+      SerialExecutor.ScheduledTask timer =
+          executor.schedule(
+              bulk.computeRemainingTime(executor.getMonotonicNanos()),
+              () -> error.complete(Optional.of(createTimeoutError())));
+      var _ =
+          operation.whenCompleteAsync(
+              (_, failure) -> {
+                timer.cancel();
+                error.complete(Optional.ofNullable(failure).map(KavraException::from));
+              },
+              executor);
+      return error;
+    }
   }
 }

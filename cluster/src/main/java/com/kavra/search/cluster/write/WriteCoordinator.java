@@ -29,9 +29,9 @@ public final class WriteCoordinator {
 
   private final ClusterMapSource mapSource;
   private final SerialExecutor executor;
-  private final WriteSettings settings;
+
   private final WriteValidator validator;
-  private final WriteRouter router;
+  private final PendingBulk.Context bulkContext;
   private final BulkInbox inbox;
   private final WriteAdmission admission;
   private final LongAdder rejectedWriteCount = new LongAdder();
@@ -48,14 +48,17 @@ public final class WriteCoordinator {
       WriteSettings settings) {
     this.mapSource = mapSource;
     this.executor = executor;
-    this.settings = settings;
+
     admission = new WriteAdmission(settings.maxPendingBytes(), executor.getMonotonicNanos());
     inbox = new BulkInbox(executor, settings.batchDelay());
     validator = new WriteValidator(new DocumentIdGenerator(random));
-    router =
+    WriteRouter router =
         new WriteRouter(
             new ChannelContext(shardClient, mapSource, executor),
             new SchemaResolver(validator, mapSource, admin, executor));
+    bulkContext =
+        new PendingBulk.Context(
+            new ChunkSelector(settings.maxChunkBytes(), mapSource), router::submitGroup, executor);
   }
 
   /**
@@ -78,22 +81,23 @@ public final class WriteCoordinator {
       return completedFuture(Collections.nCopies(requests.size(), new WriteOutcome.Failure(error)));
     }
     long admittedBytes = sizeBytes;
-    PendingBulk bulk =
-        new PendingBulk(
-            requests,
-            startNanos + timeout.toNanos(),
-            settings.maxChunkBytes(),
-            router::submitChunk,
-            () ->
-                admission.releaseRequest(admittedBytes, executor.getMonotonicNanos() - startNanos));
+    List<PendingWrite> writes;
     try {
-      validator.validateUntilSchemaChange(bulk.getWrites(), mapSource.getMap());
+      writes = requests.stream().map(PendingWrite::new).toList();
+      validator.validateUntilSchemaChange(writes, mapSource.getMap());
     } catch (RuntimeException | Error e) {
       admission.releaseRequest(admittedBytes, 0);
       throw e;
     }
+    PendingBulk bulk = new PendingBulk(writes, startNanos + timeout.toNanos(), bulkContext);
+    CompletableFuture<List<WriteOutcome>> outcomes =
+        bulk.getResult()
+            .whenComplete(
+                (_, _) ->
+                    admission.releaseRequest(
+                        admittedBytes, executor.getMonotonicNanos() - startNanos));
     inbox.addBulk(bulk);
-    return bulk.getResult();
+    return outcomes;
   }
 
   /**

@@ -8,10 +8,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Writes of one chunk that take their next step together, in request order. A group is never split
- * between batches, and all unfinished writes to one id are in one group.
- *
- * @param writes not empty
+ * Writes of one chunk and one index or alias name that take their next step together, in request
+ * order. A group is never split between batches, and all unfinished writes to one id are in one
+ * group. No step receives an empty group.
  */
 record WriteGroup(PendingBulk bulk, List<PendingWrite> writes) {
   /** Ends every write of this group with {@code error}. */

@@ -10,6 +10,7 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.BinaryReader;
 import java.time.Duration;
@@ -49,23 +50,27 @@ final class WriteRouter implements ShardChannel.Listener {
         .addListener(map -> context.executor().execute(() -> removeObsoleteChannels(map)));
   }
 
-  /** Starts a chunk whose writes were validated against one cluster map, or not at all. */
-  void submitChunk(WriteGroup chunk) {
-    if (chunk.writes().getLast().validated != null) {
-      routeGroup(chunk);
-    } else {
-      schemaResolver.resolveGroup(chunk, this::routeGroup);
+  /** Starts a group whose writes were validated against one cluster map, or not at all. */
+  void submitGroup(WriteGroup group) {
+    for (PendingWrite write : group.writes()) {
+      if (write.validated == null) {
+        schemaResolver.resolveGroup(group, this::routeGroup);
+        return;
+      }
     }
+    routeGroup(group);
   }
 
   @Override
   public void onGroupApplied(ShardId shardId, WriteGroup group, BinaryReader results) {
+    // One map for the whole group, or writes to one id could take different routes.
+    ClusterMap map = context.mapSource().getMap();
     for (PendingWrite write : group.writes()) {
       PendingWrite.Validated validated = write.getValidated();
       switch (ItemResult.CODEC.read(results)) {
         case ItemResult.Finished(OperationOutcome outcome) ->
             write.outcome = outcome.toWriteOutcome(validated.index().name(), validated.id());
-        case ItemResult.Redirected redirect -> recordRedirect(write, shardId, redirect);
+        case ItemResult.Redirected redirect -> recordRedirect(write, shardId, redirect, map);
         case ItemResult.Deferred _ -> refuseNearDeadline(write, group.bulk());
       }
     }
@@ -140,20 +145,19 @@ final class WriteRouter implements ShardChannel.Listener {
 
   /**
    * The location in a seal is as old as the seal, so for a later generation the map is preferred,
-   * unless it names the shard that has just declined.
+   * unless it names the shard that has just declined. A retired generation is skipped.
    */
-  private void recordRedirect(
-      PendingWrite write, ShardId decliningShard, ItemResult.Redirected redirect) {
+  private static void recordRedirect(
+      PendingWrite write, ShardId decliningShard, ItemResult.Redirected redirect, ClusterMap map) {
     PendingWrite.Validated validated = write.getValidated();
+    IndexRouting routing = map.getRouting(validated.index().id());
     ShardId mappedShard =
-        context
-            .mapSource()
-            .getMap()
-            .getRouting(validated.index().id())
-            .findShard(new PartitionId(redirect.generation(), validated.slot()));
-    if (redirect.generation() == write.generation
-        || mappedShard == null
-        || mappedShard.equals(decliningShard)) {
+        routing.findShard(new PartitionId(redirect.generation(), validated.slot()));
+    boolean followsRedirect =
+        mappedShard == null
+            ? !routing.isRetired(redirect.generation())
+            : redirect.generation() == write.generation || mappedShard.equals(decliningShard);
+    if (followsRedirect) {
       write.redirectTarget = redirect.location();
       write.redirectCount++;
     }

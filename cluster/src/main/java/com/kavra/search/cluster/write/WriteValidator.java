@@ -9,12 +9,10 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.document.DocumentParser;
-import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.IndexSetting;
-import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,75 +29,78 @@ final class WriteValidator {
     this.idGenerator = idGenerator;
   }
 
-  /**
-   * Gives each write that has no outcome a validated form or a failure. Stops at the first write
-   * that needs a new index or new fields, and then returns false.
-   */
-  boolean validateUntilSchemaChange(List<PendingWrite> writes, ClusterMap map) {
+  /** Like {@link #validateAll}, but stops at the first write that needs a schema change. */
+  void validateUntilSchemaChange(List<PendingWrite> writes, ClusterMap map) {
     BinaryWriter buffer = new BinaryWriter();
     for (PendingWrite write : writes) {
-      try {
-        if (write.outcome == null && !validateWrite(write, map, buffer)) {
-          return false;
-        }
-      } catch (KavraException e) {
-        write.setFailure(e);
-      } catch (RuntimeException e) {
-        LOG.error("Validation of a write failed unexpectedly", e);
-        write.setFailure(KavraException.from(e));
+      validateWrite(write, map, buffer);
+      if (write.needsSchemaChange()) {
+        return;
       }
     }
-    return true;
   }
 
-  /** Returns the context in which the new fields of {@code writes} get their types. */
-  static InferenceContext scanWrites(Mapping mapping, List<PendingWrite> writes, int fieldLimit) {
-    InferenceContext inference = new InferenceContext(fieldLimit);
+  /**
+   * Gives each write a validated form, a refusal by {@code map}, or a failure that holds under any
+   * map. A write that needs a new index or new fields gets none of them.
+   */
+  void validateAll(List<PendingWrite> writes, ClusterMap map) {
+    BinaryWriter buffer = new BinaryWriter();
     for (PendingWrite write : writes) {
-      listDocuments(write.request).forEach(json -> inference.scanDocument(mapping, json));
+      if (write.validatedMapVersion != map.getVersion()) {
+        validateWrite(write, map, buffer);
+      }
     }
-    return inference;
   }
 
-  /** Returns {@code mapping} with the fields that {@code request} adds, or throws a 400. */
-  static Mapping extendMapping(Mapping mapping, WriteRequest request, InferenceContext inference) {
-    if (request.id() != null) {
-      DocumentIds.validate(request.id());
+  private void validateWrite(PendingWrite write, ClusterMap map, BinaryWriter buffer) {
+    write.validatedMapVersion = map.getVersion();
+    write.validated = null;
+    write.refusal = null;
+    String id = write.request.id() != null ? write.request.id() : idGenerator.generateId();
+    try {
+      DocumentIds.validate(id);
+    } catch (KavraException e) {
+      write.setFailure(e);
+      return;
     }
-    Mapping extended = mapping;
-    for (byte[] json : listDocuments(request)) {
-      extended = inference.extendMapping(extended, json);
+    try {
+      IndexMetadata index = findWritableIndex(write, map);
+      if (index != null) {
+        encodeWrite(write, id, index, buffer);
+      }
+    } catch (KavraException e) {
+      write.setRefusal(e);
+    } catch (RuntimeException e) {
+      LOG.error("Validation of a write failed unexpectedly", e);
+      write.setFailure(KavraException.from(e));
     }
-    return extended;
   }
 
-  private static List<byte[]> listDocuments(WriteRequest request) {
-    return switch (request.action()) {
-      case WriteAction.Index index -> List.of(index.source());
-      case WriteAction.Create create -> List.of(create.source());
-      case WriteAction.Update update ->
-          update.upsert() == null
-              ? List.of(update.patch())
-              : List.of(update.upsert(), update.patch());
-      case WriteAction.Delete _ -> List.of();
-    };
-  }
-
-  private boolean validateWrite(PendingWrite write, ClusterMap map, BinaryWriter buffer) {
-    WriteRequest request = write.request;
-    IndexMetadata index = map.getNameResolver().findSingleIndex(request.index());
+  /** Returns null if the index must be created first. */
+  private static @Nullable IndexMetadata findWritableIndex(PendingWrite write, ClusterMap map) {
+    String name = write.request.index();
+    IndexMetadata index = map.getNameResolver().findSingleIndex(name);
     if (index == null) {
-      return false;
+      return null;
     }
     if (index.settings().isWriteBlocked()) {
       throw ErrorType.INDEX_BLOCKED.createException(
           "index [%s] blocked by: [FORBIDDEN/8/index write (api)];", index.name());
     }
-    String id = request.id() != null ? request.id() : idGenerator.generateId();
-    DocumentIds.validate(id);
-    WriteOperation operation = createOperation(id, request, index);
+    if (write.requiresIndexName && !index.name().equals(name)) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "index [%s] was replaced by an alias while this request wrote the same id to another index",
+          name);
+    }
+    return index;
+  }
+
+  private static void encodeWrite(
+      PendingWrite write, String id, IndexMetadata index, BinaryWriter buffer) {
+    WriteOperation operation = createOperation(id, write.request, index);
     if (operation == null) {
-      return false;
+      return;
     }
     buffer.clear();
     WriteOperation.CODEC.write(buffer, operation);
@@ -111,7 +112,6 @@ final class WriteValidator {
     write.validated =
         new PendingWrite.Validated(
             index, id, index.computeSlot(id), operation.isColumnUpdate(), buffer.toByteArray());
-    return true;
   }
 
   /** Returns null if the mapping lacks a field of the request. */

@@ -66,6 +66,13 @@ public final class IndexRouting {
     return null;
   }
 
+  /** Returns whether the generation with {@code number} has left the map. */
+  public boolean isRetired(int number) {
+    return findGeneration(number) == null
+        && !allGenerations.isEmpty()
+        && number < allGenerations.getLast().number();
+  }
+
   /** Returns the owner of {@code partition}, or null if its generation is not in this map. */
   public @Nullable ShardId findShard(PartitionId partition) {
     Generation generation = findGeneration(partition.generation());

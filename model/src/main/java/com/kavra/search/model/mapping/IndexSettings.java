@@ -33,6 +33,7 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
 
   private static final String SLOW_LOG_KEY = "index.search.slowlog.threshold.query.warn";
   private static final Duration DEFAULT_SLOW_LOG_THRESHOLD = Duration.ofMillis(500);
+  private static final int MAX_KEY_LENGTH = 1000;
   private static final List<String> TRUE = List.of("true");
   private static final List<String> FALSE = List.of("false");
 
@@ -95,6 +96,11 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
   }
 
   private static void flatten(String path, JsonNode node, Map<String, List<String>> values) {
+    if (path.length() > MAX_KEY_LENGTH) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "the name of a setting may have at most %d characters, got %d in [%.100s...]",
+          MAX_KEY_LENGTH, path.length(), path);
+    }
     if (node.isObject()) {
       node.forEachEntry(
           (name, child) -> flatten(ObjectMapping.joinPath(path, name), child, values));

@@ -126,6 +126,24 @@ public final class Mapping {
     return builder.checkFieldLimit(fieldLimit).build();
   }
 
+  /**
+   * Returns whether {@code other} has the same options, and the same definition for each path that
+   * both map. Fields that were inferred under one of them are then right for the other.
+   */
+  public boolean agreesWith(Mapping other) {
+    return options.equals(other.options)
+        && other.objects.stream()
+            .allMatch(
+                object -> isUnmapped(object.path()) || object.equals(findObject(object.path())))
+        && other.visibleFields.stream()
+            .allMatch(field -> isUnmapped(field.name()) || hasEqualDefinition(field));
+  }
+
+  private boolean hasEqualDefinition(FieldMapping field) {
+    FieldMapping own = fieldsByName.get(field.name());
+    return own != null && own.type() == field.type() && own.options().equals(field.options());
+  }
+
   private boolean isUnmapped(String path) {
     return !fieldsByName.containsKey(path) && !objectsByPath.containsKey(path);
   }

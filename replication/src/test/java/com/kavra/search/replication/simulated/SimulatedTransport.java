@@ -122,8 +122,13 @@ final class SimulatedTransport implements Transport {
           100_000, () -> refusal.completeExceptionally(createFailure(type, Reason.UNREACHABLE)));
       return refusal;
     }
+    byte[] bytes;
+    try {
+      bytes = type.requestCodec().encode(request);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
     Call<R> call = new Call<>(this, type, createResponse(type, timeout));
-    byte[] bytes = type.requestCodec().encode(request);
     network.transmitMessage(
         new SimulatedNetwork.Message(type.name(), host, targetHost, request),
         () -> {

@@ -113,6 +113,13 @@ public final class MemoryEngine implements ShardEngine {
       return new OperationOutcome.Failure(
           new KavraException(ErrorType.DOCUMENT_MISSING, "missing"));
     }
+    if (isLive
+        && operation.action() instanceof WriteAction.Update update
+        && update.detectNoop()
+        && new String(source, UTF_8).equals("{}")) {
+      return new OperationOutcome.Success(
+          WriteResult.NOOP, previous.version(), previous.sequenceNumber());
+    }
     DocumentState state =
         new DocumentState(
             operation.id(),

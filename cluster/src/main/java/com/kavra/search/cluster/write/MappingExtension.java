@@ -1,0 +1,99 @@
+package com.kavra.search.cluster.write;
+
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.InferenceContext;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.mapping.IndexSetting;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields that some writes add to a mapping in one change.
+ *
+ * @param mapping the whole mapping, with those fields
+ * @param extendingWrites the writes that are the first to have one of them
+ */
+record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
+  /**
+   * Infers the fields of the unvalidated {@code writes} in request order, and records the refusal
+   * of those that are invalid under {@code base}. Stops after {@code maxWriteCount} extending
+   * writes, or before an update that may yet get 404 or 409.
+   */
+  static MappingExtension infer(
+      Mapping base, IndexSettings settings, List<PendingWrite> writes, int maxWriteCount) {
+    InferenceContext inference =
+        new InferenceContext(settings.getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+    writes.stream()
+        .filter(PendingWrite::needsSchemaChange)
+        .forEach(write -> scanWrite(base, write, inference));
+    Mapping mapping = base;
+    List<PendingWrite> extendingWrites = new ArrayList<>();
+    Set<@Nullable String> existingIds = new HashSet<>();
+    for (PendingWrite write : writes) {
+      Mapping extended;
+      try {
+        extended = write.needsSchemaChange() ? extendMapping(mapping, write, inference) : mapping;
+      } catch (RuntimeException e) {
+        // An error that depends on fields which are not yet final is left to the next change.
+        if (extendingWrites.isEmpty()) {
+          write.setRefusal(KavraException.from(e));
+        }
+        continue;
+      }
+      String id = write.request.id();
+      boolean mayFail =
+          write.isUnprobedUpdate()
+              && !(existingIds.contains(id)
+                  && write.request.condition().equals(WriteCondition.NONE));
+      if (!extended.equals(mapping)) {
+        if (mayFail || extendingWrites.size() == maxWriteCount) {
+          break;
+        }
+        extendingWrites.add(write);
+        mapping = extended;
+      }
+      if (write.request.action() instanceof WriteAction.Delete) {
+        existingIds.remove(id);
+      } else if (!mayFail) {
+        existingIds.add(id);
+      }
+    }
+    return new MappingExtension(mapping, extendingWrites);
+  }
+
+  private static void scanWrite(Mapping mapping, PendingWrite write, InferenceContext inference) {
+    try {
+      listDocuments(write.request).forEach(json -> inference.scanDocument(mapping, json));
+    } catch (RuntimeException _) {
+      // extendMapping reports the error.
+    }
+  }
+
+  private static Mapping extendMapping(
+      Mapping mapping, PendingWrite write, InferenceContext inference) {
+    Mapping extended = mapping;
+    for (byte[] json : listDocuments(write.request)) {
+      extended = inference.extendMapping(extended, json);
+    }
+    return extended;
+  }
+
+  private static List<byte[]> listDocuments(WriteRequest request) {
+    return switch (request.action()) {
+      case WriteAction.Index index -> List.of(index.source());
+      case WriteAction.Create create -> List.of(create.source());
+      case WriteAction.Update update ->
+          update.upsert() == null
+              ? List.of(update.patch())
+              : List.of(update.upsert(), update.patch());
+      case WriteAction.Delete _ -> List.of();
+    };
+  }
+}

@@ -1,0 +1,227 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.NodeClient.createDeleteRequest;
+import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
+import static com.kavra.search.simulation.scenario.NodeClient.getStatuses;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.cluster.write.WriteSettings;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.replication.simulated.SimulatedProcess;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The items of one bulk request for one id apply in request order while names and owners change.
+ */
+final class BulkOrderScenarioTest {
+  private static final String ONE_PARTITION = "{'partitions_per_generation': 1}";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "next"})
+  void itemsKeepTheirOrderWhenAnAliasMovesToTheIndexOfALaterItem(String laterName) {
+    NodeClient client = startClusterWithTwoIndices();
+
+    List<WriteOutcome> outcomes =
+        writeDuringAliasChange(
+            client,
+            List.of(
+                new AliasAction(AliasAction.Type.REMOVE, "old", "live"),
+                new AliasAction(AliasAction.Type.ADD, "new", "live")),
+            createIndexRequest("live", "a", "{'value':1}"),
+            createDeleteRequest(laterName, "a"));
+
+    assertThat(outcomes)
+        .extracting(outcome -> ((WriteOutcome.Success) outcome).result())
+        .containsExactly(WriteResult.CREATED, WriteResult.DELETED);
+  }
+
+  @Test
+  void itemIsRefusedIfItsIndexBecomesAnAliasOfOneThatHasAppliedALaterItem() {
+    NodeClient client = startClusterWithTwoIndices();
+
+    List<WriteOutcome> outcomes =
+        writeDuringAliasChange(
+            client,
+            List.of(
+                new AliasAction(AliasAction.Type.REMOVE_INDEX, "old", ""),
+                new AliasAction(AliasAction.Type.ADD, "new", "old")),
+            createIndexRequest("old", "a", "{'value':1}"),
+            createDeleteRequest("new", "a"),
+            createIndexRequest("old", "b", "{'value':2}"));
+
+    assertThat(getStatuses(outcomes)).containsExactly(503, 200, 200);
+  }
+
+  @Test
+  void itemsThatAlternateBetweenAnAliasAndItsIndexKeepTheirOrder() {
+    NodeClient client = startClusterWithTwoIndices();
+    WriteRequest[] requests =
+        IntStream.range(0, 30)
+            .mapToObj(
+                i -> createIndexRequest(i % 2 == 0 ? "live" : "old", "id-" + i % 3, "{'value':1}"))
+            .toArray(WriteRequest[]::new);
+
+    assertThat(getVersions(client.cluster().getSimulator().waitFor(client.startBulk(requests))))
+        .isEqualTo(LongStream.range(0, 30).map(i -> 1 + i / 3).boxed().toList());
+  }
+
+  /** Tasks of the simulation are atomic, so the map source stands for the concurrent thread. */
+  @Test
+  void itemsKeepTheirOrderWheneverAnotherThreadReplacesTheMap() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
+    cluster.createIndex(3, 3);
+    Simulator simulator = cluster.getSimulator();
+    NodeClient client = NodeClient.connectToController(cluster);
+    String name = SimulatedCluster.INDEX_NAME;
+    client.executeBulk(createIndexRequest(name, "first-generation", "{'value':1}"));
+    simulator.waitFor(client.getAdmin().rollOverIndex(name));
+    ClusterMap staleMap = cluster.getNewestMap();
+    PartitionId partition = new PartitionId(1, cluster.getIndex().computeSlot("a"));
+    ShardId firstOwner = staleMap.getRouting(cluster.getIndex().id()).findShard(partition);
+    for (ShardInfo shard : staleMap.getShards()) {
+      if (!shard.id().equals(firstOwner)) {
+        simulator.waitFor(client.getAdmin().startMove(name, partition, shard.id()));
+        simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());
+      }
+    }
+
+    for (int staleReadCount = 1; staleReadCount <= 20; staleReadCount++) {
+      WriteCoordinator coordinator =
+          startCoordinator(
+              cluster,
+              new ReplacedMapSource(
+                  staleMap, cluster.getNewestMap(), new AtomicInteger(staleReadCount)));
+      List<WriteRequest> requests =
+          Collections.nCopies(10, createIndexRequest(name, "a", "{'value':1}"));
+
+      assertThat(
+              getVersions(simulator.waitFor(coordinator.write(requests, NodeClient.WRITE_TIMEOUT))))
+          .as("versions after %d reads of the stale map", staleReadCount)
+          .isSorted();
+    }
+  }
+
+  private static NodeClient startClusterWithTwoIndices() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
+    NodeClient controller = NodeClient.connectToController(cluster);
+    controller.createIndex("old", ONE_PARTITION, Listing.MAPPING, "live");
+    controller.createIndex("new", ONE_PARTITION, Listing.MAPPING, "next");
+    cluster.waitUntilSettled();
+    SimulatedNode leader = cluster.findLeader(getOldShard(controller)).orElseThrow();
+    return new NodeClient(
+        cluster,
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow());
+  }
+
+  /** The writes to the index {@code old} are routed before {@code actions}, and sent after them. */
+  private static List<WriteOutcome> writeDuringAliasChange(
+      NodeClient client, List<AliasAction> actions, WriteRequest... requests) {
+    Simulator simulator = client.cluster().getSimulator();
+    Object sessionRequest =
+        new ShardMessages.CommandRequest(getOldShard(client), new ShardCommand.OpenSession());
+    Hold sessions =
+        client
+            .cluster()
+            .getNetwork()
+            .holdMessages(message -> sessionRequest.equals(message.body()));
+    CompletableFuture<List<WriteOutcome>> outcomes = client.startBulk(requests);
+    simulator.waitUntil(() -> sessions.getHeldCount() > 0);
+    simulator.runFor(Duration.ofMillis(100));
+    simulator.waitFor(client.getAdmin().updateAliases(actions));
+    sessions.release();
+    return simulator.waitFor(outcomes);
+  }
+
+  private static ShardId getOldShard(NodeClient client) {
+    return client.cluster().getNewestMap().getShards(client.getIndex("old").id()).getFirst().id();
+  }
+
+  private static WriteCoordinator startCoordinator(
+      SimulatedCluster cluster, ClusterMapSource mapSource) {
+    SplittableRandom random = cluster.getSimulator().getRandom();
+    NodeId nodeId = NodeId.generate(random);
+    SimulatedProcess process = cluster.getSimulator().startProcess("coordinator");
+    Transport transport =
+        cluster.getNetwork().startTransport(process, nodeId, "coordinator-" + nodeId);
+    cluster
+        .getNodes()
+        .forEach(
+            node ->
+                transport.setAddress(node.getId(), SimulatedNetwork.getAddress(node.getName())));
+    SerialExecutor executor = process.createSerialExecutor();
+    return new WriteCoordinator(
+        new ShardClient(transport, mapSource, executor),
+        mapSource,
+        NodeClient.connectToController(cluster).getAdmin(),
+        executor,
+        random,
+        WriteSettings.DEFAULT);
+  }
+
+  private static List<Long> getVersions(List<WriteOutcome> outcomes) {
+    return outcomes.stream().map(outcome -> ((WriteOutcome.Success) outcome).version()).toList();
+  }
+
+  /** Returns {@code staleMap} for {@code staleReadCount} reads, and then {@code currentMap}. */
+  private record ReplacedMapSource(
+      ClusterMap staleMap, ClusterMap currentMap, AtomicInteger staleReadCount)
+      implements ClusterMapSource {
+    @Override
+    public ClusterMap getMap() {
+      return staleReadCount.getAndDecrement() > 0 ? staleMap : currentMap;
+    }
+
+    @Override
+    public CompletableFuture<ClusterMap> refreshMap() {
+      staleReadCount.set(0);
+      return completedFuture(currentMap);
+    }
+
+    @Override
+    public CompletableFuture<ClusterMap> confirmLatestMap() {
+      return refreshMap();
+    }
+
+    @Override
+    public CompletableFuture<ClusterMap> awaitNewerMap(long version, Duration timeout) {
+      return refreshMap();
+    }
+
+    @Override
+    public void addListener(Consumer<ClusterMap> listener) {}
+  }
+}
