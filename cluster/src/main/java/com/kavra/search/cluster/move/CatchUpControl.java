@@ -23,7 +23,15 @@ final class CatchUpControl {
   /** A target that has stopped answering must not stop the source. */
   private static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * A margin that went unused for this long expires. Updates of a few large documents never reach
+   * it, although they keep the target from catching up.
+   */
+  private static final long MARGIN_WINDOW_NANOS = Duration.ofSeconds(3).toNanos();
+
   private boolean hasStarted;
+  private long windowStartNanos;
+  private long peakLagInWindow;
   private int batchBytes = MIN_BATCH_BYTES;
   private long lastSourceSequenceNumber;
   private long lastTargetSequenceNumber;
@@ -34,6 +42,7 @@ final class CatchUpControl {
    * Records the next {@code _seq_no} of the partition on both shards, at an answer of the target.
    */
   void recordAnswer(long sourceSequenceNumber, long targetSequenceNumber, long nowNanos) {
+    long lag = sourceSequenceNumber - targetSequenceNumber;
     if (hasStarted) {
       long appliedCount = targetSequenceNumber - lastTargetSequenceNumber;
       long writtenCount = sourceSequenceNumber - lastSourceSequenceNumber;
@@ -43,9 +52,15 @@ final class CatchUpControl {
               MIN_BATCH_BYTES,
               MAX_BATCH_BYTES);
       maxLag = Math.max(0, maxLag - Math.ceilDiv(appliedCount, REQUIRED_GAIN_DIVISOR));
+      if (nowNanos - lastAnswerNanos >= PROGRESS_TIMEOUT_NANOS) {
+        // Writes were admitted meanwhile, and later ones must not wait for all of those.
+        maxLag = Math.max(maxLag, lag);
+      }
+      expireUnusedMargin(sourceSequenceNumber - lastTargetSequenceNumber, nowNanos);
     } else {
       hasStarted = true;
-      maxLag = sourceSequenceNumber - targetSequenceNumber + LAG_MARGIN;
+      windowStartNanos = nowNanos;
+      maxLag = lag + LAG_MARGIN;
     }
     lastSourceSequenceNumber = sourceSequenceNumber;
     lastTargetSequenceNumber = targetSequenceNumber;
@@ -60,5 +75,14 @@ final class CatchUpControl {
     return hasStarted
         && sourceSequenceNumber - lastTargetSequenceNumber > maxLag
         && nowNanos - lastAnswerNanos < PROGRESS_TIMEOUT_NANOS;
+  }
+
+  private void expireUnusedMargin(long lagBeforeAnswer, long nowNanos) {
+    peakLagInWindow = Math.max(peakLagInWindow, lagBeforeAnswer);
+    if (nowNanos - windowStartNanos >= MARGIN_WINDOW_NANOS) {
+      maxLag = Math.min(maxLag, peakLagInWindow);
+      windowStartNanos = nowNanos;
+      peakLagInWindow = 0;
+    }
   }
 }

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.move;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ExportId;
@@ -65,6 +66,9 @@ final class MoveDriver {
   private static final int MAX_CHANGE_RECORD_BYTES =
       ReplicatedGroup.MAX_COMMAND_BYTES - (768 << 10);
 
+  /** So many documents may be sent after the fence, if they never fit one batch. */
+  private static final int SMALL_BACKLOG_DOCUMENT_COUNT = 8;
+
   private final ShardReplica source;
   private final MoveContext context;
   private final ExportBatcher batcher;
@@ -75,6 +79,8 @@ final class MoveDriver {
   private final long term;
   private final CatchUpControl catchUp = new CatchUpControl();
   private @Nullable PartitionExport export;
+  private ShardLocation lastTargetVoters;
+  private int smallBacklogCount;
   private long copiedBytes;
   private long targetSequenceNumber;
   private long fenceStartNanos;
@@ -99,10 +105,12 @@ final class MoveDriver {
     this.move = outgoing.getId();
     this.term = term;
     target = requireNonNull(getPartitionState().successor());
+    lastTargetVoters = target;
   }
 
   void start() {
     wasCaughtUp = false;
+    smallBacklogCount = 0;
     sendToTarget(new ShardCommand.InspectImport(move));
   }
 
@@ -127,6 +135,15 @@ final class MoveDriver {
         && catchUp.shouldDelayWrites(
             getEngine().getNextSequenceNumber(move.partition()),
             source.getWriterExecutor().getMonotonicNanos());
+  }
+
+  /** Returns the target with the voters that its leader last reported. */
+  ShardLocation getTargetVoters() {
+    Leader leader = context.shardClient().getLeaderDirectory().findCachedLeader(target.shardId());
+    if (leader != null) {
+      lastTargetVoters = new ShardLocation(target.shardId(), leader.voters());
+    }
+    return lastTargetVoters;
   }
 
   /** Adds this driver's progress to {@code loggedPhase}, the phase in the source's log. */
@@ -255,12 +272,20 @@ final class MoveDriver {
           source.appendCommand(new ShardCommand.RequestAbort(move)), _ -> chooseStep(state));
     } else if (isCaughtUp && isFenceQuorumApplied) {
       sendToTarget(new ShardCommand.Activate(move, changes, getPartitionState().nextGeneration()));
-    } else if (isCaughtUp && wasCaughtUp) {
+    } else if ((isCaughtUp && wasCaughtUp)
+        || (!isFenceQuorumApplied && recordSmallBacklog(state))) {
       fencePartition(state);
     } else {
       wasCaughtUp = isCaughtUp;
       sendToTarget(new ShardCommand.ApplyChanges(move, changes));
     }
+  }
+
+  /** Returns whether a few documents keep changing faster than the target can store them. */
+  private boolean recordSmallBacklog(TargetState state) {
+    Iterable<Long> pending = outgoing.getChangedIds(state.nextSequenceNumber()).keySet();
+    return Iterables.isEmpty(Iterables.skip(pending, SMALL_BACKLOG_DOCUMENT_COUNT))
+        && ++smallBacklogCount > 2 * SMALL_BACKLOG_DOCUMENT_COUNT;
   }
 
   private ChangeBatch collectChanges(TargetState state, long endSequenceNumber) {
@@ -338,9 +363,19 @@ final class MoveDriver {
                         move,
                         source.getShardId(),
                         KavraException.unwrap(failure).toString());
-                    source.scheduleWhileOpen(RETRY_DELAY, this::start);
+                    source.scheduleWhileOpen(RETRY_DELAY, this::restartAfterFailure);
                   }
                 });
+  }
+
+  /** The target may stay unavailable, so this move must not hold what others need. */
+  private void restartAfterFailure() {
+    if (outgoing.isAbortRequested()) {
+      discardExport();
+    } else if (export != null) {
+      export.releaseUploadPermit();
+    }
+    start();
   }
 
   private void discardExport() {

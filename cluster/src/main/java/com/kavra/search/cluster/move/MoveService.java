@@ -43,6 +43,9 @@ public final class MoveService {
     shardService.addOpenListener(service::addReplica);
     transport.register(ShardMessages.CONTROL_MOVE, (_, request) -> service.controlMove(request));
     transport.register(StageMessage.TYPE, service::stageExport);
+    transport.register(
+        TargetLinkMonitor.PROBE_TARGETS,
+        (_, targets) -> TargetLinkMonitor.probeTargets(transport, targets));
   }
 
   private void addReplica(ShardReplica replica) {

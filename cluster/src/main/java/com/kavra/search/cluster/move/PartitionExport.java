@@ -38,6 +38,9 @@ final class PartitionExport {
   /** A voter that misses the files must copy the whole shard, so a restart is worth this wait. */
   private static final long FAILING_VOTER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** Loading reports no progress. A replica that loads more slowly than this counts as failing. */
+  private static final long MIN_LOAD_BYTES_PER_SECOND = 10 << 20;
+
   private final MoveContext context;
   private final SerialExecutor executor;
   private final ShardLocation target;
@@ -48,6 +51,7 @@ final class PartitionExport {
   private final IndexSchema schema;
   private final CompletableFuture<Void> filesShared;
   private final Map<NodeId, Long> failingSinceNanos = new HashMap<>();
+  private final Map<NodeId, ObservedProgress> progressByReplica = new HashMap<>();
   private final Set<NodeId> damageReporters = new HashSet<>();
 
   private boolean mayUpload;
@@ -55,6 +59,16 @@ final class PartitionExport {
   private long copyStartNanos;
   private long copiedBytes;
   private long totalBytes;
+
+  /** A replica's answer, and when it first gave it. */
+  private record ObservedProgress(Progress progress, long sinceNanos) {
+    boolean isStalled(long nowNanos) {
+      long loadSeconds =
+          progress.isDownloading() ? 0 : progress.totalBytes() / MIN_LOAD_BYTES_PER_SECOND;
+      return nowNanos - sinceNanos
+          >= FAILING_VOTER_TIMEOUT_NANOS + TimeUnit.SECONDS.toNanos(loadSeconds);
+    }
+  }
 
   /** Describes the partition as it is now. {@code filesWritten} completes when it is stored. */
   PartitionExport(
@@ -98,7 +112,7 @@ final class PartitionExport {
 
   /**
    * Asks each voter of the target for its progress, which also starts its download. Returns the
-   * record that imports this export once a majority is ready and no live voter is still copying.
+   * record that imports this export once a majority is ready and no replica still makes progress.
    */
   CompletableFuture<Optional<ShardCommand.Import>> pollVoters() {
     return context
@@ -157,9 +171,14 @@ final class PartitionExport {
     return totalBytes;
   }
 
+  /** Lets the next export be sent. This one may continue beside it. */
+  void releaseUploadPermit() {
+    uploadEnd.complete(null);
+  }
+
   /** Deletes the files, as soon as they are no longer written or read. */
   void discard() {
-    uploadEnd.complete(null);
+    releaseUploadPermit();
     var _ =
         filesShared.whenComplete(
             (_, failure) -> {
@@ -207,15 +226,17 @@ final class PartitionExport {
 
   private Optional<ShardCommand.Import> evaluateProgress(
       List<NodeId> voters, List<NodeId> replicas, List<Progress> replies) {
-    if (mayUpload && replies.stream().noneMatch(Progress::isDownloading)) {
-      uploadEnd.complete(null);
-    }
+
     long nowNanos = executor.getMonotonicNanos();
     List<NodeId> readyVoters = new ArrayList<>();
     boolean isWaiting = false;
+    boolean isDownloading = false;
     for (int i = 0; i < replicas.size(); i++) {
       NodeId replica = replicas.get(i);
       StageMessage.State state = replies.get(i).state();
+      boolean isStalled =
+          mayUpload && recordProgress(replica, replies.get(i), nowNanos).isStalled(nowNanos);
+      isDownloading |= replies.get(i).isDownloading() && !isStalled;
       if (state == StageMessage.State.DAMAGED && voters.contains(replica)) {
         damageReporters.add(replica);
         isDamaged |= damageReporters.size() * 2 >= voters.size();
@@ -226,17 +247,27 @@ final class PartitionExport {
                 < FAILING_VOTER_TIMEOUT_NANOS;
       } else {
         failingSinceNanos.remove(replica);
-        isWaiting |= state == StageMessage.State.RUNNING;
+        isWaiting |= state == StageMessage.State.RUNNING && !isStalled;
       }
       if (state == StageMessage.State.READY && voters.contains(replica)) {
         readyVoters.add(replica);
       }
       totalBytes = Math.max(totalBytes, replies.get(i).totalBytes());
     }
+    if (!isDownloading) {
+      releaseUploadPermit();
+    }
     copiedBytes = replies.stream().mapToLong(Progress::copiedBytes).sum() / replies.size();
     return isWaiting || readyVoters.size() * 2 <= voters.size()
         ? Optional.empty()
         : Optional.of(new ShardCommand.Import(id, readyVoters, schema));
+  }
+
+  private ObservedProgress recordProgress(NodeId replica, Progress progress, long nowNanos) {
+    return progressByReplica.merge(
+        replica,
+        new ObservedProgress(progress, nowNanos),
+        (previous, current) -> previous.progress().equals(progress) ? previous : current);
   }
 
   private long getElapsedMillis() {

@@ -28,6 +28,7 @@ final class ReplicaMoves {
   private final MoveContext context;
   private final ImportDownloader downloader;
   private final ExportBatcher batcher;
+  private final TargetLinkMonitor linkMonitor;
   private final AsyncSemaphore uploads = new AsyncSemaphore(1);
   private final Map<MoveId, MoveDriver> drivers = new LinkedHashMap<>();
 
@@ -36,6 +37,7 @@ final class ReplicaMoves {
     this.context = context;
     downloader = new ImportDownloader(replica, context.fileTransfer());
     batcher = new ExportBatcher(replica);
+    linkMonitor = new TargetLinkMonitor(replica, context.transport(), drivers.values());
     replica.setWriteThrottle(
         () ->
             !drivers.isEmpty()
@@ -66,6 +68,7 @@ final class ReplicaMoves {
         driver.start();
       }
     }
+    linkMonitor.scheduleCheck();
   }
 
   /**

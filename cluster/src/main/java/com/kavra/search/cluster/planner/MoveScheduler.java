@@ -55,7 +55,16 @@ public final class MoveScheduler {
     this.map = map;
     this.sizes = sizes;
     this.limits = limits;
-    map.getMoves().forEach(this::addMove);
+    // A move that waits for a majority uses no capacity, and may wait indefinitely.
+    map.getMoves().stream()
+        .filter(
+            move ->
+                Stream.of(move.source(), move.target())
+                    .allMatch(
+                        shardId ->
+                            VoterPlanner.hasReachableMajority(
+                                map, map.getShard(shardId).getVoters())))
+        .forEach(this::addMove);
   }
 
   /**

@@ -16,6 +16,7 @@ import com.kavra.search.cluster.shard.state.ShardDirectory;
 import com.kavra.search.cluster.shard.state.ShardSnapshot;
 import com.kavra.search.cluster.shard.state.ShardStateMachine;
 import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.replication.GroupStatus;
@@ -189,6 +190,16 @@ public final class ShardReplica implements ReadableReplica {
     GroupStatus status = group.getStatus();
     long stagedVoterCount =
         status.voters().stream().filter(request.stagedReplicas()::contains).count();
+    if (status.isLeader()
+        && stagedVoterCount * 2 > status.voters().size()
+        && !stateMachine.getImports().isPrepared(request.export())
+        && !stateMachine.getMetadata().getPartitions().hasSeenEpoch(request.move())) {
+      // This leader cannot download the files. The index varies the choice between attempts.
+      List<NodeId> staged = request.stagedReplicas();
+      var _ =
+          group.transferLeadership(
+              staged.get(Math.floorMod(group.getAppliedIndex(), staged.size())));
+    }
     boolean isApplicable =
         !status.isChangingVoters()
             && stagedVoterCount * 2 > status.voters().size()

@@ -54,6 +54,34 @@ final class CatchUpControlTest {
         .isFalse();
   }
 
+  @Test
+  void writesDoNotWaitForTheBacklogOfASilentPeriod() {
+    runRounds(10, /* writesPerRound= */ 1);
+    sourceSequenceNumber += 150_000;
+    nowNanos += Duration.ofSeconds(10).toNanos();
+
+    runRounds(5000, /* writesPerRound= */ 1);
+
+    assertThat(targetSequenceNumber).isEqualTo(sourceSequenceNumber);
+    assertThat(delayedRoundCount).isZero();
+  }
+
+  /** Each batch holds one of 24 documents, which are updated in turn, four in each round. */
+  @Test
+  void updatesOfAFewLargeDocumentsWaitUntilTheTargetHasCaughtUp() {
+    for (int roundCount = 0;
+        roundCount < 600 && targetSequenceNumber < sourceSequenceNumber;
+        roundCount++) {
+      targetSequenceNumber = Math.max(targetSequenceNumber, sourceSequenceNumber - 24);
+      control.recordAnswer(sourceSequenceNumber, targetSequenceNumber, nowNanos);
+      sourceSequenceNumber += control.shouldDelayWrites(sourceSequenceNumber, nowNanos) ? 0 : 4;
+      targetSequenceNumber++;
+      nowNanos += Duration.ofMillis(50).toNanos();
+    }
+
+    assertThat(targetSequenceNumber).isEqualTo(sourceSequenceNumber);
+  }
+
   /** Stops early when the target has every change. */
   private void runRounds(int maxRoundCount, int writesPerRound) {
     for (int i = 0; i < maxRoundCount && targetSequenceNumber < sourceSequenceNumber; i++) {
