@@ -69,11 +69,10 @@ The checker kept its rule, and became stricter in three ways. A rollback must be
 every group of the map, where it was watched only in groups whose configuration some replica had read since the checker was attached. And
 a stopped replica is excused only by a full disk or by damage to its own checkpoint, where any disk loss on its node did.
 
-## Two cases that stay
+## A case that stays
 
 | Case | Why |
 |---|---|
-| Most seeds are emptied, the rest are down, and one is started with `--bootstrap` | Nothing that is running differs from a first deployment with one machine late. Requiring every seed would stop that deployment, and still not cover members that are no seeds. The old members are refused by the new cluster and keep their data. |
 | An expelled majority is only cut off | It cannot tell the cut from the death of the minority, which it must survive. A lease held by the minority would end that guarantee. `kavra recover` lists the nodes and asks for confirmation. |
 
 ## Polling

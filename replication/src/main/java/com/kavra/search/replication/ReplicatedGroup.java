@@ -100,6 +100,9 @@ public interface ReplicatedGroup<R> {
   /** Returns whether this replica's disk or executor has made no progress for about two seconds. */
   boolean isStalled();
 
+  /** Returns whether this replica downloads or installs a peer's checkpoint. */
+  boolean isCopyingCheckpoint();
+
   /** Returns the index of the last entry that the state machine has published. */
   long getAppliedIndex();
 

@@ -49,6 +49,7 @@ final class Controller {
   private final MoveCoordinator moves;
   private final VoterChangeCoordinator voterChanges;
   private final Rebalancer rebalancer;
+  private final StatusBuilder statusBuilder;
   private final SnapshotCoordinator snapshots;
   private final CoalescedOperation<Void> reconciliation;
   private final CoalescedOperation<Void> planning;
@@ -87,6 +88,7 @@ final class Controller {
     snapshots = new SnapshotCoordinator(context, snapshotRunner, schemas, () -> stopped);
     voterChanges = new VoterChangeCoordinator(context, poller);
     rebalancer = new Rebalancer(context);
+    statusBuilder = new StatusBuilder(context, moves, rebalancer);
   }
 
   void start() {
@@ -223,15 +225,14 @@ final class Controller {
     if (pollCount++ % POLLS_PER_LAG_WINDOW == 0) {
       context.reports().advanceLagWindow();
     }
+    context.reports().countDisconnections();
+    voterChanges.startInterval(interval);
+    statusBuilder.startInterval(interval);
     poller.startInterval(interval);
     poller
         .awaitRound()
         .thenRun(reconciliation::requestRun)
-        .thenRun(
-            () ->
-                healthSummary =
-                    new StatusBuilder(context, moves, rebalancer)
-                        .buildHealthSummary(context.getMap()));
+        .thenRun(() -> healthSummary = statusBuilder.buildHealthSummary(context.getMap()));
     planning.requestRun();
   }
 
@@ -261,6 +262,6 @@ final class Controller {
     return poller
         .awaitRound()
         .thenCompose(_ -> context.committer().commitChanges(nodeRegistry::planObservations))
-        .thenApply(new StatusBuilder(context, moves, rebalancer)::buildStatus);
+        .thenApply(statusBuilder::buildStatus);
   }
 }

@@ -1,9 +1,11 @@
 package com.kavra.search.cluster.controller;
 
+import com.kavra.search.cluster.membership.MembershipMessages.NodeReport;
 import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.planner.GenerationSizes;
-import com.kavra.search.cluster.planner.SearchReplicaPlanner;
+import com.kavra.search.cluster.planner.ReplicaStates;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -12,10 +14,12 @@ import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,19 +27,28 @@ import org.jspecify.annotations.Nullable;
  * The latest report of each node. Soft state: a new controller rebuilds it within one poll.
  * Confined to the control executor.
  */
-final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
-  private final Map<NodeId, Map<ShardId, ReplicaReport>> reportsByNode = new HashMap<>();
+final class LoadReports implements ReplicaStates {
+  /** A change of leader disconnects replicas for less than the time between two intervals. */
+  private static final int MAX_DISCONNECTED_INTERVALS = 1;
+
+  private final Map<NodeId, Map<GroupId, ReplicaReport>> reportsByNode = new HashMap<>();
   private final Map<NodeId, List<GroupId>> unusableReplicasByNode = new HashMap<>();
+  private final Set<NodeId> nodesWithFailingDisk = new HashSet<>();
+
+  /** For how many poll intervals in a row each replica was out of contact with its leader. */
+  private Map<Replica, Integer> disconnectedIntervalCounts = Map.of();
 
   /** The highest applied index of each shard at the last two calls of {@link #advanceLagWindow}. */
-  private Map<ShardId, Long> recentAppliedIndexes = Map.of();
+  private Map<GroupId, Long> recentAppliedIndexes = Map.of();
 
-  private Map<ShardId, Long> requiredAppliedIndexes = Map.of();
+  private Map<GroupId, Long> requiredAppliedIndexes = Map.of();
 
   /**
    * For each node that has missed a poll and not caught up since, the indexes that it must reach.
    */
-  private final Map<NodeId, Map<ShardId, Long>> catchUpIndexesByNode = new HashMap<>();
+  private final Map<NodeId, Map<GroupId, Long>> catchUpIndexesByNode = new HashMap<>();
+
+  private record Replica(NodeId nodeId, GroupId groupId) {}
 
   /**
    * Forgets the reports of a node. It is degraded until it is at most one poll behind the others.
@@ -45,7 +58,8 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
     catchUpIndexesByNode.put(nodeId, Map.of());
   }
 
-  void putReports(NodeId nodeId, List<ReplicaReport> reports, List<GroupId> unusableReplicas) {
+  void putReports(NodeId nodeId, NodeReport nodeReport) {
+    List<ReplicaReport> reports = nodeReport.replicas();
     boolean isFirstReport = !reportsByNode.containsKey(nodeId);
     catchUpIndexesByNode.computeIfPresent(
         nodeId,
@@ -53,16 +67,22 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
             isFirstReport || !reports.stream().allMatch(report -> hasReached(report, indexes))
                 ? computeHighestAppliedIndexes()
                 : null);
-    unusableReplicasByNode.put(nodeId, unusableReplicas);
+    unusableReplicasByNode.put(nodeId, nodeReport.unusableReplicas());
+    if (nodeReport.hasFailingDisk()) {
+      nodesWithFailingDisk.add(nodeId);
+    } else {
+      nodesWithFailingDisk.remove(nodeId);
+    }
     reportsByNode.put(
         nodeId,
-        reports.stream().collect(Collectors.toMap(ReplicaReport::shardId, report -> report)));
+        reports.stream().collect(Collectors.toMap(ReplicaReport::groupId, report -> report)));
   }
 
   void removeReports(NodeId nodeId) {
     catchUpIndexesByNode.remove(nodeId);
     reportsByNode.remove(nodeId);
     unusableReplicasByNode.remove(nodeId);
+    nodesWithFailingDisk.remove(nodeId);
   }
 
   /** From now on, a replica lags if it lacks what some replica had applied at the previous call. */
@@ -71,22 +91,47 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
     recentAppliedIndexes = computeHighestAppliedIndexes();
   }
 
-  private static boolean hasReached(ReplicaReport report, Map<ShardId, Long> indexes) {
-    return report.appliedIndex() >= indexes.getOrDefault(report.shardId(), 0L);
+  /** Called at the start of each poll interval. */
+  void countDisconnections() {
+    Map<Replica, Integer> counts = new HashMap<>();
+    reportsByNode.forEach(
+        (nodeId, reports) -> {
+          for (ReplicaReport report : reports.values()) {
+            if (!isConnected(nodeId, report)) {
+              Replica replica = new Replica(nodeId, report.groupId());
+              counts.put(replica, disconnectedIntervalCounts.getOrDefault(replica, 0) + 1);
+            }
+          }
+        });
+    disconnectedIntervalCounts = counts;
   }
 
-  private Map<ShardId, Long> computeHighestAppliedIndexes() {
+  /** Returns whether a replica hears from a leader, and that leader from it. */
+  private boolean isConnected(NodeId nodeId, ReplicaReport report) {
+    if (report.leader() == null) {
+      return false;
+    }
+    ReplicaReport leaderReport = findReport(report.leader(), report.groupId());
+    return leaderReport == null || !leaderReport.silentVoters().contains(nodeId);
+  }
+
+  private static boolean hasReached(ReplicaReport report, Map<GroupId, Long> indexes) {
+    return report.appliedIndex() >= indexes.getOrDefault(report.groupId(), 0L);
+  }
+
+  private Map<GroupId, Long> computeHighestAppliedIndexes() {
     return reportsByNode.values().stream()
         .flatMap(reports -> reports.values().stream())
-        .collect(Collectors.toMap(ReplicaReport::shardId, ReplicaReport::appliedIndex, Math::max));
+        .collect(Collectors.toMap(ReplicaReport::groupId, ReplicaReport::appliedIndex, Math::max));
   }
 
   /** Returns the leader of {@code shard} that some host reported for the highest term, if any. */
   @Nullable NodeId findLeader(ShardInfo shard) {
     NodeId leader = null;
     long highestTerm = -1;
+    GroupId groupId = ShardService.toGroupId(shard.id());
     for (NodeId host : shard.membership().getHosts()) {
-      ReplicaReport report = findReport(host, shard.id());
+      ReplicaReport report = findReport(host, groupId);
       if (report != null
           && report.leader() != null
           && shard.membership().isHostedBy(report.leader())
@@ -99,10 +144,33 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
   }
 
   /** Returns whether a replica answers polls, is serving, and does not lag. */
+  boolean isActive(NodeId nodeId, ShardId shardId) {
+    ReplicaReport report = findReport(nodeId, ShardService.toGroupId(shardId));
+    return report != null && isCurrent(report);
+  }
+
+  private boolean isCurrent(ReplicaReport report) {
+    return report.serving() && hasReached(report, requiredAppliedIndexes);
+  }
+
   @Override
-  public boolean isActive(NodeId nodeId, ShardId shardId) {
-    ReplicaReport report = findReport(nodeId, shardId);
-    return report != null && report.serving() && hasReached(report, requiredAppliedIndexes);
+  public boolean isUsable(NodeId nodeId, GroupId groupId) {
+    ReplicaReport report = findReport(nodeId, groupId);
+    return report != null && isIntact(nodeId, report) && isConnected(nodeId, report);
+  }
+
+  private boolean isIntact(NodeId nodeId, ReplicaReport report) {
+    return isCurrent(report) && !report.stalled() && !hasFailingDisk(nodeId);
+  }
+
+  @Override
+  public boolean hasFailingDisk(NodeId nodeId) {
+    return nodesWithFailingDisk.contains(nodeId);
+  }
+
+  /** Returns whether the node answered its last poll, and can write to its disk. */
+  boolean isWorking(NodeId nodeId) {
+    return reportsByNode.containsKey(nodeId) && !hasFailingDisk(nodeId);
   }
 
   List<NodeId> getActiveVoters(ShardInfo shard) {
@@ -125,20 +193,20 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
             > shard.getVoters().size() / 2;
   }
 
-  /** Covers the metadata group too, which has no other part in the health of the cluster. */
   boolean hasUnusableReplica() {
     return unusableReplicasByNode.values().stream().anyMatch(groups -> !groups.isEmpty());
   }
 
-  boolean hasDegradedReplica(ShardInfo shard) {
-    return shard.getServingReplicas().stream()
-        .anyMatch(
-            host -> {
-              ReplicaReport report = findReport(host, shard.id());
-              return report != null
-                  && (report.degraded()
-                      || !hasReached(report, catchUpIndexesByNode.getOrDefault(host, Map.of())));
-            });
+  /** Returns whether a replica gives no reason for yellow health. */
+  boolean isHealthy(NodeId nodeId, GroupId groupId) {
+    ReplicaReport report = findReport(nodeId, groupId);
+    return report != null
+        && isIntact(nodeId, report)
+        && !report.warmingUp()
+        && hasReached(report, catchUpIndexesByNode.getOrDefault(nodeId, Map.of()))
+        && (isConnected(nodeId, report)
+            || disconnectedIntervalCounts.getOrDefault(new Replica(nodeId, groupId), 0)
+                <= MAX_DISCONNECTED_INTERVALS);
   }
 
   /** Returns whether the node holds a replica that must be deleted and copied again. */
@@ -177,12 +245,12 @@ final class LoadReports implements SearchReplicaPlanner.ReplicaStates {
 
   private Optional<ReplicaReport> findLatestReport(ShardInfo shard) {
     return shard.getVoters().stream()
-        .map(voter -> findReport(voter, shard.id()))
+        .map(voter -> findReport(voter, ShardService.toGroupId(shard.id())))
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(ReplicaReport::appliedIndex));
   }
 
-  private @Nullable ReplicaReport findReport(NodeId nodeId, ShardId shardId) {
-    return reportsByNode.getOrDefault(nodeId, Map.of()).get(shardId);
+  @Nullable ReplicaReport findReport(NodeId nodeId, GroupId groupId) {
+    return reportsByNode.getOrDefault(nodeId, Map.of()).get(groupId);
   }
 }

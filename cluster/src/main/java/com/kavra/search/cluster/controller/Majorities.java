@@ -3,15 +3,15 @@ package com.kavra.search.cluster.controller;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
-import com.kavra.search.model.cluster.NodeInfo;
-import com.kavra.search.model.cluster.NodeState;
 import java.util.List;
 
 /**
  * Tells a group that has lost its majority from one that is only out of the controller's reach.
  *
  * <p>Reads and writes need no controller (I1), so nodes that it cannot reach may be serving each
- * other, however long they have been silent and even if another node has taken their name.
+ * other, however long they have been silent and even if another node has taken their name and
+ * address: a host name can move to another machine. Only an operator can declare a node gone, by a
+ * recovery.
  */
 final class Majorities {
   private Majorities() {}
@@ -22,19 +22,7 @@ final class Majorities {
   }
 
   private static boolean canFormMajority(ClusterMap map, List<NodeId> voters) {
-    return voters.stream()
-            .filter(
-                voter ->
-                    !map.getExpelledNodes().contains(voter)
-                        && !isReplacedAtItsAddress(map, map.getNode(voter)))
-            .count()
+    return voters.stream().filter(voter -> !map.getExpelledNodes().contains(voter)).count()
         > voters.size() / 2;
-  }
-
-  /** The transport delivers no message for {@code node} to another identity at its address. */
-  private static boolean isReplacedAtItsAddress(ClusterMap map, NodeInfo node) {
-    return node.state() == NodeState.SUPERSEDED
-        && map.getNodes().stream()
-            .anyMatch(other -> other.state() != NodeState.SUPERSEDED && other.hasSameAddress(node));
   }
 }

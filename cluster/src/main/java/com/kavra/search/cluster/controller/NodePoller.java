@@ -54,6 +54,7 @@ final class NodePoller {
         new CoalescedOperation<>(context.getExecutor(), this::sendPoll);
     long mapVersion = UNKNOWN_VERSION;
     Duration silence = Duration.ZERO;
+    Duration diskFailureTime = Duration.ZERO;
 
     /** Whether the last poll was answered; null before the first has ended. */
     @Nullable Boolean responsive;
@@ -84,16 +85,19 @@ final class NodePoller {
     }
 
     private boolean recordOutcome(@Nullable NodeReport report) {
-      responsive = report != null;
-      if (report == null) {
-        mapVersion = UNKNOWN_VERSION;
+      mapVersion = report == null ? UNKNOWN_VERSION : report.mapVersion();
+      if (report == null || !report.reachesController()) {
+        responsive = false;
         context.reports().recordMissedPoll(id);
         return false;
       }
-      mapVersion = report.mapVersion();
+      responsive = true;
       silence = Duration.ZERO;
+      if (!report.hasFailingDisk()) {
+        diskFailureTime = Duration.ZERO;
+      }
       if (nodes.containsKey(id)) {
-        context.reports().putReports(id, report.replicas(), report.unusableReplicas());
+        context.reports().putReports(id, report);
       }
       return true;
     }
@@ -118,7 +122,12 @@ final class NodePoller {
 
   /** Counts {@code interval} of silence for every node, and polls them. */
   void startInterval(Duration interval) {
-    nodes.values().forEach(node -> node.silence = node.silence.plus(interval));
+    for (PolledNode node : nodes.values()) {
+      node.silence = node.silence.plus(interval);
+      if (context.reports().hasFailingDisk(node.id)) {
+        node.diskFailureTime = node.diskFailureTime.plus(interval);
+      }
+    }
     requestRound();
   }
 
@@ -161,6 +170,12 @@ final class NodePoller {
     return polled == null || polled.responsive == null ? node.reachable() : polled.responsive;
   }
 
+  /** Returns for how long the node has reported a failing disk. */
+  Duration getDiskFailureTime(NodeId nodeId) {
+    PolledNode node = nodes.get(nodeId);
+    return node == null ? Duration.ZERO : node.diskFailureTime;
+  }
+
   Duration getSilence(NodeId nodeId) {
     PolledNode node = nodes.get(nodeId);
     return node == null ? Duration.ZERO : node.silence;
@@ -170,7 +185,9 @@ final class NodePoller {
     ClusterMap map = context.getMap();
 
     nodes.keySet().stream()
-        .filter(nodeId -> map.findNode(nodeId) == null)
+        .filter(
+            nodeId ->
+                map.findNode(nodeId) == null || map.getNode(nodeId).state() == NodeState.SUPERSEDED)
         .toList()
         .forEach(
             nodeId -> {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class NodeRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeRegistry.class);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_DEPARTED_NODE_COUNT = 1000;
 
   private final ControllerContext context;
   private final NodePoller poller;
@@ -72,7 +74,7 @@ final class NodeRegistry {
                         current ->
                             current.hasLostMember(node.id(), mapVersion)
                                 ? List.of(new MapChange.ExpelNodes(List.of(node.id())))
-                                : planRegistration(current, node)));
+                                : planRegistration(current, request)));
   }
 
   CompletableFuture<ClusterMap> drainNodes(List<String> nodeNames) {
@@ -125,6 +127,7 @@ final class NodeRegistry {
         changes.add(new MapChange.PutNode(observed));
       }
     }
+    recordDepartures(map, changes, List.of());
     for (ShardInfo shard : map.getShards()) {
       NodeId leader = context.reports().findLeader(shard);
       if (leader != null && !leader.equals(shard.getLeader())) {
@@ -141,9 +144,15 @@ final class NodeRegistry {
 
   private NodeInfo observeNode(NodeInfo node, boolean isGone) {
     boolean isResponsive = poller.isResponsive(node);
+    boolean hasLostDisk =
+        poller.getDiskFailureTime(node.id()).compareTo(context.settings().repairDelay()) > 0;
     return switch (node.state()) {
-      case ACTIVE -> node.withState(isGone ? NodeState.LOST : NodeState.ACTIVE, isResponsive);
-      case LOST -> node.withState(isResponsive ? NodeState.ACTIVE : NodeState.LOST, isResponsive);
+      case ACTIVE ->
+          node.withState(isGone || hasLostDisk ? NodeState.LOST : NodeState.ACTIVE, isResponsive);
+      case LOST ->
+          node.withState(
+              context.reports().isWorking(node.id()) ? NodeState.ACTIVE : NodeState.LOST,
+              isResponsive);
       case DRAINING -> node.withState(NodeState.DRAINING, isResponsive);
       case SUPERSEDED -> node;
     };
@@ -159,7 +168,8 @@ final class NodeRegistry {
         .toList();
   }
 
-  private static List<MapChange> planRegistration(ClusterMap map, NodeInfo node) {
+  private static List<MapChange> planRegistration(ClusterMap map, JoinRequest request) {
+    NodeInfo node = request.node();
     List<MapChange> changes = new ArrayList<>();
     for (NodeInfo other : map.getNodes()) {
       boolean hasSameNameOrAddress =
@@ -178,13 +188,48 @@ final class NodeRegistry {
       }
     }
     NodeInfo known = map.findNode(node.id());
+    List<NodeId> ids =
+        Stream.concat(
+                Stream.of(node.id()), known == null ? request.formerIds().stream() : Stream.empty())
+            .toList();
     NodeInfo registered =
-        known != null && known.state() == NodeState.DRAINING
+        ids.stream()
+                .anyMatch(id -> isDraining(map, id) || map.getDepartedDrainedNodes().contains(id))
             ? node.withState(NodeState.DRAINING, true)
             : node;
     if (!registered.equals(known)) {
       changes.add(new MapChange.PutNode(registered));
     }
+    recordDepartures(map, changes, ids);
     return changes;
+  }
+
+  /**
+   * Remembers the draining nodes that {@code changes} remove or supersede, and forgets {@code
+   * returnedIds}.
+   */
+  private static void recordDepartures(
+      ClusterMap map, List<MapChange> changes, List<NodeId> returnedIds) {
+    List<NodeId> departedIds = new ArrayList<>(map.getDepartedDrainedNodes());
+    for (MapChange change : changes) {
+      if (change instanceof MapChange.RemoveNode(NodeId nodeId) && isDraining(map, nodeId)) {
+        departedIds.add(nodeId);
+      } else if (change instanceof MapChange.PutNode(NodeInfo node)
+          && node.state() == NodeState.SUPERSEDED
+          && isDraining(map, node.id())) {
+        departedIds.add(node.id());
+      }
+    }
+    departedIds.removeAll(returnedIds);
+    if (!departedIds.equals(map.getDepartedDrainedNodes())) {
+      int excessCount = Math.max(0, departedIds.size() - MAX_DEPARTED_NODE_COUNT);
+      changes.add(
+          new MapChange.PutDepartedDrainedNodes(departedIds.stream().skip(excessCount).toList()));
+    }
+  }
+
+  private static boolean isDraining(ClusterMap map, NodeId nodeId) {
+    NodeInfo node = map.findNode(nodeId);
+    return node != null && node.state() == NodeState.DRAINING;
   }
 }

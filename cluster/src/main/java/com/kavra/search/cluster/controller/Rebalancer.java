@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,7 @@ final class Rebalancer {
 
   private final ControllerContext context;
   private final Map<ShardId, Long> emptySinceNanos = new HashMap<>();
-  private Set<NodeId> activeNodes = Set.of();
+  private Map<NodeId, String> zonesByActiveNode = Map.of();
   private LayoutContext layoutContext;
   private long firstNodeChangeNanos;
   private long lastNodeChangeNanos;
@@ -69,7 +68,7 @@ final class Rebalancer {
     trackNodeChanges(map);
     context.commitIfNeeded(
         "start voter changes",
-        current -> VoterPlanner.startVoterChanges(current, context.reports()::needsReplacement));
+        current -> VoterPlanner.startVoterChanges(current, context.reports()));
     context.commitIfNeeded(
         "change search replicas",
         current -> SearchReplicaPlanner.planChanges(current, context.reports()));
@@ -149,6 +148,7 @@ final class Rebalancer {
     return MoveScheduler.startMoves(
         map,
         PartitionBalancer.planMoves(map, index, sizes),
+        context.reports(),
         sizes,
         new MoveScheduler.Limits(
             context.settings().maxMovesPerNode(), context.settings().maxMovesPerHost()),
@@ -158,7 +158,7 @@ final class Rebalancer {
   private List<MapChange> planShardRemovals(ClusterMap map) {
     List<ShardId> emptyShards =
         map.getShards().stream()
-            .filter(shard -> shard.state() == ShardState.DRAINING && !isInUse(map, shard))
+            .filter(shard -> shard.state() == ShardState.DRAINING && !map.isInUse(shard))
             .map(ShardInfo::id)
             .toList();
     emptySinceNanos.keySet().retainAll(emptyShards);
@@ -173,24 +173,17 @@ final class Rebalancer {
         .toList();
   }
 
-  private static boolean isInUse(ClusterMap map, ShardInfo shard) {
-    return map.getMoves().stream().anyMatch(move -> move.involvesShard(shard.id()))
-        || map.getRouting(shard.indexId()).getAllGenerations().stream()
-            .anyMatch(generation -> generation.shardsBySlot().contains(shard.id()));
-  }
-
   private void trackNodeChanges(ClusterMap map) {
-    Set<NodeId> nodes =
+    Map<NodeId, String> zones =
         map.getNodes().stream()
             .filter(node -> node.state() == NodeState.ACTIVE)
-            .map(NodeInfo::id)
-            .collect(Collectors.toSet());
-    if (!nodes.equals(activeNodes)) {
+            .collect(Collectors.toMap(NodeInfo::id, NodeInfo::zone));
+    if (!zones.equals(zonesByActiveNode)) {
       if (!isWaitingForNodes()) {
         firstNodeChangeNanos = context.getNanos();
       }
       lastNodeChangeNanos = context.getNanos();
-      activeNodes = nodes;
+      zonesByActiveNode = zones;
     }
   }
 

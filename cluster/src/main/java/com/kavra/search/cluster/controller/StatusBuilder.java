@@ -7,19 +7,49 @@ import com.kavra.search.cluster.ClusterStatus.ShardStatus;
 import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.planner.VoterPlanner;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.replication.GroupId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Combines the map with the latest reports into a {@link ClusterStatus}, on the control executor.
  */
-record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalancer rebalancer) {
+final class StatusBuilder {
+  private final ControllerContext context;
+  private final MoveCoordinator moves;
+  private final Rebalancer rebalancer;
+  private Map<Long, Duration> agesBySchemaChange = Map.of();
+
+  StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalancer rebalancer) {
+    this.context = context;
+    this.moves = moves;
+    this.rebalancer = rebalancer;
+  }
+
+  /** Adds {@code interval} to the age of each pending schema change. */
+  void startInterval(Duration interval) {
+    agesBySchemaChange =
+        context.getMap().getSchemaChanges().stream()
+            .map(SchemaChange::id)
+            .collect(
+                Collectors.toMap(
+                    id -> id,
+                    id -> agesBySchemaChange.getOrDefault(id, Duration.ZERO).plus(interval)));
+  }
+
   ClusterStatus buildStatus(ClusterMap map) {
     List<ShardStatus> shards =
         map.getShards().stream().map(shard -> describeShard(map, shard)).toList();
@@ -39,9 +69,7 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
         context.environment().getLocalNodeId(),
         shards.stream()
             .map(ShardStatus::health)
-            .reduce(
-                context.reports().hasUnusableReplica() ? Health.YELLOW : Health.GREEN,
-                Health::getWorse),
+            .reduce(computeMetadataHealth(map), Health::getWorse),
         rebalancer.isRebalancing(map),
         shards,
         generations,
@@ -51,7 +79,7 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
   }
 
   HealthSummary buildHealthSummary(ClusterMap map) {
-    Health health = Health.GREEN;
+    Health health = computeMetadataHealth(map);
     List<ShardId> unavailableShards = new ArrayList<>();
     for (ShardInfo shard : map.getShards()) {
       ShardStatus status = describeShard(map, shard);
@@ -65,6 +93,25 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
     return new HealthSummary(health, unavailableShards);
   }
 
+  /** Returns the part of the cluster's health that belongs to no shard. */
+  private Health computeMetadataHealth(ClusterMap map) {
+    List<NodeId> voters = map.getMetadataGroup().voters();
+    boolean hasOverdueChange =
+        map.getSchemaChanges().stream()
+            .map(change -> agesBySchemaChange.getOrDefault(change.id(), Duration.ZERO))
+            .anyMatch(age -> age.compareTo(Controller.REQUEST_TIMEOUT) > 0);
+    return voters.size() >= VoterPlanner.planMetadataVoters(map).size()
+            && areHealthy(voters, MetadataReplica.GROUP_ID)
+            && !hasOverdueChange
+            && !context.reports().hasUnusableReplica()
+        ? Health.GREEN
+        : Health.YELLOW;
+  }
+
+  private boolean areHealthy(List<NodeId> hosts, GroupId groupId) {
+    return hosts.stream().allMatch(host -> context.reports().isHealthy(host, groupId));
+  }
+
   private ShardStatus describeShard(ClusterMap map, ShardInfo shard) {
     NodeId leader = context.reports().findLeader(shard);
     List<NodeId> activeReplicas = context.reports().getActiveReplicas(shard);
@@ -75,17 +122,18 @@ record StatusBuilder(ControllerContext context, MoveCoordinator moves, Rebalance
     boolean holdsPartitions =
         map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id());
     Health health;
-    if (!holdsPartitions && shard.state() != ShardState.ACTIVE) {
+    if (shard.state() != ShardState.ACTIVE && !map.isInUse(shard)) {
       health = Health.GREEN;
     } else if (!context.reports().isAvailable(shard)) {
       health = holdsPartitions ? Health.RED : Health.YELLOW;
     } else {
       health =
-          activeReplicas.size() < copyCount || context.reports().hasDegradedReplica(shard)
+          activeReplicas.size() < copyCount
+                  || !areHealthy(shard.getServingReplicas(), ShardService.toGroupId(shard.id()))
               ? Health.YELLOW
               : Health.GREEN;
     }
-    if (map.isBeingRestored(map.getIndex(shard.indexId()))) {
+    if (!index.open()) {
       health = Health.YELLOW;
     }
     List<GenerationLoad> loads = context.reports().getShardLoads(shard);

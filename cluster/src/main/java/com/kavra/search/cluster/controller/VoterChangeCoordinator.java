@@ -1,5 +1,8 @@
 package com.kavra.search.cluster.controller;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
@@ -7,12 +10,18 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.SearchReplicas;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.replication.GroupId;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,18 +29,81 @@ import org.slf4j.LoggerFactory;
  * Carries out the voter changes that the map lists. Both the old and the new voters host their
  * replicas until the group reports the change final, so no replica is deleted while it counts.
  *
- * <p>If the node being added is gone, the old voters are proposed instead. The group's log decides
- * between the two proposals, and the map records the answer. Confined to the control executor.
+ * <p>If the node being added is gone or draining, or the change makes no progress, the old voters
+ * are proposed instead. The group's log decides between the two proposals, and the map records the
+ * answer. Confined to the control executor.
  */
 final class VoterChangeCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterChangeCoordinator.class);
 
+  /** Covers the opening of a replica and an election, whatever the repair delay. */
+  private static final Duration MIN_IDLE_TIMEOUT = Duration.ofSeconds(10);
+
   private final ControllerContext context;
   private final NodePoller poller;
+  private Map<GroupId, Progress> progressByGroup = Map.of();
+
+  /**
+   * How far one voter change has come.
+   *
+   * @param appliedIndex the highest that its joiner has reported
+   * @param idleTime the time since then, apart from that spent copying a checkpoint
+   */
+  private record Progress(long changeNumber, long appliedIndex, Duration idleTime) {}
 
   VoterChangeCoordinator(ControllerContext context, NodePoller poller) {
     this.context = context;
     this.poller = poller;
+  }
+
+  /** Counts {@code interval} against each change that has made no progress since the last call. */
+  void startInterval(Duration interval) {
+    Map<GroupId, GroupMembership> groups = new HashMap<>();
+    groups.put(MetadataReplica.GROUP_ID, context.getMap().getMetadataGroup());
+    context
+        .getMap()
+        .getShards()
+        .forEach(shard -> groups.put(ShardService.toGroupId(shard.id()), shard.membership()));
+    groups.values().removeIf(membership -> !membership.isChanging());
+    progressByGroup =
+        Map.copyOf(
+            Maps.transformEntries(
+                groups, (groupId, membership) -> computeProgress(groupId, membership, interval)));
+  }
+
+  private Progress computeProgress(GroupId groupId, GroupMembership membership, Duration interval) {
+    Progress last = getProgress(groupId, membership);
+    ReplicaReport report =
+        findJoiner(membership)
+            .map(joiner -> context.reports().findReport(joiner, groupId))
+            .orElse(null);
+    if (report != null && report.appliedIndex() > last.appliedIndex()) {
+      return new Progress(last.changeNumber(), report.appliedIndex(), Duration.ZERO);
+    }
+    return report != null && report.copyingCheckpoint()
+        ? last
+        : new Progress(last.changeNumber(), last.appliedIndex(), last.idleTime().plus(interval));
+  }
+
+  private Progress getProgress(GroupId groupId, GroupMembership membership) {
+    Progress progress = progressByGroup.get(groupId);
+    return progress != null && progress.changeNumber() == membership.changeNumber()
+        ? progress
+        : new Progress(membership.changeNumber(), 0, Duration.ZERO);
+  }
+
+  private boolean shouldAbandon(GroupId groupId, GroupMembership membership) {
+    Duration idleTimeout = Comparators.max(MIN_IDLE_TIMEOUT, context.settings().repairDelay());
+    return getProgress(groupId, membership).idleTime().compareTo(idleTimeout) > 0
+        || findJoiner(membership)
+            .filter(joiner -> isGone(joiner) || context.reports().needsReplacement(joiner, groupId))
+            .isPresent();
+  }
+
+  private static Optional<NodeId> findJoiner(GroupMembership membership) {
+    return membership.nextVoters().stream()
+        .filter(voter -> !membership.voters().contains(voter))
+        .findFirst();
   }
 
   void reconcile(ClusterMap map) {
@@ -66,10 +138,7 @@ final class VoterChangeCoordinator {
     List<NodeId> oldVoters = membership.voters();
     List<NodeId> newVoters = membership.nextVoters();
 
-    boolean isAbandoned =
-        newVoters.stream()
-            .filter(voter -> !oldVoters.contains(voter))
-            .anyMatch(voter -> isGone(voter) || context.reports().needsReplacement(voter, groupId));
+    boolean isAbandoned = shouldAbandon(groupId, membership);
     context
         .tasks()
         .startTask(
@@ -90,9 +159,7 @@ final class VoterChangeCoordinator {
   }
 
   private boolean isGone(NodeId nodeId) {
-    NodeState state = context.getMap().getNode(nodeId).state();
-    return state == NodeState.LOST
-        || state == NodeState.SUPERSEDED
+    return context.getMap().getNode(nodeId).state() != NodeState.ACTIVE
         || poller.getSilence(nodeId).compareTo(context.settings().repairDelay()) > 0;
   }
 
@@ -102,7 +169,22 @@ final class VoterChangeCoordinator {
     if (shard == null || !isSameChange(shard.membership(), changedShard.membership())) {
       return List.of();
     }
-    ShardInfo updated = shard.withMembership(shard.membership().withVoters(voters));
+    GroupMembership membership = shard.membership().withVoters(voters);
+    // A voter that is to become a search replica keeps its files.
+    List<NodeId> searchHosts =
+        Stream.concat(
+                membership.searchReplicas().hosts().stream(),
+                shard.getVoters().stream()
+                    .filter(
+                        voter ->
+                            !voters.contains(voter)
+                                && shard.plannedSearchReplicas().contains(voter)))
+            .distinct()
+            .toList();
+    ShardInfo updated =
+        shard.withMembership(
+            membership.withSearchReplicas(
+                new SearchReplicas(searchHosts, membership.searchReplicas().serving())));
     return List.of(
         new MapChange.PutShard(
             shard.state() == ShardState.DRAINING ? updated.withPlannedVoters(voters) : updated));

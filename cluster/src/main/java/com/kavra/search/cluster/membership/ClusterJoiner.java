@@ -5,6 +5,7 @@ import com.kavra.search.cluster.membership.MembershipMessages.JoinRequest;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
 import java.net.InetSocketAddress;
@@ -30,6 +31,7 @@ final class ClusterJoiner {
   private final NodeEnvironment environment;
   private final LocalClusterMap localMap;
   private final NodeInfo localNode;
+  private final List<NodeId> formerIds;
   private final List<InetSocketAddress> seeds;
   private boolean joining;
   private boolean stopped;
@@ -39,10 +41,12 @@ final class ClusterJoiner {
       NodeEnvironment environment,
       LocalClusterMap localMap,
       NodeInfo localNode,
+      List<NodeId> formerIds,
       List<InetSocketAddress> seeds) {
     this.environment = environment;
     this.localMap = localMap;
     this.localNode = localNode;
+    this.formerIds = formerIds;
     this.seeds = seeds;
   }
 
@@ -65,7 +69,7 @@ final class ClusterJoiner {
       return;
     }
     InetSocketAddress contact = contacts.get(attemptCount++ % contacts.size());
-    JoinRequest request = new JoinRequest(localNode, localMap.getMap().getClusterId());
+    JoinRequest request = new JoinRequest(localNode, localMap.getMap().getClusterId(), formerIds);
     environment
         .transport()
         .sendToAddress(contact, MembershipMessages.JOIN, request, JOIN_TIMEOUT)

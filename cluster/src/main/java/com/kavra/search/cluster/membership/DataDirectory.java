@@ -114,18 +114,26 @@ public final class DataDirectory {
 
   /** Returns the addresses of the nodes that quarantined members knew, which serve as seeds. */
   public List<InetSocketAddress> readFormerPeerAddresses() {
-    List<InetSocketAddress> addresses = new ArrayList<>();
+    return readFormerMembers().stream()
+        .flatMap(member -> ClusterMap.EMPTY.apply(member.map()).getNodes().stream())
+        .map(NodeInfo::getTransportAddress)
+        .toList();
+  }
+
+  List<NodeId> readFormerNodeIds() {
+    return readFormerMembers().stream().map(StoredMembership::nodeId).toList();
+  }
+
+  private List<StoredMembership> readFormerMembers() {
+    List<StoredMembership> members = new ArrayList<>();
     for (Path quarantined : listEntries(root.resolve(QUARANTINE))) {
       try {
-        ClusterMap.EMPTY
-            .apply(getMembershipFile(quarantined).read().map())
-            .getNodes()
-            .forEach(node -> addresses.add(node.getTransportAddress()));
+        members.add(getMembershipFile(quarantined).read());
       } catch (CorruptStateException e) {
-        LOGGER.debug("No seeds from {}", quarantined, e);
+        LOGGER.debug("No former member in {}", quarantined, e);
       }
     }
-    return addresses;
+    return members;
   }
 
   public List<NodeId> getInitiallyExpelledNodes() {

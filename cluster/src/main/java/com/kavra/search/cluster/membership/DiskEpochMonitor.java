@@ -13,6 +13,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.HashMap;
@@ -50,6 +51,8 @@ final class DiskEpochMonitor {
   private static final Duration ADVANCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
+
   private final NodeEnvironment environment;
   private final DataDirectory directory;
   private final MapExchange mapExchange;
@@ -64,6 +67,7 @@ final class DiskEpochMonitor {
   private Set<NodeId> peers = Set.of();
   private DiskHistory history;
   private @Nullable DiskHistory durableHistory;
+  private boolean isDiskFailing;
   private boolean stopped;
 
   /** The rest of the node, as the check sees it. */
@@ -113,6 +117,11 @@ final class DiskEpochMonitor {
     return advance.requestRun().thenCompose(_ -> announceToPeers()).exceptionally(_ -> null);
   }
 
+  /** Returns whether the last write of an epoch failed, or has taken {@link #WRITE_TIMEOUT}. */
+  boolean isDiskFailing() {
+    return isDiskFailing;
+  }
+
   /** Sets the nodes that share a group with this one. */
   void setPeers(SortedSet<NodeId> newPeers) {
     // A timeout from before a node became a peer says nothing about whether it is down now.
@@ -151,10 +160,14 @@ final class DiskEpochMonitor {
     if (stopped) {
       return;
     }
+    SerialExecutor.ScheduledTask timeout =
+        environment.executor().schedule(WRITE_TIMEOUT, () -> isDiskFailing = true);
     advance
         .requestRun()
         .whenComplete(
             (_, failure) -> {
+              timeout.cancel();
+              isDiskFailing = failure != null;
               if (failure != null) {
                 LOGGER.warn(
                     "Cannot store the disk epoch: {}", KavraException.unwrap(failure).toString());

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.membership;
 
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.codec.Codec;
@@ -31,10 +32,21 @@ public final class MembershipMessages {
    *
    * @param mapVersion the node's version after the poll's updates
    * @param unusableReplicas the groups whose replica must be deleted and copied again
+   * @param hasFailingDisk whether writes to its data directory fail or hang
+   * @param reachesController false if its own requests to the sender of the poll fail
    */
   public record NodeReport(
-      long mapVersion, List<ReplicaReport> replicas, List<GroupId> unusableReplicas) {}
+      long mapVersion,
+      List<ReplicaReport> replicas,
+      List<GroupId> unusableReplicas,
+      boolean hasFailingDisk,
+      boolean reachesController) {}
 
-  /** {@code clusterId} is that of the node's stored map, or 0 if it has none. */
-  public record JoinRequest(NodeInfo node, long clusterId) {}
+  /**
+   * Asks to add or update {@code node}.
+   *
+   * @param clusterId that of the node's stored map, or 0 if it has none
+   * @param formerIds the ids that the node's data directory has had before
+   */
+  public record JoinRequest(NodeInfo node, long clusterId, List<NodeId> formerIds) {}
 }

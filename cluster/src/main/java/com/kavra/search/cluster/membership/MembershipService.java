@@ -7,6 +7,7 @@ import com.kavra.search.cluster.membership.MembershipMessages.NodeReport;
 import com.kavra.search.cluster.membership.MembershipMessages.Poll;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.replication.GroupId;
@@ -40,6 +41,7 @@ public final class MembershipService {
   private final ClusterJoiner joiner;
   private final DiskEpochMonitor epochMonitor;
   private final ReplicaReconciler reconciler;
+  private final OutboundCheck outboundCheck;
 
   private final CompletableFuture<String> identityLoss = new CompletableFuture<>();
   private ClusterMap previousMap = ClusterMap.EMPTY;
@@ -65,13 +67,15 @@ public final class MembershipService {
             environment,
             localMap,
             localNode,
+            directory.readFormerNodeIds(),
             Stream.concat(seeds.stream(), directory.readFormerPeerAddresses().stream()).toList());
+    outboundCheck = new OutboundCheck(environment);
     epochMonitor = new DiskEpochMonitor(environment, directory, mapExchange, new EpochListener());
     reconciler =
         new ReplicaReconciler(environment, directory, localMap, mapExchange, host, epochMonitor);
   }
 
-  /** Starts taking part in the cluster. {@code getReports} describes the open shard replicas. */
+  /** Starts taking part in the cluster. {@code getReports} describes the open replicas. */
   public void start(Supplier<List<ReplicaReport>> getReports) {
     handleMap(localMap.getMap());
     localMap.addListener(this::handleMap);
@@ -79,9 +83,9 @@ public final class MembershipService {
         .transport()
         .register(
             MembershipMessages.POLL,
-            (_, poll) ->
+            (sender, poll) ->
                 CompletableFuture.supplyAsync(
-                    () -> handlePoll(poll, getReports), environment.executor()));
+                    () -> handlePoll(sender, poll, getReports), environment.executor()));
     epochMonitor.start();
     reconciler.start();
     joiner.requestJoin();
@@ -118,11 +122,16 @@ public final class MembershipService {
     return identityLoss;
   }
 
-  private NodeReport handlePoll(Poll poll, Supplier<List<ReplicaReport>> getReports) {
+  private NodeReport handlePoll(
+      NodeId controller, Poll poll, Supplier<List<ReplicaReport>> getReports) {
     checksWithoutPoll = 0;
     localMap.applyUpdates(poll.updates());
     return new NodeReport(
-        localMap.getMap().getVersion(), getReports.get(), reconciler.getUnusableReplicas());
+        localMap.getMap().getVersion(),
+        getReports.get(),
+        reconciler.getUnusableReplicas(),
+        epochMonitor.isDiskFailing(),
+        outboundCheck.checkLink(controller));
   }
 
   private void checkPeriodically() {

@@ -1,26 +1,32 @@
 package com.kavra.search.cluster.membership;
 
 import com.kavra.search.model.NodeId;
-import com.kavra.search.model.ShardId;
+import com.kavra.search.replication.GroupId;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the controller needs to know about one shard replica.
+ * What the controller needs to know about one replica of a shard or of the metadata group.
  *
  * @param leader the leader that the replica follows, or itself once it accepts writes
  * @param serving whether the replica runs and has caught up since it was opened
- * @param degraded whether its disk or writer thread makes no progress, or its node is warming up
+ * @param stalled whether its disk or writer thread makes no progress
+ * @param warmingUp whether its node is warming up
+ * @param copyingCheckpoint whether it downloads or installs a peer's checkpoint
+ * @param silentVoters on a leader, the voters that have not reported to it for a few seconds
  * @param documentCount as of {@code appliedIndex} or later, unlike {@code generations}, which lag
  * @param generations the sizes of its partitions, summed by generation to keep reports small
  */
 public record ReplicaReport(
-    ShardId shardId,
+    GroupId groupId,
     long term,
     @Nullable NodeId leader,
     boolean serving,
-    boolean degraded,
+    boolean stalled,
+    boolean warmingUp,
+    boolean copyingCheckpoint,
+    List<NodeId> silentVoters,
     long appliedIndex,
     long documentCount,
     List<GenerationLoad> generations) {

@@ -19,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A founder cannot tell seeds that were never started from members that are down. So until its
  * cluster has held an index, a node keeps asking its seeds which cluster they belong to. It leaves
- * its own for a more established one, and answers no request about indices before a majority of the
- * seeds has answered without naming another cluster.
+ * its own for a more established one, and answers no request about indices before every seed has
+ * answered without naming another cluster.
  *
  * <p>Confined to the control executor, apart from {@link #isPassed} and {@link #awaitPassed}.
  */
@@ -109,7 +109,7 @@ public final class SeedCheck {
                     && answer.getValue().clusterId() != local.clusterId())
         .max(Map.Entry.comparingByValue(LEAST_ESTABLISHED_FIRST))
         .ifPresent(answer -> rejectConflict(local, answer.getKey(), answer.getValue()));
-    if (answers.size() <= seeds.size() / 2) {
+    if (!answers.keySet().containsAll(seeds)) {
       throw ErrorType.UNAVAILABLE.createException(
           "only %d of the %d nodes in cluster.seeds answer, and the others may hold an existing cluster: start them, or remove them from cluster.seeds",
           answers.size(), seeds.size());

@@ -27,6 +27,8 @@ import com.kavra.search.cluster.snapshot.SnapshotContext;
 import com.kavra.search.cluster.snapshot.UploadService;
 import com.kavra.search.cluster.snapshot.repository.RepositoryRoots;
 import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.FencedTransport;
@@ -35,6 +37,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The composition root of one node's protocol code, which the server and the simulation both run.
@@ -224,6 +227,11 @@ public final class ClusterNode {
 
   public WarmUpState getWarmUpState() {
     return warmUpState;
+  }
+
+  /** Returns this node's replica of a shard or of the metadata group, or null if none is open. */
+  public @Nullable ReplicatedGroup<?> findGroup(GroupId groupId) {
+    return replicas.findGroup(groupId);
   }
 
   public ShardService getShardService() {

@@ -123,7 +123,20 @@ final class LocalReplicas implements ReplicaHost {
   }
 
   List<ReplicaReport> getReports() {
-    return shardService.getReports().stream().map(this::summarizeReport).toList();
+    List<ReplicaReport> reports = new ArrayList<>();
+    ReplicatedGroup<?> metadataGroup = metadataReplica.findGroup();
+    if (metadataGroup != null) {
+      reports.add(
+          createReport(
+              MetadataReplica.GROUP_ID,
+              metadataGroup,
+              metadataGroup.getStatus(),
+              metadataGroup.getAppliedIndex(),
+              0,
+              List.of()));
+    }
+    shardService.getReplicas().forEach(replica -> reports.add(summarizeReport(replica)));
+    return reports;
   }
 
   /** Asks the most advanced follower of each group that this node leads to take over. */
@@ -163,25 +176,47 @@ final class LocalReplicas implements ReplicaHost {
     executors.shutDownExecutor(requireNonNull(writerExecutors.remove(shardId)));
   }
 
-  private ReplicaReport summarizeReport(ShardReport report) {
+  private ReplicaReport summarizeReport(ShardReplica replica) {
+    ShardReport report = replica.getReport();
     Map<Integer, List<PartitionId>> partitionsByGeneration =
         report.partitions().keySet().stream()
             .collect(
                 Collectors.groupingBy(PartitionId::generation, TreeMap::new, Collectors.toList()));
-    GroupStatus status = report.group();
-    boolean isElectedButNotReady =
-        environment.getLocalNodeId().equals(status.leader()) && !status.isLeader();
-    return new ReplicaReport(
-        report.shardId(),
-        status.term(),
-        isElectedButNotReady ? null : status.leader(),
-        status.isRecovered() && status.failure() == null,
-        report.isStalled() || !warmUpState.hasFullCapacity(),
+    return createReport(
+        ShardService.toGroupId(report.shardId()),
+        replica.getGroup(),
+        report.group(),
         report.appliedIndex(),
         report.documentCount(),
         partitionsByGeneration.values().stream()
-            .map(partitions -> summarizeGeneration(report, partitions))
+            .map(members -> summarizeGeneration(report, members))
             .toList());
+  }
+
+  private ReplicaReport createReport(
+      GroupId groupId,
+      ReplicatedGroup<?> group,
+      GroupStatus status,
+      long appliedIndex,
+      long documentCount,
+      List<GenerationLoad> generations) {
+    List<NodeId> silentVoters = new ArrayList<>(status.isLeader() ? status.voters() : List.of());
+    silentVoters.remove(environment.getLocalNodeId());
+    group.getFollowerProgress().forEach(follower -> silentVoters.remove(follower.node()));
+    boolean isElectedButNotReady =
+        environment.getLocalNodeId().equals(status.leader()) && !status.isLeader();
+    return new ReplicaReport(
+        groupId,
+        status.term(),
+        isElectedButNotReady ? null : status.leader(),
+        status.isRecovered() && status.failure() == null,
+        group.isStalled(),
+        !groupId.equals(MetadataReplica.GROUP_ID) && !warmUpState.hasFullCapacity(),
+        group.isCopyingCheckpoint(),
+        silentVoters,
+        appliedIndex,
+        documentCount,
+        generations);
   }
 
   private static GenerationLoad summarizeGeneration(

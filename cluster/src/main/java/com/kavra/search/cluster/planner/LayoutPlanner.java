@@ -13,6 +13,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexPlacement;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.model.mapping.IndexSetting;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -72,7 +74,7 @@ public final class LayoutPlanner {
             index, currentShards, totalBytes, candidates.size(), context);
     voterCount =
         context.supportsSearchReplicas()
-            ? Math.min(copyCount, index.settings().getIntValue(IndexSetting.MAX_VOTERS))
+            ? Math.min(copyCount, index.getMaxVoterCount())
             : copyCount;
     int shardCountForSize =
         (int) Math.min(partitionCount, Math.ceilDiv(totalBytes, MAX_SHARD_BYTES));
@@ -114,18 +116,52 @@ public final class LayoutPlanner {
       return List.of();
     }
     LayoutPlanner planner = new LayoutPlanner(map, index, candidates, sizes, context);
-    boolean isUpToDate =
-        planner.computeFingerprint() == map.getPlacement(index.id()).layoutFingerprint()
-            && planner.currentShards.size() >= planner.minShardCount;
-    return isUpToDate ? List.of() : planner.planShards();
+    return planner.isUpToDate() ? planner.reselectVoters() : planner.planShards();
   }
 
-  private long computeFingerprint() {
+  /**
+   * Releases up to 0.2.0 hashed no zones. Their layouts are kept unless they crowd a zone, because
+   * a new layout would resume balancing that an operator has suspended.
+   */
+  private boolean isUpToDate() {
+    long fingerprint = map.getPlacement(index.id()).layoutFingerprint();
+    return currentShards.size() >= minShardCount
+        && (fingerprint == computeFingerprint(/* includesZones= */ true)
+            || (fingerprint == computeFingerprint(/* includesZones= */ false)
+                && isSpreadOverZones()));
+  }
+
+  private boolean isSpreadOverZones() {
+    ZoneSpread zones = new ZoneSpread(candidates, copyCount);
+    return currentShards.stream()
+        .allMatch(
+            shard -> zones.selectVoters(shard.getPlannedHosts(), copyCount).size() == copyCount);
+  }
+
+  /** Gives the vote of a lost node that no other node can replace to a search replica. */
+  private List<MapChange> reselectVoters() {
+    List<MapChange> changes = new ArrayList<>();
+    for (ShardInfo shard : currentShards) {
+      List<NodeId> hosts = shard.getPlannedHosts();
+      if (hosts.size() > voterCount) {
+        ShardInfo planned =
+            shard.withPlannedHosts(selectVoters(hosts, shard.plannedVoters()), hosts);
+        if (!planned.equals(shard)) {
+          changes.add(new MapChange.PutShard(planned));
+        }
+      }
+    }
+    return changes;
+  }
+
+  private long computeFingerprint(boolean includesZones) {
     Hasher hasher = Hashing.murmur3_128().newHasher();
-    candidates.stream()
-        .map(NodeInfo::id)
-        .sorted()
-        .forEach(nodeId -> hasher.putLong(nodeId.value()));
+    for (NodeInfo node : candidates.stream().sorted(Comparator.comparing(NodeInfo::id)).toList()) {
+      hasher.putLong(node.id().value());
+      if (includesZones) {
+        hasher.putUnencodedChars(node.zone());
+      }
+    }
     return hasher
         .putInt(copyCount)
         .putInt(voterCount)
@@ -170,7 +206,8 @@ public final class LayoutPlanner {
                   .withPlannedHosts(founders, set)));
     }
     changes.add(
-        new MapChange.PutPlacement(index.id(), new IndexPlacement(computeFingerprint(), false)));
+        new MapChange.PutPlacement(
+            index.id(), new IndexPlacement(computeFingerprint(/* includesZones= */ true), false)));
     return changes;
   }
 
@@ -233,6 +270,7 @@ public final class LayoutPlanner {
 
   /**
    * Chooses the voters of a replica set: {@code currentHosts} first, then those with fewest votes.
+   * Lost nodes only make up the number.
    */
   private List<NodeId> selectVoters(List<NodeId> set, List<NodeId> currentHosts) {
     List<NodeId> fewestVotesFirst =
@@ -241,8 +279,17 @@ public final class LayoutPlanner {
                 Comparator.comparing((NodeId nodeId) -> !map.isReachable(nodeId))
                     .thenComparing(nodeId -> voteCounts.getOrDefault(nodeId, 0)))
             .toList();
+    Predicate<NodeInfo> isLost = node -> node.state() == NodeState.LOST;
+    List<NodeInfo> lostLast =
+        Stream.concat(currentHosts.stream().filter(set::contains), set.stream())
+            .distinct()
+            .map(map::getNode)
+            .sorted(Comparator.comparing(isLost::test))
+            .toList();
+    int eligibleCount =
+        Math.max(voterCount, (int) lostLast.stream().filter(isLost.negate()).count());
     List<NodeId> voters =
-        new ZoneSpread(set.stream().map(map::getNode).toList(), voterCount)
+        new ZoneSpread(lostLast.subList(0, eligibleCount), voterCount)
             .selectVoters(Iterables.concat(currentHosts, fewestVotesFirst), voterCount);
     voters.forEach(voter -> voteCounts.merge(voter, 1, Integer::sum));
     return voters;

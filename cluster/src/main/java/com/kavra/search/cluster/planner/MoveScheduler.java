@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -12,6 +13,7 @@ import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -74,6 +76,7 @@ public final class MoveScheduler {
   public static List<MapChange> startMoves(
       ClusterMap map,
       List<PlannedMove> plannedMoves,
+      ReplicaStates states,
       GenerationSizes sizes,
       Limits limits,
       long epochMillis) {
@@ -82,7 +85,8 @@ public final class MoveScheduler {
     // The balancer deals slots to the targets in turn, so a batch spreads over them.
     for (PlannedMove planned :
         plannedMoves.stream().sorted(comparing(move -> move.partitions().getFirst())).toList()) {
-      if (!scheduler.canStart(planned, new Batch(planned.source(), epochMillis))) {
+      if (!scheduler.canStart(planned, new Batch(planned.source(), epochMillis))
+          || !scheduler.keepsUsableCopies(planned, states)) {
         continue;
       }
       for (PartitionId partition : planned.partitions()) {
@@ -109,6 +113,22 @@ public final class MoveScheduler {
         && isReady(target)
         && getNodes(move.source(), move.target()).allMatch(node -> hasCapacity(node, batch))
         && fitsBatch(move.partitions(), batch);
+  }
+
+  /** Returns whether the partitions would have as many usable copies as now, or as planned. */
+  private boolean keepsUsableCopies(PlannedMove move, ReplicaStates states) {
+    ShardInfo target = map.getShard(move.target());
+    return countUsableCopies(target, states)
+        >= Math.min(
+            target.getPlannedHosts().size(),
+            countUsableCopies(map.getShard(move.source()), states));
+  }
+
+  private static long countUsableCopies(ShardInfo shard, ReplicaStates states) {
+    GroupId groupId = ShardService.toGroupId(shard.id());
+    return shard.getServingReplicas().stream()
+        .filter(host -> states.isUsable(host, groupId))
+        .count();
   }
 
   private boolean hasCapacity(NodeId nodeId, Batch batch) {

@@ -4,7 +4,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
-import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.SearchReplicas;
@@ -14,6 +13,7 @@ import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Adds and removes search replicas until they match the layout. They count for no majority, so a
@@ -22,13 +22,6 @@ import java.util.function.Predicate;
 public final class SearchReplicaPlanner {
   /** They share their chunks, so the shard's leader sends its files once. */
   private static final int MAX_COPIES_PER_SHARD = 16;
-
-  /** What the nodes last reported about their replicas. */
-  public interface ReplicaStates {
-    boolean isActive(NodeId nodeId, ShardId shardId);
-
-    boolean needsReplacement(NodeId nodeId, GroupId groupId);
-  }
 
   private final ClusterMap map;
   private final ReplicaStates states;
@@ -63,17 +56,15 @@ public final class SearchReplicaPlanner {
       // A search replica may be the last copy, from which the shard can be recovered.
       return shard.membership().searchReplicas();
     }
-    Predicate<NodeId> isIntact =
-        host -> !states.needsReplacement(host, ShardService.toGroupId(shard.id()));
+    GroupId groupId = ShardService.toGroupId(shard.id());
+    Predicate<NodeId> isIntact = host -> !states.needsReplacement(host, groupId);
+    List<NodeId> neededHosts = findNeededHosts(shard, groupId);
     SearchReplicas retained =
-        shard
-            .membership()
-            .searchReplicas()
-            .retainHosts(isIntact.and(shard.getPlannedHosts()::contains));
+        shard.membership().searchReplicas().retainHosts(isIntact.and(neededHosts::contains));
     List<NodeId> hosts = new ArrayList<>(retained.hosts());
     List<NodeId> serving =
         hosts.stream()
-            .filter(host -> retained.serving().contains(host) || states.isActive(host, shard.id()))
+            .filter(host -> retained.serving().contains(host) || states.isUsable(host, groupId))
             .toList();
     for (NodeId host : shard.plannedSearchReplicas()) {
       if (!shard.membership().isHostedBy(host)
@@ -85,6 +76,23 @@ public final class SearchReplicaPlanner {
       }
     }
     return new SearchReplicas(hosts, serving);
+  }
+
+  /** Returns the planned hosts, and a usable search replica for each copy that is missing. */
+  private List<NodeId> findNeededHosts(ShardInfo shard, GroupId groupId) {
+    List<NodeId> planned = shard.getPlannedHosts();
+    List<NodeId> usable =
+        shard.getServingReplicas().stream().filter(host -> states.isUsable(host, groupId)).toList();
+    List<NodeId> unplanned =
+        usable.stream()
+            .filter(host -> !planned.contains(host) && !shard.getVoters().contains(host))
+            .toList();
+    int expectedCount =
+        shard.state() == ShardState.DRAINING && map.isInUse(shard)
+            ? map.getIndex(shard.indexId()).getCopyCount()
+            : planned.size();
+    int missingCount = Math.max(0, expectedCount - (usable.size() - unplanned.size()));
+    return Stream.concat(planned.stream(), unplanned.stream().limit(missingCount)).toList();
   }
 
   private boolean canStartCopy(ShardInfo shard, NodeId host, int runningCopyCount) {

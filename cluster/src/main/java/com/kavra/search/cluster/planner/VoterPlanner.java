@@ -6,6 +6,7 @@ import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
@@ -13,13 +14,13 @@ import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -32,20 +33,16 @@ public final class VoterPlanner {
 
   private VoterPlanner() {}
 
-  /**
-   * Returns the changes that start the next voter change of each group that needs one.
-   *
-   * @param needsReplacement whether a node's replica of a group is unusable. The node is removed
-   *     from the group, and added again when it has deleted the replica.
-   */
-  public static List<MapChange> startVoterChanges(
-      ClusterMap map, BiPredicate<NodeId, GroupId> needsReplacement) {
+  /** Returns the changes that start the next voter change of each group that needs one. */
+  public static List<MapChange> startVoterChanges(ClusterMap map, ReplicaStates states) {
     List<MapChange> changes = new ArrayList<>();
     planNextVoters(
             map,
             map.getMetadataGroup(),
             planMetadataVoters(map),
-            nodeId -> needsReplacement.test(nodeId, MetadataReplica.GROUP_ID),
+            List.of(),
+            MetadataReplica.GROUP_ID,
+            states,
             _ -> true)
         .ifPresent(membership -> changes.add(new MapChange.PutMetadataGroup(membership)));
     Map<NodeId, Integer> incomingCopyCounts = new HashMap<>();
@@ -55,7 +52,9 @@ public final class VoterPlanner {
               map,
               shard.membership(),
               planShardVoters(map, shard),
-              nodeId -> needsReplacement.test(nodeId, ShardService.toGroupId(shard.id())),
+              shard.plannedSearchReplicas(),
+              ShardService.toGroupId(shard.id()),
+              states,
               nodeId -> incomingCopyCounts.getOrDefault(nodeId, 0) < MAX_INCOMING_COPIES_PER_NODE)
           .ifPresent(
               membership -> {
@@ -66,17 +65,27 @@ public final class VoterPlanner {
     return changes;
   }
 
-  /** Returns the voters that the metadata group should have, in id order. */
+  /**
+   * Returns the voters that the metadata group should have, in id order. It survives as many
+   * failures as any index does.
+   */
   public static List<NodeId> planMetadataVoters(ClusterMap map) {
     List<NodeId> voters = map.getMetadataGroup().voters();
-    List<NodeInfo> candidates = CandidateNodes.selectCandidates(map, SMALL_METADATA_GROUP_SIZE);
+    int sizeForIndices =
+        map.getIndices().stream()
+            .mapToInt(IndexMetadata::getVoterCount)
+            .reduce(SMALL_METADATA_GROUP_SIZE, Math::max);
+    List<NodeInfo> candidates =
+        CandidateNodes.selectCandidates(map, roundDownToOdd(sizeForIndices));
     if (candidates.isEmpty()) {
       return voters;
     }
-    int voterCount =
+    int sizeForNodes =
         candidates.size() >= MIN_NODES_FOR_LARGE_METADATA_GROUP
             ? LARGE_METADATA_GROUP_SIZE
             : Math.min(SMALL_METADATA_GROUP_SIZE, candidates.size());
+    int voterCount =
+        Math.max(sizeForNodes, roundDownToOdd(Math.min(sizeForIndices, candidates.size())));
     List<NodeId> reachableFirst =
         candidates.stream()
             .sorted(Comparator.comparing(node -> !node.reachable()))
@@ -92,14 +101,18 @@ public final class VoterPlanner {
     return isMajority(voters, map::isReachable);
   }
 
+  /** An even number of voters survives no more failures than one voter fewer. */
+  private static int roundDownToOdd(int voterCount) {
+    return voterCount % 2 == 0 ? voterCount - 1 : voterCount;
+  }
+
   private static boolean isMajority(List<NodeId> voters, Predicate<NodeId> isCounted) {
     return voters.stream().filter(isCounted).count() > voters.size() / 2;
   }
 
   /** The layout no longer covers a draining shard, whose partitions still need their copies. */
   private static List<NodeId> planShardVoters(ClusterMap map, ShardInfo shard) {
-    if (shard.state() != ShardState.DRAINING
-        || !map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id())) {
+    if (shard.state() != ShardState.DRAINING || !map.isInUse(shard)) {
       return shard.plannedVoters();
     }
     List<NodeId> survivors =
@@ -113,9 +126,11 @@ public final class VoterPlanner {
     List<NodeId> repaired =
         Stream.concat(
                 survivors.stream(),
-                map.getNodes().stream()
-                    .filter(node -> node.state() == NodeState.ACTIVE && node.reachable())
-                    .map(NodeInfo::id))
+                rotateJoiners(
+                    map.getNodes().stream()
+                        .filter(node -> node.state() == NodeState.ACTIVE && node.reachable())
+                        .map(NodeInfo::id),
+                    shard.membership()))
             .distinct()
             .limit(voterCount)
             .sorted()
@@ -123,37 +138,76 @@ public final class VoterPlanner {
     return repaired.size() == voterCount ? repaired : shard.plannedVoters();
   }
 
-  /** Adds one planned voter, removes one unplanned voter, or swaps the two. */
+  /**
+   * Adds one planned voter, removes one unplanned voter, or swaps the two. A usable voter leaves
+   * only if as many usable voters and copies remain as are planned. A swap counts its joiner,
+   * because the group removes the old voter only once the joiner has caught up.
+   */
   private static Optional<GroupMembership> planNextVoters(
       ClusterMap map,
       GroupMembership membership,
-      List<NodeId> plannedHosts,
-      Predicate<NodeId> needsReplacement,
+      List<NodeId> plannedVoters,
+      List<NodeId> plannedSearchReplicas,
+      GroupId groupId,
+      ReplicaStates states,
       Predicate<NodeId> canReceiveCopy) {
     List<NodeId> voters = membership.voters();
-    List<NodeId> plannedVoters = plannedHosts.stream().filter(needsReplacement.negate()).toList();
-    Predicate<NodeId> canVote = needsReplacement.negate().and(map::isReachable);
-    if (membership.isChanging() || voters.equals(plannedVoters) || !isMajority(voters, canVote)) {
+    Predicate<NodeId> needsReplacement = nodeId -> states.needsReplacement(nodeId, groupId);
+    Predicate<NodeId> canVote =
+        nodeId ->
+            !voters.contains(nodeId)
+                || (map.isReachable(nodeId) && states.isUsable(nodeId, groupId));
+    Optional<NodeId> damagedVoter = voters.stream().filter(needsReplacement).findFirst();
+    if (membership.isChanging()
+        || (voters.equals(plannedVoters) && damagedVoter.isEmpty())
+        || !isMajority(voters, canVote)) {
       return Optional.empty();
     }
     List<NodeId> nextVoters = new ArrayList<>(voters);
-    plannedVoters.stream()
-        .filter(
-            nodeId ->
-                !voters.contains(nodeId) && map.isReachable(nodeId) && canReceiveCopy.test(nodeId))
-        .findFirst()
-        .ifPresent(nextVoters::add);
-    if (nextVoters.size() > plannedVoters.size()) {
-      voters.stream()
-          .filter(nodeId -> !plannedVoters.contains(nodeId))
-          .min(
-              Comparator.comparing(canVote::test)
-                  .thenComparing(nodeId -> nodeId.equals(membership.leader())))
-          .ifPresent(nextVoters::remove);
+    if (damagedVoter.isPresent()) {
+      nextVoters.remove(damagedVoter.get());
+      return Optional.of(membership.withNextVoters(nextVoters));
     }
-    return !nextVoters.equals(voters) && isMajority(nextVoters, canVote)
-        ? Optional.of(membership.withNextVoters(nextVoters))
-        : Optional.empty();
+    Stream<NodeId> joiners =
+        plannedVoters.stream()
+            .filter(nodeId -> !voters.contains(nodeId) && map.isReachable(nodeId))
+            .filter(
+                nodeId ->
+                    map.getNode(nodeId).state() == NodeState.ACTIVE
+                        && !states.hasFailingDisk(nodeId))
+            .filter(needsReplacement.negate().and(canReceiveCopy));
+    rotateJoiners(joiners, membership).findFirst().ifPresent(nextVoters::add);
+    long spareVoterCount = nextVoters.stream().filter(canVote).count() - plannedVoters.size();
+    long missingSearchReplicaCount =
+        plannedSearchReplicas.stream().filter(nodeId -> !voters.contains(nodeId)).count()
+            - membership.searchReplicas().serving().stream()
+                .filter(nodeId -> !nextVoters.contains(nodeId) && states.isUsable(nodeId, groupId))
+                .count();
+    Predicate<NodeId> isSpare =
+        nodeId ->
+            canVote.test(nodeId)
+                ? spareVoterCount
+                    > (plannedSearchReplicas.contains(nodeId)
+                        ? 0
+                        : Math.max(0, missingSearchReplicaCount))
+                : nextVoters.size() > plannedVoters.size();
+    voters.stream()
+        .filter(nodeId -> !plannedVoters.contains(nodeId))
+        .min(
+            Comparator.comparing(canVote::test)
+                .thenComparing(nodeId -> nodeId.equals(membership.leader())))
+        .filter(isSpare)
+        .ifPresent(nextVoters::remove);
+    return nextVoters.equals(voters)
+        ? Optional.empty()
+        : Optional.of(membership.withNextVoters(nextVoters));
+  }
+
+  /** Starts with another node at each change, so that one whose copies fail blocks no other. */
+  private static Stream<NodeId> rotateJoiners(Stream<NodeId> joiners, GroupMembership membership) {
+    List<NodeId> rotated = new ArrayList<>(joiners.toList());
+    Collections.rotate(rotated, -(int) membership.changeNumber());
+    return rotated.stream();
   }
 
   private static void countIncomingCopies(GroupMembership membership, Map<NodeId, Integer> counts) {

@@ -78,7 +78,11 @@ public final class ShardReplica implements ReadableReplica {
     this.writerExecutor = writerExecutor;
     writeBatcher =
         new WriteBatcher(
-            group, () -> stateMachine.getEngine().isBufferFull(), writerExecutor, settings);
+            group,
+            () -> stateMachine.getEngine().isBufferFull(),
+            () -> stateMachine.getMetadata().isIndexDeleted(),
+            writerExecutor,
+            settings);
     stateMachine.setPublishAction(this::onPublish);
     updateDocumentCount();
     updatePartitionSizes();

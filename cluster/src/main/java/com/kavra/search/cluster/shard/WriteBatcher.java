@@ -48,6 +48,7 @@ final class WriteBatcher {
 
   private final ReplicatedGroup<EntryResult> group;
   private final BooleanSupplier isLocalBufferFull;
+  private final BooleanSupplier isIndexDeleted;
   private final SerialExecutor writerExecutor;
   private final ShardSettings settings;
   private final Queue<QueuedBatch> queue = new ArrayDeque<>();
@@ -65,10 +66,12 @@ final class WriteBatcher {
   WriteBatcher(
       ReplicatedGroup<EntryResult> group,
       BooleanSupplier isLocalBufferFull,
+      BooleanSupplier isIndexDeleted,
       SerialExecutor writerExecutor,
       ShardSettings settings) {
     this.group = group;
     this.isLocalBufferFull = isLocalBufferFull;
+    this.isIndexDeleted = isIndexDeleted;
     this.writerExecutor = writerExecutor;
     this.settings = settings;
   }
@@ -112,6 +115,10 @@ final class WriteBatcher {
     if (isClosed || !group.getStatus().isLeader()) {
       reply.complete(
           new LeaderReply.Failed<>(LeaderReply.Reason.NOT_LEADER, "the replica is not the leader"));
+    } else if (isIndexDeleted.getAsBoolean()) {
+      // The replicas are about to close, which would leave the outcome of an entry unknown.
+      reply.complete(
+          new LeaderReply.Failed<>(LeaderReply.Reason.NOT_LEADER, "the index is deleted"));
     } else if (queuedBytes >= settings.maxQueuedBytes()) {
       reply.complete(
           new LeaderReply.Failed<>(

@@ -21,10 +21,12 @@ import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -32,10 +34,13 @@ import java.util.random.RandomGenerator;
  * Runs the planner against a map in which every step succeeds at once, and counts the data that the
  * steps would copy. The unit is one replica of one partition.
  */
-final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
+final class PlacementModel implements ReplicaStates {
   static final long MAX_GROUP_BYTES = 4L << 30;
 
   long maxGroupBytes = MAX_GROUP_BYTES;
+
+  /** The nodes on which no replica becomes usable. */
+  final Set<NodeId> failingNodes = new HashSet<>();
 
   static final GenerationSizes EQUAL_SIZES = _ -> 1 << 20;
 
@@ -53,8 +58,13 @@ final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
   }
 
   @Override
-  public boolean isActive(NodeId nodeId, ShardId shardId) {
-    return true;
+  public boolean isUsable(NodeId nodeId, GroupId groupId) {
+    return map.isReachable(nodeId) && !failingNodes.contains(nodeId);
+  }
+
+  @Override
+  public boolean hasFailingDisk(NodeId nodeId) {
+    return failingNodes.contains(nodeId);
   }
 
   @Override
@@ -154,6 +164,7 @@ final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
     return MoveScheduler.startMoves(
         map,
         PartitionBalancer.planMoves(map, getIndex(), EQUAL_SIZES),
+        this,
         EQUAL_SIZES,
         limits,
         map.getVersion());
@@ -170,7 +181,7 @@ final class PlacementModel implements SearchReplicaPlanner.ReplicaStates {
     apply(layout);
     List<MapChange> searchReplicaChanges = SearchReplicaPlanner.planChanges(map, this);
     apply(searchReplicaChanges);
-    apply(VoterPlanner.startVoterChanges(map, this::needsReplacement));
+    apply(VoterPlanner.startVoterChanges(map, this));
     apply(planMoveStarts(new MoveScheduler.Limits(2, Integer.MAX_VALUE)));
     List<MapChange> completions = new ArrayList<>();
     completeVoterChanges(completions);

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.controller.ControllerSettings;
 import com.kavra.search.model.NodeId;
@@ -27,7 +28,7 @@ final class SearchReplicaPlacementTest {
   void placesTheRequestedCopiesWithThreeVotersInThreeZones(
       int nodeCount, int replicaCount, int shardCount, int copyCount) {
     model.addNodes(nodeCount, 3);
-    model.createIndex("{\"number_of_replicas\": %d}".formatted(replicaCount), 1);
+    model.createIndex("{\"number_of_replicas\": %d, \"max_voters\": 3}".formatted(replicaCount), 1);
 
     assertLayout(shardCount, copyCount);
     assertThat(model.getMap().getShards().iterator().next().getVoters())
@@ -35,8 +36,32 @@ final class SearchReplicaPlacementTest {
         .doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 3", "3, 3", "4, 5", "5, 5", "6, 7"})
+  void everyRequestedCopyVotesAndTheMetadataGroupSurvivesAsManyFailures(
+      int replicaCount, int metadataVoterCount) {
+    model.addNodes(8, 1);
+    model.createIndex("{\"number_of_replicas\": %d}".formatted(replicaCount), 1);
+
+    assertThat(model.getMap().getShards())
+        .allSatisfy(shard -> assertThat(shard.getVoters()).hasSize(replicaCount + 1));
+    assertThat(model.getMap().getMetadataGroup().voters()).hasSize(metadataVoterCount);
+  }
+
   @Test
-  void maxVotersRaisesTheVoterCount() {
+  void eightCopiesNeedAnExplicitVoterCountUnlessTheyAreStored() {
+    IndexSettings eightCopies =
+        IndexSettings.parse(Json.MAPPER.readTree("{\"number_of_replicas\": 7}"));
+
+    assertThatThrownBy(() -> model.createIndex("{\"number_of_replicas\": 7}", 1))
+        .hasMessageContaining("set [index.max_voters]");
+    assertThatThrownBy(() -> IndexSettings.DEFAULTS.merge(eightCopies))
+        .hasMessageContaining("set [index.max_voters]");
+    assertThat(eightCopies.merge(IndexSettings.DEFAULTS)).isEqualTo(eightCopies);
+  }
+
+  @Test
+  void maxVotersLimitsTheVoterCount() {
     model.addNodes(7, 1);
     model.createIndex("{\"number_of_replicas\": 6, \"max_voters\": 5}", 1);
 
@@ -80,7 +105,7 @@ final class SearchReplicaPlacementTest {
 
     IndexMetadata index = model.getIndex();
     IndexSettings settings =
-        IndexSettings.parse(Json.MAPPER.readTree("{\"number_of_replicas\": 8}"));
+        IndexSettings.parse(Json.MAPPER.readTree("{\"number_of_replicas\": 8, \"max_voters\": 3}"));
     model.apply(
         List.of(
             new MapChange.PutIndex(

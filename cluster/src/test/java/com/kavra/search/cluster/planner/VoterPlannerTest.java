@@ -21,7 +21,7 @@ final class VoterPlannerTest {
     model.apply(List.of(new MapChange.PutShard(shard.withState(ShardState.DRAINING))));
     model.setState(List.of(model.getMap().getNode(goneVoter)), NodeState.SUPERSEDED);
 
-    model.apply(VoterPlanner.startVoterChanges(model.getMap(), model::needsReplacement));
+    model.apply(VoterPlanner.startVoterChanges(model.getMap(), model));
 
     assertThat(model.getMap().getShard(shard.id()).membership().nextVoters())
         .hasSize(3)

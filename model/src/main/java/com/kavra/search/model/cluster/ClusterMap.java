@@ -33,6 +33,7 @@ public final class ClusterMap {
   final long nextOperationId;
   final GroupMembership metadataGroup;
   final List<NodeId> expelledNodes;
+  final List<NodeId> departedDrainedNodes;
   final Map<NodeId, NodeInfo> nodes;
   final Map<IndexId, IndexMetadata> indices;
   final Map<IndexId, IndexRouting> routings;
@@ -51,6 +52,7 @@ public final class ClusterMap {
     nextOperationId = builder.nextOperationId;
     metadataGroup = builder.metadataGroup;
     expelledNodes = builder.expelledNodes;
+    departedDrainedNodes = builder.departedDrainedNodes;
     nodes = builder.nodes.freeze();
     indices = builder.indices.freeze();
     routings = builder.routings.freeze();
@@ -93,6 +95,11 @@ public final class ClusterMap {
   /** Returns the ids that a recovery from a lost majority has banned. */
   public List<NodeId> getExpelledNodes() {
     return expelledNodes;
+  }
+
+  /** Returns the former members that are still drained if they return, oldest first. */
+  public List<NodeId> getDepartedDrainedNodes() {
+    return departedDrainedNodes;
   }
 
   public @Nullable NodeInfo findNode(NodeId nodeId) {
@@ -179,6 +186,15 @@ public final class ClusterMap {
   public boolean hostsAnyReplica(NodeId nodeId) {
     return metadataGroup.isHostedBy(nodeId)
         || getShards().stream().anyMatch(shard -> shard.membership().isHostedBy(nodeId));
+  }
+
+  /** Returns whether {@code shard} owns a partition, is to own one, or takes part in a move. */
+  public boolean isInUse(ShardInfo shard) {
+    IndexRouting routing = getRouting(shard.indexId());
+    return routing.getPartitionsByShard().containsKey(shard.id())
+        || getMoves().stream().anyMatch(move -> move.involvesShard(shard.id()))
+        || routing.getAllGenerations().stream()
+            .anyMatch(generation -> generation.shardsBySlot().contains(shard.id()));
   }
 
   /** Returns whether {@code nodeId} is draining and hosts nothing any more. */
@@ -317,6 +333,7 @@ public final class ClusterMap {
     changes.add(new MapChange.Initialize(clusterId, nextShardId, nextOperationId));
     changes.add(new MapChange.PutMetadataGroup(metadataGroup));
     changes.add(new MapChange.ExpelNodes(expelledNodes));
+    changes.add(new MapChange.PutDepartedDrainedNodes(departedDrainedNodes));
     getNodes().forEach(node -> changes.add(new MapChange.PutNode(node)));
     for (IndexMetadata index : getIndices()) {
       changes.add(new MapChange.PutIndex(index));

@@ -17,6 +17,7 @@ final class ClusterMapBuilder {
   long nextOperationId = 1;
   GroupMembership metadataGroup = GroupMembership.create(List.of());
   List<NodeId> expelledNodes = List.of();
+  List<NodeId> departedDrainedNodes = List.of();
   CopyOnWriteTable<NodeId, NodeInfo> nodes = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexId, IndexMetadata> indices = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexId, IndexRouting> routings = new CopyOnWriteTable<>(Map.of());
@@ -35,6 +36,7 @@ final class ClusterMapBuilder {
     nextOperationId = base.nextOperationId;
     metadataGroup = base.metadataGroup;
     expelledNodes = base.expelledNodes;
+    departedDrainedNodes = base.departedDrainedNodes;
     nodes = new CopyOnWriteTable<>(base.nodes);
     indices = new CopyOnWriteTable<>(base.indices);
     routings = new CopyOnWriteTable<>(base.routings);
@@ -56,6 +58,8 @@ final class ClusterMapBuilder {
       case MapChange.PutNode(NodeInfo node) -> nodes.edit().put(node.id(), node);
       case MapChange.RemoveNode(NodeId nodeId) -> nodes.edit().remove(nodeId);
       case MapChange.ExpelNodes(List<NodeId> nodeIds) -> expelNodes(nodeIds);
+      case MapChange.PutDepartedDrainedNodes(List<NodeId> nodeIds) ->
+          departedDrainedNodes = List.copyOf(nodeIds);
       case MapChange.PutMetadataGroup(GroupMembership membership) -> metadataGroup = membership;
       case MapChange.PutIndex(IndexMetadata index) -> indices.edit().put(index.id(), index);
       case MapChange.RemoveIndex(IndexId indexId) -> removeIndex(indexId);

@@ -33,6 +33,7 @@ public record IndexMetadata(
   /** Returns the first definition of an index, which is not yet open. */
   public static IndexMetadata create(
       IndexId id, String name, long creationEpochMillis, IndexSettings settings, Mapping mapping) {
+    settings.checkVoterCount(settings);
     int slotCount = settings.getIntValue(IndexSetting.PARTITIONS_PER_GENERATION);
     IndexSchema schema =
         new IndexSchema(
@@ -56,7 +57,13 @@ public record IndexMetadata(
 
   /** Returns how many of {@link #getCopyCount} vote. */
   public int getVoterCount() {
-    return Math.min(getCopyCount(), settings.getIntValue(IndexSetting.MAX_VOTERS));
+    return Math.min(getCopyCount(), getMaxVoterCount());
+  }
+
+  /** Returns the most copies that vote. By default, those that the planner adds unasked do not. */
+  public int getMaxVoterCount() {
+    int limit = settings.getIntValue(IndexSetting.MAX_VOTERS);
+    return settings.hasValue(IndexSetting.MAX_VOTERS) ? limit : Math.min(limit, getCopyCount());
   }
 
   /** Returns this definition, open and with {@code initialAliases}, at the same epoch. */

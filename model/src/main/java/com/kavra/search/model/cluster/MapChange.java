@@ -22,6 +22,9 @@ public sealed interface MapChange {
    */
   record ExpelNodes(List<NodeId> nodeIds) implements MapChange {}
 
+  /** Sets the ids that left the map, or were superseded, while they were draining. */
+  record PutDepartedDrainedNodes(List<NodeId> nodeIds) implements MapChange {}
+
   record PutMetadataGroup(GroupMembership membership) implements MapChange {}
 
   record PutIndex(IndexMetadata index) implements MapChange {}

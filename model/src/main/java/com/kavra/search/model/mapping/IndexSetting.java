@@ -12,7 +12,7 @@ public enum IndexSetting {
   PARTITION_MAX_DOCS("partition_max_docs", 10_000_000, 1, Integer.MAX_VALUE, true),
   PARTITION_MAX_BYTES("partition_max_bytes", 10L << 30, 1, 1L << 40, true),
   NUMBER_OF_REPLICAS("number_of_replicas", 2, 0, 63, true),
-  MAX_VOTERS("max_voters", 3, 3, 7, true),
+  MAX_VOTERS("max_voters", 7, 3, 7, true),
   NUMBER_OF_SHARDS("number_of_shards", 1, 1, 1024, false),
   MAX_RESULT_WINDOW("max_result_window", 10_000, 1, Integer.MAX_VALUE, true),
   NESTED_OBJECTS_LIMIT("mapping.nested_objects.limit", 10_000, 0, Integer.MAX_VALUE, true),

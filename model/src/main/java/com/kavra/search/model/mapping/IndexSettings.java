@@ -62,7 +62,9 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
     }
     merged.putAll(update.values);
     merged.values().removeIf(List::isEmpty);
-    return new IndexSettings(merged);
+    IndexSettings result = new IndexSettings(merged);
+    result.checkVoterCount(update);
+    return result;
   }
 
   /** Returns the value of {@code setting}, or its default. Parses it, so not for hot paths. */
@@ -79,6 +81,25 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
   /** Like {@link #getValue}, for the settings whose range fits in an int. */
   public int getIntValue(IndexSetting setting) {
     return Math.toIntExact(getValue(setting));
+  }
+
+  /**
+   * Throws a 400 if {@code requested}, which these settings include, leaves copies without a vote
+   * and does not say so. Settings that an earlier release stored pass until a request changes
+   * either count.
+   */
+  public void checkVoterCount(IndexSettings requested) {
+    String replicasKey = IndexSetting.NUMBER_OF_REPLICAS.getKey();
+    String votersKey = IndexSetting.MAX_VOTERS.getKey();
+    long replicaCount = getValue(IndexSetting.NUMBER_OF_REPLICAS);
+    long maxVoterCount = getValue(IndexSetting.MAX_VOTERS);
+    if ((requested.values.containsKey(replicasKey) || requested.values.containsKey(votersKey))
+        && replicaCount >= maxVoterCount
+        && !hasValue(IndexSetting.MAX_VOTERS)) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "setting [%s] is %d, but at most %d copies vote, and a write is acknowledged by a majority of those: set [%s] as well",
+          replicasKey, replicaCount, maxVoterCount, votersKey);
+    }
   }
 
   /** Returns whether the index refuses writes of documents. */

@@ -61,7 +61,7 @@ final class CheckpointInstaller {
   private final CheckpointWriter writer;
   private final CheckpointDownloader downloader;
   private final Target target;
-  private Phase phase = Phase.IDLE;
+  private volatile Phase phase = Phase.IDLE;
   private @Nullable DownloadedCheckpoint downloaded;
   private @Nullable LogRequest logRequest;
 
@@ -78,6 +78,11 @@ final class CheckpointInstaller {
     this.writer = writer;
     this.downloader = new CheckpointDownloader(context);
     this.target = target;
+  }
+
+  /** Called on any thread. */
+  boolean isCopying() {
+    return phase == Phase.DOWNLOADING || phase == Phase.INSTALLING;
   }
 
   /** Returns whether no entry may be applied now. */

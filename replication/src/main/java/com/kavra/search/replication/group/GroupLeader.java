@@ -75,7 +75,7 @@ final class GroupLeader<R> {
 
   CompletableFuture<List<NodeId>> changeVoters(long changeNumber, List<NodeId> target) {
     CompletableFuture<List<NodeId>> future =
-        voterChanger.requestVoters(changeNumber, target, appliedLog.getVoters());
+        voterChanger.requestVoters(changeNumber, target, appliedLog);
     advance();
     return future;
   }

@@ -173,6 +173,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public boolean isCopyingCheckpoint() {
+    return checkpointInstaller.isCopying();
+  }
+
+  @Override
   public long getAppliedIndex() {
     return appliedLog.getPublishedState().appliedIndex();
   }

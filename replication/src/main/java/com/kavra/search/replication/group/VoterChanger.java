@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Add each new node to the log, which first lets it catch up.
- *   <li>Append {@link GroupRecord.Voters}, once every new node has applied its own addition.
+ *   <li>Append {@link GroupRecord.Voters}, once every new node has applied its own addition, and a
+ *       majority of the new voters everything that preceded the request.
  *   <li>Append {@link GroupRecord.VotersConfirmed}, once that is quorum-applied under the old
  *       voters.
  *   <li>Remove each old node from the log. A leader that is to go hands over its leadership first.
@@ -39,8 +40,12 @@ final class VoterChanger {
 
   private static final long CATCH_UP_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** {@code startIndex} is the leader's applied index when the request arrived. */
   private record Request(
-      long changeNumber, List<NodeId> voters, CompletableFuture<List<NodeId>> future) {}
+      long changeNumber,
+      List<NodeId> voters,
+      long startIndex,
+      CompletableFuture<List<NodeId>> future) {}
 
   private final GroupContext context;
   private final ReplicatedLog log;
@@ -80,7 +85,8 @@ final class VoterChanger {
 
   /** Sets the target, which replaces that of an earlier request. */
   CompletableFuture<List<NodeId>> requestVoters(
-      long changeNumber, List<NodeId> target, VoterState voters) {
+      long changeNumber, List<NodeId> target, AppliedLog applied) {
+    VoterState voters = applied.getVoters();
     if (target.isEmpty() || Set.copyOf(target).size() != target.size()) {
       throw new RefusedException(
           Reason.INVALID, null, "voters must be distinct and not empty, got " + target);
@@ -96,7 +102,7 @@ final class VoterChanger {
     }
     failRequest(new OutcomeUnknownException("replaced by a request for voters " + target));
     CompletableFuture<List<NodeId>> future = new CompletableFuture<>();
-    request = new Request(changeNumber, List.copyOf(target), future);
+    request = new Request(changeNumber, List.copyOf(target), applied.getIndex(), future);
     lastProgressNanos = context.getMonotonicNanos();
     return future.copy();
   }
@@ -171,8 +177,10 @@ final class VoterChanger {
             .toList();
     long nowNanos = context.getMonotonicNanos();
     if (laggingNodes.isEmpty()) {
-      appendRecord(
-          new GroupRecord.Voters(undecided.changeNumber, undecided.voters), applied.getVoters());
+      if (hasCurrentMajority(undecided)) {
+        appendRecord(
+            new GroupRecord.Voters(undecided.changeNumber, undecided.voters), applied.getVoters());
+      }
     } else if (laggingNodes.stream().allMatch(node -> tracker.getReportedIndex(node) >= 0)) {
       lastProgressNanos = nowNanos;
     } else if (nowNanos - lastProgressNanos > CATCH_UP_TIMEOUT_NANOS) {
@@ -184,6 +192,17 @@ final class VoterChanger {
       undecided.future.completeExceptionally(
           new OutcomeUnknownException("new voters " + laggingNodes + " do not report progress"));
     }
+  }
+
+  /** Without such a majority the group would stop, and could not undo the change. */
+  private boolean hasCurrentMajority(Request undecided) {
+    return undecided.voters.stream()
+            .filter(
+                node ->
+                    node.equals(context.getLocalNode())
+                        || tracker.getReportedIndex(node) >= undecided.startIndex)
+            .count()
+        > undecided.voters.size() / 2;
   }
 
   private void transferLeadership(List<NodeId> voters) {

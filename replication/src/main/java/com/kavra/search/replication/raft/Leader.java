@@ -142,6 +142,10 @@ final class Leader implements Role {
     if (added.size() + removed.size() != 1 || removed.contains(context.getLocalNode())) {
       throw createRefusal(Reason.INVALID, "cannot change voters " + current + " to " + voters);
     }
+    if (added.isEmpty()
+        && voters.stream().filter(this::isResponding).count() <= voters.size() / 2) {
+      throw createRefusal(Reason.NO_MAJORITY, "gets no response from a majority of " + voters);
+    }
     CompletableFuture<Void> future = new CompletableFuture<>();
     if (added.isEmpty()) {
       // The removed member never gets this entry. With it, it would refuse to vote for a member
@@ -295,7 +299,7 @@ final class Leader implements Role {
       return;
     }
     if (!member.getVoters().equals(change.voters)) {
-      if (change.joiner != null && change.joiner.isCaughtUp()) {
+      if (transfer == null && change.joiner != null && change.joiner.isCaughtUp()) {
         appendEntry(new LogEntry.Configuration(term, outline.getLastIndex() + 1, change.voters));
       }
     } else if (member.getCommitIndex() >= outline.getVotersIndex()) {
@@ -351,8 +355,17 @@ final class Leader implements Role {
     }
   }
 
+  private boolean isResponding(NodeId voter) {
+    Replicator replicator = replicators.get(voter);
+    return replicator == null
+        || context.getMonotonicNanos() - replicator.getLastContactNanos()
+            < context.getElectionTimeoutNanos();
+  }
+
+  /** A joiner that still copies is no obstacle: the next leader is asked to add it. */
   private boolean canTransferLeadershipTo(Replicator replicator, long nowNanos) {
-    return voterChange == null
+    return (voterChange == null || !voterChange.voters.equals(member.getVoters()))
+        && member.getVoters().contains(replicator.getFollower())
         && transfer == null
         && replicator.isFitToLead()
         && nowNanos - replicator.getLastContactNanos() < context.getElectionTimeoutNanos() / 2;

@@ -95,6 +95,10 @@ public final class SimulatedNetwork {
     cutOneWay(otherHost, host);
   }
 
+  public boolean isCut(String fromHost, String toHost) {
+    return !cutLinks.isEmpty() && cutLinks.contains(new Link(fromHost, toHost));
+  }
+
   /** Ends every cut. */
   public void heal() {
     cutLinks.clear();
@@ -165,8 +169,7 @@ public final class SimulatedNetwork {
 
   /** Runs {@code arrival} at most once, after a delay. */
   void transmitOnce(String fromHost, String toHost, Runnable arrival) {
-    if ((!cutLinks.isEmpty() && cutLinks.contains(new Link(fromHost, toHost)))
-        || drawEvent(lossProbability)) {
+    if (isCut(fromHost, toHost) || drawEvent(lossProbability)) {
       return;
     }
     long delayNanos = minDelay.toNanos() + simulator.drawSkewedNanos(maxDelay);

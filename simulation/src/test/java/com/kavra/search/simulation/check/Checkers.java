@@ -13,7 +13,10 @@ import com.kavra.search.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 
-/** Attaches the checkers of I1 to I11 to a cluster and its clients, and keeps their history. */
+/**
+ * Attaches the checkers of I1 to I11 and of health to a cluster and its clients, and keeps their
+ * history.
+ */
 public final class Checkers {
   private static final Duration STATE_CHECK_INTERVAL = Duration.ofMillis(50);
 
@@ -37,6 +40,7 @@ public final class Checkers {
             new I6ExactCover(cluster, history),
             new I8ReplicaContent(cluster, history),
             new I7PlacementIndependence(cluster),
+            new GreenHealthChecker(cluster),
             new I1MapIsAHint(cluster, workload));
   }
 

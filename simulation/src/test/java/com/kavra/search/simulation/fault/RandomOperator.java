@@ -83,14 +83,19 @@ public final class RandomOperator {
   /** Keeps one node spare, so that the copies still fit after a drain. */
   private void changeReplicaCount(SimulatedNode node) {
     int replicaCount = random.nextInt(2, Math.max(3, cluster.getNodes().size() - 1));
-    LOGGER.info("Setting number_of_replicas to {}", replicaCount);
+    Integer maxVoterCount = random.nextInt(3) == 0 ? null : 3;
+    LOGGER.info(
+        "Setting number_of_replicas to {} and max_voters to {}", replicaCount, maxVoterCount);
     trackRequest(
         node,
         node.getClusterNode()
             .getAdmin()
             .updateSettings(
                 INDEX_NAME,
-                Json.MAPPER.createObjectNode().put("number_of_replicas", replicaCount)));
+                Json.MAPPER
+                    .createObjectNode()
+                    .put("number_of_replicas", replicaCount)
+                    .put("max_voters", maxVoterCount)));
   }
 
   private void startMove(SimulatedNode node) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
@@ -69,7 +70,7 @@ final class SchemaScenarioTest {
   }
 
   @Test
-  void indexWhoseShardIsDownRefusesChangesAndCanBeDeletedOnceTheDisksAreReplaced() {
+  void indexWhoseShardIsDownRefusesChangesAndCanBeDeletedAfterARecovery() {
     ClusterMap map = cluster.getNewestMap();
     List<NodeId> metadataVoters = map.getMetadataGroup().voters();
     ShardInfo shard =
@@ -102,6 +103,13 @@ final class SchemaScenarioTest {
       node.ensureRunning();
       scenario.simulator.waitUntil(() -> node.getMap().isReachable(node.getId()));
     }
+    assertFails(scenario.getAdmin().deleteIndices(INDEX_NAME), ErrorType.UNAVAILABLE);
+    RecoveryAdmin recovery =
+        cluster.findController().orElseThrow().getClusterNode().getRecoveryAdmin();
+    scenario.simulator.waitFor(
+        recovery
+            .planRecovery()
+            .thenCompose(plan -> recovery.recoverGroups(plan.computeConfirmationCode())));
 
     scenario.simulator.waitFor(scenario.getAdmin().deleteIndices(INDEX_NAME));
     scenario.simulator.waitUntil(

@@ -91,7 +91,10 @@ final class SearchReplicaScenarioTest {
             .getAdmin()
             .updateSettings(
                 SimulatedCluster.INDEX_NAME,
-                Json.MAPPER.createObjectNode().put("number_of_replicas", replicaCount)));
+                Json.MAPPER
+                    .createObjectNode()
+                    .put("number_of_replicas", replicaCount)
+                    .put("max_voters", 3)));
     cluster.waitUntilSettled();
   }
 

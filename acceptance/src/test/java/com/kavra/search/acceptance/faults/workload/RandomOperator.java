@@ -53,7 +53,8 @@ final class RandomOperator {
   /** Adds or removes search replicas. One node is spare, so that the copies fit during a drain. */
   private void changeReplicaCount(RestClient client) {
     String settings =
-        "{\"number_of_replicas\":%d}".formatted(random.nextInt(2, Math.max(3, clients.size() - 1)));
+        "{\"number_of_replicas\":%d,\"max_voters\":3}"
+            .formatted(random.nextInt(2, Math.max(3, clients.size() - 1)));
     replicaCountChangeCount += countSuccess(client.put("/" + indexName + "/_settings", settings));
   }
 

@@ -164,9 +164,14 @@ public final class HealthEndpoint {
   private HealthReport createReport(ClusterStatus status, IndexSelector selector) {
     ClusterMap map = mapSource.getMap();
     try {
-      return new HealthReport(status, map, selector.resolve(map), false);
+      return new HealthReport(
+          status,
+          map,
+          selector.resolve(map),
+          false,
+          List.of("_all", "*").contains(selector.expression()));
     } catch (KavraException e) {
-      return new HealthReport(status, map, List.of(), true);
+      return new HealthReport(status, map, List.of(), true, false);
     }
   }
 }

@@ -16,9 +16,15 @@ import tools.jackson.core.JsonGenerator;
  * The health of some indices, in OpenSearch's terms: a shard's leader is its primary.
  *
  * @param isIndexMissing whether the request names an index that does not exist, which is red
+ * @param coversCluster whether it names no index, and so includes the metadata group and indices
+ *     that are not open yet
  */
 record HealthReport(
-    ClusterStatus status, ClusterMap map, List<IndexMetadata> indices, boolean isIndexMissing) {
+    ClusterStatus status,
+    ClusterMap map,
+    List<IndexMetadata> indices,
+    boolean isIndexMissing,
+    boolean coversCluster) {
 
   static String formatHealth(Health health) {
     return health.name().toLowerCase(Locale.ROOT);
@@ -32,6 +38,9 @@ record HealthReport(
   }
 
   Health getHealth() {
+    if (coversCluster) {
+      return status.health();
+    }
     return indices.stream()
         .map(index -> status.getIndexHealth(index.id()))
         .reduce(isIndexMissing ? Health.RED : Health.GREEN, Health::getWorse);

@@ -1,0 +1,19 @@
+package com.kavra.search.cluster.planner;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.GroupId;
+
+/** What the nodes last reported about their replicas. */
+public interface ReplicaStates {
+  /** Returns whether a replica is current, in contact with its leader, and able to write. */
+  boolean isUsable(NodeId nodeId, GroupId groupId);
+
+  /**
+   * Returns whether a replica must be deleted and copied again. The node is removed from the group,
+   * and added again when it has deleted the replica.
+   */
+  boolean needsReplacement(NodeId nodeId, GroupId groupId);
+
+  /** Returns whether writes to the node's data directory fail or hang. */
+  boolean hasFailingDisk(NodeId nodeId);
+}
