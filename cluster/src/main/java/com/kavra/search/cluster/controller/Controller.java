@@ -70,6 +70,7 @@ final class Controller {
     reconciliation = new CoalescedOperation<>(executor, this::reconcile);
     planning = new CoalescedOperation<>(executor, this::runPlanner);
     statusCollection = new CoalescedOperation<>(executor, this::collectStatus);
+    LoadReports reports = new LoadReports();
     context =
         new ControllerContext(
             environment,
@@ -77,9 +78,9 @@ final class Controller {
             localMap,
             group,
             shardClient,
-            new MapCommitter(localMap, group, executor),
+            new MapCommitter(localMap, group, reports, executor),
             new TaskRunner(executor, reconciliation::requestRun),
-            new LoadReports());
+            reports);
     poller = new NodePoller(context);
     nodeRegistry = new NodeRegistry(context, poller);
     schemas = new SchemaCoordinator(context);

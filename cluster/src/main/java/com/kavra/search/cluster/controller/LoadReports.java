@@ -33,6 +33,7 @@ final class LoadReports implements ReplicaStates {
 
   private final Map<NodeId, Map<GroupId, ReplicaReport>> reportsByNode = new HashMap<>();
   private final Map<NodeId, List<GroupId>> unusableReplicasByNode = new HashMap<>();
+  private final Map<NodeId, Integer> maxReplicaCounts = new HashMap<>();
   private final Set<NodeId> nodesWithFailingDisk = new HashSet<>();
 
   /** For how many poll intervals in a row each replica was out of contact with its leader. */
@@ -68,6 +69,7 @@ final class LoadReports implements ReplicaStates {
                 ? computeHighestAppliedIndexes()
                 : null);
     unusableReplicasByNode.put(nodeId, nodeReport.unusableReplicas());
+    maxReplicaCounts.put(nodeId, nodeReport.maxReplicaCount());
     if (nodeReport.hasFailingDisk()) {
       nodesWithFailingDisk.add(nodeId);
     } else {
@@ -82,6 +84,7 @@ final class LoadReports implements ReplicaStates {
     catchUpIndexesByNode.remove(nodeId);
     reportsByNode.remove(nodeId);
     unusableReplicasByNode.remove(nodeId);
+    maxReplicaCounts.remove(nodeId);
     nodesWithFailingDisk.remove(nodeId);
   }
 
@@ -166,6 +169,11 @@ final class LoadReports implements ReplicaStates {
   @Override
   public boolean hasFailingDisk(NodeId nodeId) {
     return nodesWithFailingDisk.contains(nodeId);
+  }
+
+  @Override
+  public int getMaxReplicaCount(NodeId nodeId) {
+    return maxReplicaCounts.getOrDefault(nodeId, Integer.MAX_VALUE);
   }
 
   /** Returns whether the node answered its last poll, and can write to its disk. */

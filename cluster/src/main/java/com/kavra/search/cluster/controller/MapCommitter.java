@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.cluster.planner.ReplicaCapacity;
+import com.kavra.search.cluster.planner.ReplicaStates;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -27,6 +29,7 @@ import tools.jackson.core.JacksonException;
 final class MapCommitter {
   private final LocalClusterMap localMap;
   private final ReplicatedGroup<Boolean> group;
+  private final ReplicaStates states;
   private final CoalescedOperation<Void> flush;
   private final List<Decision> queuedDecisions = new ArrayList<>();
 
@@ -34,9 +37,14 @@ final class MapCommitter {
       Function<ClusterMap, List<? extends MapChange>> planChanges,
       CompletableFuture<ClusterMap> result) {}
 
-  MapCommitter(LocalClusterMap localMap, ReplicatedGroup<Boolean> group, SerialExecutor executor) {
+  MapCommitter(
+      LocalClusterMap localMap,
+      ReplicatedGroup<Boolean> group,
+      ReplicaStates states,
+      SerialExecutor executor) {
     this.localMap = localMap;
     this.group = group;
+    this.states = states;
     flush = new CoalescedOperation<>(executor, this::appendQueuedDecisions);
   }
 
@@ -63,7 +71,9 @@ final class MapCommitter {
         List<? extends MapChange> planned = decision.planChanges().apply(working);
         if (!planned.isEmpty()) {
           checkEncoding(planned);
-          working = working.applyChanges(planned);
+          ClusterMap changed = working.applyChanges(planned);
+          ReplicaCapacity.checkNewShards(working, changed, states);
+          working = changed;
           changes.addAll(planned);
         }
       } catch (RuntimeException e) {

@@ -1,7 +1,6 @@
 package com.kavra.search.cluster.controller;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardService;
@@ -65,10 +64,11 @@ final class VoterChangeCoordinator {
         .getShards()
         .forEach(shard -> groups.put(ShardService.toGroupId(shard.id()), shard.membership()));
     groups.values().removeIf(membership -> !membership.isChanging());
-    progressByGroup =
-        Map.copyOf(
-            Maps.transformEntries(
-                groups, (groupId, membership) -> computeProgress(groupId, membership, interval)));
+    Map<GroupId, Progress> progress = new HashMap<>();
+    groups.forEach(
+        (groupId, membership) ->
+            progress.put(groupId, computeProgress(groupId, membership, interval)));
+    progressByGroup = progress;
   }
 
   private Progress computeProgress(GroupId groupId, GroupMembership membership, Duration interval) {

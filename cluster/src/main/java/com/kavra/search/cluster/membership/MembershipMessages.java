@@ -32,6 +32,7 @@ public final class MembershipMessages {
    *
    * @param mapVersion the node's version after the poll's updates
    * @param unusableReplicas the groups whose replica must be deleted and copied again
+   * @param maxReplicaCount how many open replicas its memory holds
    * @param hasFailingDisk whether writes to its data directory fail or hang
    * @param reachesController false if its own requests to the sender of the poll fail
    */
@@ -39,6 +40,7 @@ public final class MembershipMessages {
       long mapVersion,
       List<ReplicaReport> replicas,
       List<GroupId> unusableReplicas,
+      int maxReplicaCount,
       boolean hasFailingDisk,
       boolean reachesController) {}
 

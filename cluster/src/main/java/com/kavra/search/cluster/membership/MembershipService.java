@@ -38,6 +38,7 @@ public final class MembershipService {
   private final DataDirectory directory;
   private final LocalClusterMap localMap;
   private final NodeInfo localNode;
+  private final int maxReplicaCount;
   private final ClusterJoiner joiner;
   private final DiskEpochMonitor epochMonitor;
   private final ReplicaReconciler reconciler;
@@ -61,6 +62,7 @@ public final class MembershipService {
     this.directory = directory;
     this.localMap = localMap;
     this.localNode = localNode;
+    maxReplicaCount = host.getMaxReplicaCount();
     checkIdentityUnchanged(directory.getInitialMap().findNode(localNode.id()), localNode);
     joiner =
         new ClusterJoiner(
@@ -130,6 +132,7 @@ public final class MembershipService {
         localMap.getMap().getVersion(),
         getReports.get(),
         reconciler.getUnusableReplicas(),
+        maxReplicaCount,
         epochMonitor.isDiskFailing(),
         outboundCheck.checkLink(controller));
   }

@@ -27,4 +27,7 @@ public interface ReplicaHost {
 
   /** Returns whether the replica of a new group should wait for other new groups to open first. */
   boolean isOpeningDeferred(GroupId groupId, ClusterMap map);
+
+  /** Returns how many open replicas the memory of this node holds. */
+  int getMaxReplicaCount();
 }

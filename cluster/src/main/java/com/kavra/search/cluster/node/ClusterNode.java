@@ -134,7 +134,12 @@ public final class ClusterNode {
 
     replicas =
         new LocalReplicas(
-            environment, resources.executors(), metadataReplica, shardService, warmUpState);
+            environment,
+            resources.executors(),
+            replication,
+            metadataReplica,
+            shardService,
+            warmUpState);
     SnapshotContext snapshotContext =
         new SnapshotContext(
             environment, mapSource, new RepositoryRoots(settings.repositoryRoots()));

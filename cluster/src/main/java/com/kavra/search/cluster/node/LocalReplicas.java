@@ -22,6 +22,7 @@ import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalReplicas implements ReplicaHost {
   private final NodeEnvironment environment;
   private final SerialExecutorFactory executors;
+  private final ReplicationService replication;
   private final MetadataReplica metadataReplica;
   private final ShardService shardService;
   private final WarmUpState warmUpState;
@@ -50,11 +52,13 @@ final class LocalReplicas implements ReplicaHost {
   LocalReplicas(
       NodeEnvironment environment,
       SerialExecutorFactory executors,
+      ReplicationService replication,
       MetadataReplica metadataReplica,
       ShardService shardService,
       WarmUpState warmUpState) {
     this.environment = environment;
     this.executors = executors;
+    this.replication = replication;
     this.metadataReplica = metadataReplica;
     this.shardService = shardService;
     this.warmUpState = warmUpState;
@@ -120,6 +124,11 @@ final class LocalReplicas implements ReplicaHost {
   public @Nullable Throwable findFailure(GroupId groupId) {
     ReplicatedGroup<?> group = findGroup(groupId);
     return group == null ? null : group.getStatus().failure();
+  }
+
+  @Override
+  public int getMaxReplicaCount() {
+    return replication.getMaxReplicaCount();
   }
 
   List<ReplicaReport> getReports() {

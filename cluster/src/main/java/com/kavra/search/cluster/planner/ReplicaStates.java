@@ -16,4 +16,7 @@ public interface ReplicaStates {
 
   /** Returns whether writes to the node's data directory fail or hang. */
   boolean hasFailingDisk(NodeId nodeId);
+
+  /** Returns how many open replicas the memory of the node holds. */
+  int getMaxReplicaCount(NodeId nodeId);
 }

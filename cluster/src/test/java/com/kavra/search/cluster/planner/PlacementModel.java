@@ -72,6 +72,11 @@ final class PlacementModel implements ReplicaStates {
     return false;
   }
 
+  @Override
+  public int getMaxReplicaCount(NodeId nodeId) {
+    return Integer.MAX_VALUE;
+  }
+
   void setIndexBytes(long sizeBytes) {
     indexBytes = sizeBytes;
   }

@@ -62,6 +62,11 @@ public final class ReplicationService {
     registerHandlers();
   }
 
+  /** Returns how many open replicas the memory of this node holds. */
+  public int getMaxReplicaCount() {
+    return logFactory.getMaxLogCount();
+  }
+
   public FileTransfer getFileTransfer() {
     return fileTransfer;
   }

@@ -26,4 +26,9 @@ public interface LogFactory {
 
   /** Returns the lowest checkpoint index from which the stored log can continue. Blocks. */
   long readMinimumCheckpointIndex(Path directory) throws IOException;
+
+  /** Returns how many open logs the memory of this node holds. */
+  default int getMaxLogCount() {
+    return Integer.MAX_VALUE;
+  }
 }

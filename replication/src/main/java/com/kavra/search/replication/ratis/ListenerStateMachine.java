@@ -3,6 +3,7 @@ package com.kavra.search.replication.ratis;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogListener;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,14 +65,20 @@ final class ListenerStateMachine extends BaseStateMachine {
 
   private final LogListener listener;
   private final RatisDirectory directory;
+  private final AcknowledgedIndex acknowledgedIndex;
   private volatile @Nullable Snapshot snapshot;
   private volatile @Nullable Snapshot installedSnapshot;
   private volatile boolean isPaused;
   private volatile boolean isClosing;
 
-  ListenerStateMachine(LogListener listener, RatisDirectory directory, LogCheckpoint checkpoint) {
+  ListenerStateMachine(
+      LogListener listener,
+      RatisDirectory directory,
+      AcknowledgedIndex acknowledgedIndex,
+      LogCheckpoint checkpoint) {
     this.listener = listener;
     this.directory = directory;
+    this.acknowledgedIndex = acknowledgedIndex;
     if (checkpoint.index() > 0) {
       snapshot = new Snapshot(RatisIds.toTermIndex(checkpoint));
       setLastAppliedTermIndex(RatisIds.toTermIndex(checkpoint));
@@ -80,6 +87,16 @@ final class ListenerStateMachine extends BaseStateMachine {
 
   void setCheckpoint(LogCheckpoint checkpoint) {
     snapshot = new Snapshot(RatisIds.toTermIndex(checkpoint));
+  }
+
+  /** See {@link AcknowledgedIndex#advanceTo}. A failure stops the replica. */
+  void recordAcknowledgement(long index, long leaderTerm) {
+    try {
+      acknowledgedIndex.advanceTo(index, leaderTerm);
+    } catch (UncheckedIOException e) {
+      listener.onFailure(e);
+      throw e;
+    }
   }
 
   void expectClose() {
@@ -125,6 +142,18 @@ final class ListenerStateMachine extends BaseStateMachine {
     }
   }
 
+  /** Ratis calls this before it queues the truncation of its files. */
+  @Override
+  public CompletableFuture<Void> truncate(long firstRemovedRatisIndex) {
+    try {
+      acknowledgedIndex.truncateTo(firstRemovedRatisIndex, getTerm());
+      return CompletableFuture.completedFuture(null);
+    } catch (UncheckedIOException e) {
+      listener.onFailure(e);
+      throw e;
+    }
+  }
+
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
     if (!leader.equals(getId())) {
@@ -158,6 +187,7 @@ final class ListenerStateMachine extends BaseStateMachine {
         .installCheckpoint(firstIndexInLeaderLog.getIndex() + 1)
         .thenApply(
             checkpoint -> {
+              acknowledgedIndex.truncateTo(checkpoint.index(), getTerm());
               installedSnapshot = new Snapshot(RatisIds.toTermIndex(checkpoint));
               return RatisIds.toTermIndex(checkpoint);
             });

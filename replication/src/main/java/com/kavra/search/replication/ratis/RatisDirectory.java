@@ -1,11 +1,15 @@
 package com.kavra.search.replication.ratis;
 
+import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 
@@ -40,6 +44,44 @@ final class RatisDirectory {
       try (FileChannel channel = FileChannel.open(path)) {
         channel.force(true);
       }
+    }
+  }
+
+  /**
+   * Drops a torn tail, and throws {@link CorruptLogException} unless the vote is intact and the log
+   * holds every acknowledged entry after {@code checkpointIndex}.
+   */
+  AcknowledgedIndex recoverLog(long checkpointIndex) throws IOException {
+    OptionalLong acknowledgedIndex = AcknowledgedIndex.readIndex(root);
+    long lastIndex = checkpointIndex;
+    for (RatisSegment segment : RatisSegment.listSegments(root)) {
+      if (segment.previousIndex() > lastIndex) {
+        throw new CorruptLogException("the entries before " + segment.file() + " are missing");
+      }
+      lastIndex = Math.max(lastIndex, segment.recoverRecords(acknowledgedIndex));
+    }
+    if (lastIndex < acknowledgedIndex.orElse(0)) {
+      throw new CorruptLogException(
+          "the log in %s ends at entry %d, before the acknowledged entry %d"
+              .formatted(root, lastIndex, acknowledgedIndex.getAsLong()));
+    }
+    if (lastIndex > 0) {
+      checkVoteFile();
+    }
+    return new AcknowledgedIndex(root, lastIndex);
+  }
+
+  private void checkVoteFile() throws IOException {
+    Path file = currentDirectory.resolve("raft-meta");
+    List<String> lines =
+        Files.exists(file)
+            ? new String(UnreadableLogException.readFile(file), StandardCharsets.UTF_8)
+                .lines()
+                .toList()
+            : List.of();
+    if (lines.stream().filter(line -> line.matches("term=[0-9]+|votedFor=[0-9a-f]*")).count()
+        != 2) {
+      throw new CorruptLogException(file + " is missing or damaged");
     }
   }
 

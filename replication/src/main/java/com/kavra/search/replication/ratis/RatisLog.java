@@ -21,6 +21,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -101,6 +103,22 @@ final class RatisLog implements ReplicatedLog {
         .thenCompose(result -> result);
   }
 
+  /** Appends a leader's entries, and completes when their acknowledgement is recorded. */
+  CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return server
+        .appendEntriesAsync(request)
+        .thenApply(
+            reply -> {
+              if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                  && request.getEntriesCount() > 0) {
+                stateMachine.recordAcknowledgement(
+                    reply.getMatchIndex() + 1, request.getLeaderTerm());
+              }
+              return reply;
+            });
+  }
+
   @Override
   public void append(long term, byte[] payload) {
     Proposal proposal = new Proposal(term, UnsafeByteOperations.unsafeWrap(payload));
@@ -143,6 +161,10 @@ final class RatisLog implements ReplicatedLog {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    if (!entries.isEmpty()) {
+      // No leader truncates a committed entry.
+      stateMachine.recordAcknowledgement(lastIndex, /* leaderTerm= */ Long.MAX_VALUE);
     }
     return entries;
   }

@@ -8,7 +8,6 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
-import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogFactory;
@@ -19,21 +18,18 @@ import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.io.netty.util.internal.PlatformDependent;
 import org.apache.ratis.util.function.CheckedBiFunction;
 
 /**
@@ -49,9 +45,6 @@ public final class RatisLogFactory implements LogFactory {
   static final MessageType<GroupId, Long> TERM =
       new MessageType<>("ratis.term", GroupId.CODEC, NUMBER);
 
-  private static final Pattern SEGMENT_NAME =
-      Pattern.compile("log_(inprogress_)?(?<firstIndex>[0-9]+)");
-
   private final Transport transport;
   private final Map<GroupId, RatisLog> logs = new ConcurrentHashMap<>();
 
@@ -60,7 +53,7 @@ public final class RatisLogFactory implements LogFactory {
     this.transport = transport;
     transport.register(READ_INDEX, (_, groupId) -> getLog(groupId).confirmReadIndex());
     transport.register(TERM, (_, groupId) -> completedFuture(getLog(groupId).getTerm()));
-    registerRpc(TransportRpc.APPEND, (log, request) -> log.getServer().appendEntriesAsync(request));
+    registerRpc(TransportRpc.APPEND, RatisLog::appendEntries);
     registerRpc(
         TransportRpc.VOTE,
         (log, request) -> {
@@ -99,14 +92,16 @@ public final class RatisLogFactory implements LogFactory {
 
   @Override
   public long readMinimumCheckpointIndex(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      return paths
-          .map(path -> SEGMENT_NAME.matcher(String.valueOf(path.getFileName())))
-          .filter(Matcher::lookingAt)
-          .mapToLong(name -> Long.parseLong(name.group("firstIndex")))
-          .min()
-          .orElse(0);
-    }
+    return RatisSegment.listSegments(directory).stream()
+        .mapToLong(RatisSegment::previousIndex)
+        .min()
+        .orElse(0);
+  }
+
+  /** A quarter of the direct memory is left to the transport, HTTP and file reads. */
+  @Override
+  public int getMaxLogCount() {
+    return (int) (PlatformDependent.maxDirectMemory() / 4 * 3 / RatisProperties.WRITE_BUFFER_BYTES);
   }
 
   private RatisLog startServer(
@@ -120,17 +115,16 @@ public final class RatisLogFactory implements LogFactory {
         RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupId.name().getBytes(UTF_8)));
     RatisDirectory directory = new RatisDirectory(root, ratisGroupId);
     boolean isNew = !directory.exists();
-    if (isNew && checkpoint.index() > 0) {
-      throw new CorruptLogException("the log in " + root + " is missing");
-    }
     directory.syncTree();
+    AcknowledgedIndex acknowledgedIndex = directory.recoverLog(checkpoint.index());
     NodeId localNode = transport.getLocalNodeId();
     Parameters parameters = new Parameters();
     parameters.put(
         TransportRpcType.RPC_PARAMETER,
         new TransportRpc(groupId, transport, directory),
         TransportRpc.class);
-    ListenerStateMachine stateMachine = new ListenerStateMachine(listener, directory, checkpoint);
+    ListenerStateMachine stateMachine =
+        new ListenerStateMachine(listener, directory, acknowledgedIndex, checkpoint);
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RatisIds.toPeerId(localNode))
@@ -146,7 +140,7 @@ public final class RatisLogFactory implements LogFactory {
     } catch (IOException | RuntimeException e) {
       stateMachine.expectClose();
       server.close();
-      throw new CorruptLogException("cannot recover the log in " + root, e);
+      throw new IOException("Ratis cannot start on the intact log in " + root, e);
     }
     if (isNew) {
       directory.syncParents();

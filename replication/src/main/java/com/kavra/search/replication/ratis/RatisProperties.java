@@ -18,6 +18,9 @@ final class RatisProperties {
   private static final int SEGMENT_BYTES = 4 << 20;
   private static final int MAX_ENTRY_BYTES = ReplicatedGroup.MAX_COMMAND_BYTES + 1024;
 
+  /** Each log allocates this much direct memory. Ratis accepts no less. */
+  static final int WRITE_BUFFER_BYTES = MAX_ENTRY_BYTES + 8;
+
   private RatisProperties() {}
 
   static RaftProperties create(Path directory, boolean isFoundingLeader) {
@@ -46,7 +49,7 @@ final class RatisProperties {
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(SEGMENT_BYTES));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.setPurgeGap(properties, 1);
-    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 8));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(WRITE_BUFFER_BYTES));
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
     Log.Appender.setInstallSnapshotEnabled(properties, false);
     return properties;

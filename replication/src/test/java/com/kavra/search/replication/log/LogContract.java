@@ -198,6 +198,34 @@ abstract class LogContract {
   }
 
   @Test
+  void refusesToOpenALogWhoseNewestFileIsShortenedOrMissing() throws IOException {
+    // A follower gets the second run only after it has acknowledged the first.
+    for (int run = 0; run < 2; run++) {
+      appendValues(25, 1000);
+      waitUntilAllHaveEveryValue();
+    }
+    List<Member> stoppedMembers = List.copyOf(members.values());
+    stopAllMembers();
+
+    for (Member member : stoppedMembers) {
+      try (Stream<Path> files = Files.walk(member.host.directory().resolve("group"))) {
+        for (Path file :
+            files.filter(path -> path.toString().matches(".*(/log_[^/]*|\\.log)")).toList()) {
+          if (member.number == 0) {
+            Files.delete(file);
+          } else {
+            byte[] content = Files.readAllBytes(file);
+            Files.write(file, Arrays.copyOf(content, Math.min(content.length, 2000)));
+          }
+        }
+      }
+
+      assertThatThrownBy(() -> startMember(member.number))
+          .hasCauseInstanceOf(CorruptLogException.class);
+    }
+  }
+
+  @Test
   void refusesToOpenWithACheckpointAndNoLog() throws IOException {
     appendValues(5, 10);
     Member member = waitForLeader();

@@ -30,7 +30,7 @@ import java.util.function.Function;
 import org.awaitility.Awaitility;
 
 /** Where the log contract runs: simulated machines, or real threads, sockets and files. */
-interface LogEnvironment extends AutoCloseable {
+public interface LogEnvironment extends AutoCloseable {
   int NODE_COUNT = 4;
 
   /** One run of a node. {@code stop} ends it. */
@@ -94,7 +94,7 @@ interface LogEnvironment extends AutoCloseable {
     private final ThreadSerialExecutor timerExecutor = new ThreadSerialExecutor("timer");
 
     /** {@code logFactoryProvider} is null for the Raft log. */
-    Real(Path directory, Function<Transport, LogFactory> logFactoryProvider) {
+    public Real(Path directory, Function<Transport, LogFactory> logFactoryProvider) {
       this.directory = directory;
       this.logFactoryProvider =
           logFactoryProvider == null ? this::createRaftLogs : logFactoryProvider;

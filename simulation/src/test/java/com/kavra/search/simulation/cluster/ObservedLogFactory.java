@@ -39,4 +39,9 @@ record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedClust
   public long readMinimumCheckpointIndex(Path directory) throws IOException {
     return factory.readMinimumCheckpointIndex(directory);
   }
+
+  @Override
+  public int getMaxLogCount() {
+    return cluster.getMaxLogCount();
+  }
 }

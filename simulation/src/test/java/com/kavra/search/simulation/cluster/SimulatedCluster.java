@@ -44,6 +44,7 @@ public final class SimulatedCluster {
   private final List<ClusterObserver> observers = new ArrayList<>();
   private final Path sharedDirectory = Jimfs.newFileSystem(Configuration.unix()).getPath("/shared");
   private Object lastStatus = "none";
+  private int maxLogCount = Integer.MAX_VALUE;
 
   private SimulatedCluster(long seed, SimulationSettings settings) {
     this.simulator = new Simulator(seed);
@@ -89,6 +90,11 @@ public final class SimulatedCluster {
     nodes.add(node);
     node.start(nodes.size() == 1);
     return node;
+  }
+
+  /** Limits the open logs of each node that starts from now on, as Ratis does. */
+  public void setMaxLogCount(int count) {
+    maxLogCount = count;
   }
 
   public void addObserver(ClusterObserver observer) {
@@ -221,6 +227,10 @@ public final class SimulatedCluster {
         && map.getMetadataGroup().voters().size() >= Math.min(3, nodes.size())
         && map.getMetadataGroup().voters().stream().allMatch(map::isReachable)
         && runningNodes.stream().allMatch(it -> map.isReachable(it.getId()));
+  }
+
+  int getMaxLogCount() {
+    return maxLogCount;
   }
 
   SimulationSettings getSettings() {

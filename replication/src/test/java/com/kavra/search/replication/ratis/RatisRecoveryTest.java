@@ -1,0 +1,145 @@
+package com.kavra.search.replication.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.GroupConfig;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.replication.group.ListStateMachine;
+import com.kavra.search.replication.group.ReplicationService;
+import com.kavra.search.replication.log.LogEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the files that a crash leaves of a Ratis log with one voter. */
+final class RatisRecoveryTest {
+  private static final int VALUE_COUNT = 3;
+
+  private LogEnvironment environment;
+  private LogEnvironment.Host host;
+  private ReplicationService service;
+  private ListStateMachine stateMachine;
+  private Path logDirectory;
+  private Path segment;
+  private byte[] content;
+  private int lastRecordOffset;
+
+  @BeforeEach
+  void writeLog(@TempDir Path directory) throws IOException {
+    environment = new LogEnvironment.Real(directory, RatisLogFactory::new);
+    host = environment.startHost(0);
+    service =
+        new ReplicationService(
+            host.transport(),
+            host.logFactory(),
+            host.timerExecutor(),
+            host.fileExecutor(),
+            () -> 0,
+            ReplicationSettings.DEFAULT);
+    logDirectory = host.directory().resolve("group/log");
+    ReplicatedGroup<Integer> group = openGroup();
+    environment.waitUntil(() -> group.getStatus().isLeader());
+    for (int value = 0; value < VALUE_COUNT; value++) {
+      group.append(ListStateMachine.createCommand(value, 150)).join();
+    }
+    group.close().join();
+    try (Stream<Path> files = Files.walk(logDirectory)) {
+      segment =
+          files
+              .filter(file -> file.toString().contains("log_inprogress_"))
+              .findFirst()
+              .orElseThrow();
+    }
+    content = Files.readAllBytes(segment);
+    BinaryReader reader = new BinaryReader(content);
+    reader.skipBytes("RaftLog1".length());
+    while (reader.getRemainingBytes() > 0) {
+      lastRecordOffset = content.length - reader.getRemainingBytes();
+      reader.skipBytes(reader.readVarInt() + Integer.BYTES);
+    }
+    // Releases up to 0.2.0 wrote no such file.
+    Files.deleteIfExists(logDirectory.resolve("acknowledged-index"));
+  }
+
+  @AfterEach
+  void stopHost() {
+    host.stop().run();
+    environment.close();
+  }
+
+  @Test
+  void dropsATornLastEntryAndKeepsTheOthers() throws IOException {
+    zeroFrom(lastRecordOffset + 10);
+
+    ReplicatedGroup<Integer> group = openGroup();
+    environment.waitUntil(() -> group.getStatus().isLeader());
+    group.close().join();
+
+    assertThat(stateMachine.getPublishedValues()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void dropsTheLastRecordWhereverItIsTorn() throws IOException {
+    RatisSegment last = RatisSegment.listSegments(logDirectory).getLast();
+    long lastIndex = last.recoverRecords(OptionalLong.empty());
+    int lastWrittenOffset =
+        IntStream.range(0, content.length).filter(i -> content[i] != 0).max().orElseThrow();
+
+    for (int offset = lastRecordOffset + 1; offset <= lastWrittenOffset; offset++) {
+      for (OptionalLong acknowledgedIndex :
+          List.of(OptionalLong.empty(), OptionalLong.of(lastIndex - 1))) {
+        zeroFrom(offset);
+        assertThatThrownBy(() -> last.recoverRecords(OptionalLong.of(lastIndex)))
+            .isInstanceOf(CorruptLogException.class);
+        assertThat(last.recoverRecords(acknowledgedIndex)).isEqualTo(lastIndex - 1);
+        assertThat(segment).hasBinaryContent(Arrays.copyOf(content, lastRecordOffset));
+      }
+    }
+  }
+
+  @Test
+  void refusesADamagedEntryThatAnotherFollows() throws IOException {
+    content[lastRecordOffset - 10] ^= 1;
+    Files.write(segment, content);
+
+    assertThatThrownBy(this::openGroup).hasCauseInstanceOf(CorruptLogException.class);
+    assertThat(segment).hasBinaryContent(content);
+  }
+
+  @Test
+  void reportsNoCorruptionIfTheServerCannotStartForAnotherReason() throws IOException {
+    Path lockFile = segment.getParent().resolveSibling("in_use.lock");
+    Files.deleteIfExists(lockFile);
+    Files.createDirectory(lockFile);
+
+    assertThatThrownBy(this::openGroup).hasCauseInstanceOf(UncheckedIOException.class);
+  }
+
+  private void zeroFrom(int offset) throws IOException {
+    Files.write(segment, Arrays.copyOf(Arrays.copyOf(content, offset), content.length + 100));
+  }
+
+  private ReplicatedGroup<Integer> openGroup() {
+    stateMachine = new ListStateMachine(host.directory().resolve("state"), host.fileExecutor());
+    GroupConfig config =
+        new GroupConfig(
+            new GroupId("list"), host.directory().resolve("group"), List.of(new NodeId(0)), null);
+    return service.openGroup(config, stateMachine, host.groupExecutor()).join();
+  }
+}
