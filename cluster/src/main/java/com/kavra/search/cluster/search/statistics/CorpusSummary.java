@@ -6,8 +6,10 @@ import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The statistics of all live documents in some partitions. Immutable.
@@ -86,31 +88,36 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
 
   /**
    * Compares this summary of a whole index with the progress of all its shards. The inputs are the
-   * same on every coordinator, and moving partitions does not change them, so all reach one
-   * verdict.
+   * same on every coordinator, so all reach one verdict. A count of changes stays with its shard
+   * when a partition moves, so a shard that is no longer read may have had any number of them.
+   *
+   * @param hasHiddenChanges whether there is such a shard, even if this summary does not list it
    */
-  Freshness assessFreshness(List<ShardProgress> shards) {
+  Freshness assessFreshness(List<ShardProgress> shards, boolean hasHiddenChanges) {
     long changeCount = 0;
     long currentDocumentCount = 0;
     boolean documentCountKnown = true;
+    int unreadShardCount = textChangeCounts.size();
+    Set<ShardId> readShards = HashSet.newHashSet(shards.size());
     for (ShardProgress shard : shards) {
-      if (shard.wholeShard()) {
-        long baseline = textChangeCounts.getOrDefault(shard.shardId(), 0L);
-        changeCount += Math.max(0, shard.textChangeCount() - baseline);
-        currentDocumentCount += shard.documentCount();
-      } else {
-        documentCountKnown = false;
+      documentCountKnown &= shard.wholeShard();
+      currentDocumentCount += shard.documentCount();
+      // After a redirect, a search may have read a shard twice.
+      if (readShards.add(shard.shardId())) {
+        Long baseline = textChangeCounts.get(shard.shardId());
+        changeCount += Math.max(0, shard.textChangeCount() - (baseline == null ? 0 : baseline));
+        unreadShardCount -= baseline == null ? 0 : 1;
       }
     }
+    if (hasHiddenChanges || unreadShardCount > 0) {
+      changeCount = Long.MAX_VALUE;
+    }
+    long growth = documentCountKnown ? Math.abs(currentDocumentCount - documentCount) : 0;
     if (documentCount < SMALL_INDEX_DOCUMENT_COUNT) {
-      return changeCount > NOTICEABLE_FRACTION * documentCount
+      return Math.max(changeCount, growth) > NOTICEABLE_FRACTION * documentCount
           ? Freshness.MISLEADING
           : Freshness.CURRENT;
     }
-    long growth =
-        documentCountKnown
-            ? Math.min(changeCount, Math.abs(currentDocumentCount - documentCount))
-            : 0;
     if (growth > MISLEADING_GROWTH_FRACTION * documentCount
         && Math.min(documentCount, currentDocumentCount) < LARGE_INDEX_DOCUMENT_COUNT) {
       return Freshness.MISLEADING;

@@ -13,9 +13,14 @@ import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.engine.search.suggest.CountSource;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,6 +38,7 @@ public final class StatisticsService {
   private final StatisticsReads reads;
   private final VersionStore store = new VersionStore();
   private final VersionExchange exchange;
+  private final AtomicReference<ClusterMap> lastMap = new AtomicReference<>(ClusterMap.EMPTY);
   private final LongAdder exactRoundCount = new LongAdder();
 
   public StatisticsService(
@@ -46,6 +52,26 @@ public final class StatisticsService {
             environment.executor());
     exchange = new VersionExchange(environment, dispatcher, reads, store);
     environment.mapSource().addListener(store::retainIndices);
+    environment.mapSource().addListener(this::markVersionsOfEmptiedShards);
+  }
+
+  /**
+   * Covers a shard that took writes only between a version and the next search, which see neither.
+   */
+  private void markVersionsOfEmptiedShards(ClusterMap map) {
+    ClusterMap previous = lastMap.getAndSet(map);
+    for (IndexMetadata index : map.getIndices()) {
+      StatisticsVersion version = store.findVersion(index.id());
+      if (version != null
+          && previous.findIndex(index.id()) != null
+          && !getOwningShards(map, index).containsAll(getOwningShards(previous, index))) {
+        version.markChangesHidden();
+      }
+    }
+  }
+
+  private static Set<ShardId> getOwningShards(ClusterMap map, IndexMetadata index) {
+    return map.getRouting(index.id()).getPartitionsByShard().keySet();
   }
 
   /**
@@ -125,7 +151,8 @@ public final class StatisticsService {
    * progress of all shards that the search read. Requests a new version if one is due.
    */
   public boolean confirmVersion(StatisticsVersion version, List<ShardProgress> shards) {
-    CorpusSummary.Freshness freshness = version.getSummary().assessFreshness(shards);
+    CorpusSummary.Freshness freshness =
+        version.getSummary().assessFreshness(shards, version.hasHiddenChanges());
     if (freshness == CorpusSummary.Freshness.MISLEADING) {
       store.markUnusable(version);
     }

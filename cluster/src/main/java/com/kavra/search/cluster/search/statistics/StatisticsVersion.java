@@ -27,6 +27,7 @@ public final class StatisticsVersion {
   private final IndexId indexId;
   private final long number;
   private final CorpusSummary summary;
+  private volatile boolean hasHiddenChanges;
 
   StatisticsVersion(IndexId indexId, long number, CorpusSummary summary) {
     this.indexId = indexId;
@@ -46,6 +47,15 @@ public final class StatisticsVersion {
       fuzzyValues.put(key, value);
     }
     return value;
+  }
+
+  /** Records that this node has seen a shard of the index lose its last partition. */
+  void markChangesHidden() {
+    hasHiddenChanges = true;
+  }
+
+  boolean hasHiddenChanges() {
+    return hasHiddenChanges;
   }
 
   IndexId getIndexId() {

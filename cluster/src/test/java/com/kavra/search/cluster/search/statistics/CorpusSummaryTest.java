@@ -47,7 +47,8 @@ class CorpusSummaryTest {
 
     assertThat(
             summary.assessFreshness(
-                List.of(new ShardProgress(SHARD, 7 + changeCount, documentCount, true))))
+                List.of(new ShardProgress(SHARD, 7 + changeCount, documentCount, true)),
+                /* hasHiddenChanges= */ false))
         .isEqualTo(expected);
   }
 
@@ -59,7 +60,36 @@ class CorpusSummaryTest {
             summary.assessFreshness(
                 List.of(
                     new ShardProgress(SHARD, 200_000, 1_000_000, true),
-                    new ShardProgress(new ShardId(1), 0, 300_000, false))))
+                    new ShardProgress(new ShardId(1), 0, 300_000, false)),
+                /* hasHiddenChanges= */ false))
         .isEqualTo(Freshness.CURRENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "the summarized shard was emptied, 20, 1, 0, 20, true, false, MISLEADING",
+    "the same in a large index, 100000, 1, 0, 100000, true, false, DUE",
+    "a later shard was emptied, 20, 0, 7, 20, true, true, MISLEADING",
+    "documents arrived by a move, 10, 0, 7, 2010, true, false, MISLEADING",
+    "the same in a large index, 100000, 0, 7, 200000, true, false, MISLEADING",
+    "the changed shard is importing, 20, 0, 17, 30, false, false, MISLEADING",
+  })
+  void movesHideNoChange(
+      String description,
+      long builtDocumentCount,
+      int shardNumber,
+      long textChangeCount,
+      long documentCount,
+      boolean isWholeShard,
+      boolean hasHiddenChanges,
+      Freshness expected) {
+    CorpusSummary summary =
+        new CorpusSummary(builtDocumentCount, Map.of(SHARD, 7L), CountTable.EMPTY);
+    ShardProgress progress =
+        new ShardProgress(new ShardId(shardNumber), textChangeCount, documentCount, isWholeShard);
+
+    assertThat(summary.assessFreshness(List.of(progress), hasHiddenChanges))
+        .as(description)
+        .isEqualTo(expected);
   }
 }
