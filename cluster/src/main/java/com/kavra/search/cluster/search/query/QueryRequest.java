@@ -55,7 +55,11 @@ record QueryRequest(
                   Suppliers.ofInstance(
                       Optional.ofNullable(reader.readNullable(input -> input.readByteArray())))));
 
-  /** Returns this request for a replay in two phases, with the priority of an expensive search. */
+  /**
+   * Returns this request for a replay in two phases, with the priority of an expensive search. It
+   * retains no compiled search: {@code compactSearch} refers to one as long as {@code compiled}
+   * does.
+   */
   QueryRequest toLowPriorityReplay(Duration lease) {
     return new QueryRequest(
         json,
@@ -65,6 +69,6 @@ record QueryRequest(
         QueryLimits.NONE,
         lease.toMillis(),
         /* compiled= */ null,
-        compactSearch);
+        compiled == null ? compactSearch : Optional::empty);
   }
 }

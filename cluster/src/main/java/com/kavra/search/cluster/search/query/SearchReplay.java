@@ -42,6 +42,10 @@ import java.util.stream.IntStream;
 public final class SearchReplay {
   private static final int CAPACITY = 2048;
   private static final int MAX_JSON_BYTES = 1024;
+
+  /** Field patterns and synonyms give a short search a large plan. */
+  private static final int MAX_PLAN_BYTES = 2048;
+
   private static final Duration TIME_LIMIT = Duration.ofSeconds(10);
 
   /**
@@ -162,13 +166,18 @@ public final class SearchReplay {
   }
 
   void recordSearch(ActiveRead read, QueryRequest request) {
-    if (request.searchClass() == SearchClass.SIMPLE && request.json().length <= MAX_JSON_BYTES) {
+    if (request.searchClass() != SearchClass.SIMPLE || request.json().length > MAX_JSON_BYTES) {
+      return;
+    }
+    QueryRequest replay = request.toLowPriorityReplay(TIME_LIMIT);
+    int planBytes =
+        Long.BYTES * replay.statistics().length
+            + replay.compactSearch().get().map(bytes -> bytes.length).orElse(0);
+    if (planBytes <= MAX_PLAN_BYTES) {
       searches.setRelease(
           Math.floorMod(recordedCount++, CAPACITY),
           new RecordedSearch(
-              read.getIndexId(),
-              read.getViews().getFirst().snapshot().schema().epoch(),
-              request.toLowPriorityReplay(TIME_LIMIT)));
+              read.getIndexId(), read.getViews().getFirst().snapshot().schema().epoch(), replay));
     }
   }
 
