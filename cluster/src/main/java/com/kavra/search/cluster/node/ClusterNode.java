@@ -121,6 +121,7 @@ public final class ClusterNode {
                 mapSource,
                 resources.searcher(),
                 settings.waves(),
+                settings.shard().tombstoneRetention(),
                 createRandom.get()),
             shardService::findReplica);
     warmUpState = new WarmUpState(environment, mapSource, shardService, searchService);

@@ -1,11 +1,13 @@
 package com.kavra.search.cluster.node;
 
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.IndexingControl;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.FanOutMetrics;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.fanout.RetentionCheck;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.cluster.search.get.GetService;
@@ -47,7 +49,7 @@ public final class SearchService implements SearchCoordinator {
             environment.transport(), environment.executor(), environment.scheduler(), replicas);
     statistics = new StatisticsService(environment, dispatcher, server);
     queries = new QueryService(environment, dispatcher, server, statistics);
-    gets = new GetService(dispatcher, server);
+    gets = new GetService(dispatcher, server, new RetentionCheck(environment.tombstoneRetention()));
     indexingControl =
         new IndexingControl(
             environment.transport(), environment.mapSource(), environment.scheduler());
@@ -60,13 +62,13 @@ public final class SearchService implements SearchCoordinator {
 
   @Override
   public CompletableFuture<SearchResponse> search(
-      String indexExpression, ParsedSearch search, MemoryAccount memoryAccount) {
-    return queries.search(indexExpression, search, memoryAccount);
+      IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount) {
+    return queries.search(target, search, memoryAccount);
   }
 
   /** Runs a search whose results are not charged to the node's memory budget. */
   public CompletableFuture<SearchResponse> search(String indexExpression, ParsedSearch search) {
-    return search(indexExpression, search, MemoryBudget.createUnlimited().openAccount());
+    return search(() -> indexExpression, search, MemoryBudget.createUnlimited().openAccount());
   }
 
   @Override

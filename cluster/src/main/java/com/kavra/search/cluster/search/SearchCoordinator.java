@@ -22,11 +22,10 @@ public interface SearchCoordinator {
   /**
    * Runs a search, or a count, which is a search for no hits.
    *
-   * @param indexExpression comma-separated index names, aliases and patterns
    * @param memoryAccount is charged for the results, and stays open while the caller holds them
    */
   CompletableFuture<SearchResponse> search(
-      String indexExpression, ParsedSearch search, MemoryAccount memoryAccount);
+      IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount);
 
   /**
    * Reads documents by id. The future does not fail: it has one result for each request, in order,

@@ -5,6 +5,7 @@ import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
+import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,4 +21,5 @@ public record SearchEnvironment(
     ClusterMapSource mapSource,
     SnapshotSearcher searcher,
     WaveSettings waves,
+    Duration tombstoneRetention,
     RandomGenerator random) {}

@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.engine.search.suggest.SuggestionEntry;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.Suggestion;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The complete answer to a search.
  *
+ * @param indices those that were searched
  * @param shardCount the shards of the searched indices
  * @param totalHits null if the request does not track it
  * @param maxScore NaN if there are no hits or the search does not track it
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param trace empty unless the request asks for a profile
  */
 public record SearchResponse(
+    List<IndexMetadata> indices,
     int shardCount,
     @Nullable TotalHits totalHits,
     float maxScore,
@@ -35,6 +38,7 @@ public record SearchResponse(
     Map<Suggestion, List<SuggestionEntry>> suggestions) {
   /** Creates a response without suggestions. */
   public SearchResponse(
+      List<IndexMetadata> indices,
       int shardCount,
       @Nullable TotalHits totalHits,
       float maxScore,
@@ -42,7 +46,16 @@ public record SearchResponse(
       List<AggregationResult> aggregations,
       Map<RankedHit, Hit> aggregatedHits,
       SearchTrace trace) {
-    this(shardCount, totalHits, maxScore, hits, aggregations, aggregatedHits, trace, Map.of());
+    this(
+        indices,
+        shardCount,
+        totalHits,
+        maxScore,
+        hits,
+        aggregations,
+        aggregatedHits,
+        trace,
+        Map.of());
   }
 
   /** One hit: its index's name, its score and sort values, and the document of the same version. */
@@ -68,12 +81,28 @@ public record SearchResponse(
   /** Returns this response with another page. */
   public SearchResponse withHits(@Nullable TotalHits newTotal, List<Hit> newHits) {
     return new SearchResponse(
-        shardCount, newTotal, maxScore, newHits, aggregations, aggregatedHits, trace, suggestions);
+        indices,
+        shardCount,
+        newTotal,
+        maxScore,
+        newHits,
+        aggregations,
+        aggregatedHits,
+        trace,
+        suggestions);
   }
 
   public SearchResponse withSuggestions(Map<Suggestion, List<SuggestionEntry>> results) {
     return new SearchResponse(
-        shardCount, totalHits, maxScore, hits, aggregations, aggregatedHits, trace, results);
+        indices,
+        shardCount,
+        totalHits,
+        maxScore,
+        hits,
+        aggregations,
+        aggregatedHits,
+        trace,
+        results);
   }
 
   /** Returns every hit that the response shows, as often as it shows it. */

@@ -4,9 +4,11 @@ import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.ParsedDocument;
@@ -79,6 +81,10 @@ final class WriteValidator {
 
   /** Returns null if the index must be created first. */
   private static @Nullable IndexMetadata findWritableIndex(PendingWrite write, ClusterMap map) {
+    IndexId requiredId = write.request.indexId();
+    if (requiredId != null && map.findIndex(requiredId) == null) {
+      throw IndexNameResolver.createNotFoundException(write.request.index());
+    }
     String name = write.request.index();
     IndexMetadata index = map.getNameResolver().findSingleIndex(name);
     if (index == null) {

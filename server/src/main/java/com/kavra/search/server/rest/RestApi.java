@@ -37,8 +37,7 @@ public final class RestApi {
     new AnalyzeEndpoint(mapSource).register(router);
     writeEndpoints.register(router);
     new GetEndpoints(searchCoordinator).register(router);
-    new DeleteByQueryEndpoint(mapSource, searchCoordinator, writeEndpoints.getCoordinator())
-        .register(router);
+    new DeleteByQueryEndpoint(searchCoordinator, writeEndpoints.getCoordinator()).register(router);
     new SearchEndpoints(mapSource, searchCoordinator).register(router);
   }
 }

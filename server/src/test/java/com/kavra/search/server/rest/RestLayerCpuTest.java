@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.SearchTrace;
@@ -143,6 +144,7 @@ class RestLayerCpuTest {
   private static final class FixedSearchCoordinator implements SearchCoordinator {
     private final SearchResponse response =
         new SearchResponse(
+            List.of(),
             1,
             new TotalHits(1234, true),
             9.87f,
@@ -164,7 +166,7 @@ class RestLayerCpuTest {
 
     @Override
     public CompletableFuture<SearchResponse> search(
-        String indexExpression, ParsedSearch search, MemoryAccount memoryAccount) {
+        IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount) {
       return CompletableFuture.completedFuture(response);
     }
 

@@ -98,7 +98,6 @@ final class FanOut<Q, R> {
       return;
     }
     if (claims.isEmpty()) {
-      // Tombstones outlive the deadline, so no id can have changed partition between the replies.
       scope.failIfExpired();
       if (!scope.isClosed()) {
         result.complete(replies);

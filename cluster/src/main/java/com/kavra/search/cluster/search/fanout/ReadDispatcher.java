@@ -200,7 +200,8 @@ public final class ReadDispatcher {
     }
 
     private void handleFailure(KavraException failure, ClusterMap usedMap) {
-      if (failure instanceof StaleSchemaException) {
+      if (failure instanceof StaleSchemaException
+          || failure instanceof RetentionCheck.RetentionExceededException) {
         retryAfterSchemaChange(failure);
       } else if (failure.getType() == ErrorType.INDEX_NOT_FOUND && !mapRefreshed) {
         // The index may have been created through a node that has a newer map.

@@ -7,6 +7,7 @@ import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.cluster.search.fanout.RetentionCheck;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -53,8 +54,10 @@ public final class GetService {
                   reader -> reader.readList(DocumentState.CODEC::read)));
 
   private final ReadDispatcher dispatcher;
+  private final RetentionCheck retentionCheck;
 
-  public GetService(ReadDispatcher dispatcher, ReadServer server) {
+  public GetService(ReadDispatcher dispatcher, ReadServer server, RetentionCheck retentionCheck) {
+    this.retentionCheck = retentionCheck;
     this.dispatcher = dispatcher;
     server.register(GET, GetService::serveGet);
   }
@@ -96,7 +99,7 @@ public final class GetService {
             });
   }
 
-  private static CompletableFuture<Map<GetRequest, GetResult>> readSlots(
+  private CompletableFuture<Map<GetRequest, GetResult>> readSlots(
       ReadScope scope, ClusterMap map, String name, List<String> ids) {
     IndexMetadata index = map.getNameResolver().findSingleIndex(name);
     if (index == null) {
@@ -116,6 +119,7 @@ public final class GetService {
                 _ -> ids))
         .thenApply(
             replies -> {
+              retentionCheck.checkReplies(replies);
               Map<String, DocumentState> documents = new HashMap<>();
               for (NodeReply<List<DocumentState>> reply : replies) {
                 reply.body().forEach(document -> documents.put(document.id(), document));

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.SearchTrace.Phase;
@@ -16,7 +17,6 @@ import com.kavra.search.cluster.search.statistics.StatisticsVersion;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
@@ -31,16 +31,16 @@ import org.jspecify.annotations.Nullable;
 final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private final QueryService service;
   private final StatisticsService statistics;
-  private final String indexExpression;
+  private final IndexTarget target;
   private final ParsedSearch search;
   private final long nowMillis;
   private final TraceRecorder trace;
   private volatile SearchClass searchClass = SearchClass.SIMPLE;
   private volatile @Nullable ReadScope startedScope;
 
-  CoordinatedSearch(QueryService service, String indexExpression, ParsedSearch search) {
+  CoordinatedSearch(QueryService service, IndexTarget target, ParsedSearch search) {
     this.service = service;
-    this.indexExpression = indexExpression;
+    this.target = target;
     this.search = search;
     statistics = service.getStatistics();
     nowMillis = service.getEnvironment().executor().getEpochMillis();
@@ -50,10 +50,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   @Override
   public CompletableFuture<SearchResponse> start(ReadScope scope, ClusterMap map) {
     startedScope = scope;
-    if (!IndexNameResolver.isPattern(indexExpression)) {
+    if (!target.needsLatestMap(map)) {
       return runPhases(scope, map, /* mayUseVersion= */ true);
     }
-    // No shard could tell that this map lacks an index which the pattern matches.
+    // No shard could tell that this map lacks an index which the target includes.
     return service
         .getEnvironment()
         .mapSource()
@@ -74,7 +74,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
 
   private CompletableFuture<SearchResponse> runPhases(
       ReadScope scope, ClusterMap map, boolean mayUseVersion) {
-    List<IndexMetadata> metadata = map.getNameResolver().resolveExpression(indexExpression);
+    List<IndexMetadata> metadata = target.resolveIndices(map);
     return service
         .getCompiler()
         .compileSearch(scope, search, metadata, nowMillis)
@@ -129,10 +129,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
             results -> {
               if (confirmStatistics(indices, results)) {
                 CompletableFuture<SearchResponse> response =
-                    new ResultPhases(
-                            context,
-                            SearchedIndex.countShards(indices),
-                            new NodeResults(context, query, results))
+                    new ResultPhases(context, indices, new NodeResults(context, query, results))
                         .createResponse();
                 return search.suggestions().isEmpty()
                     ? response

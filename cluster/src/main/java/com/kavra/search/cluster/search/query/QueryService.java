@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
@@ -90,21 +91,22 @@ public final class QueryService {
 
   /** Runs a search. Cancelling the returned future cancels it on every node. */
   public CompletableFuture<SearchResponse> search(
-      String indexExpression, ParsedSearch search, MemoryAccount memoryAccount) {
+      IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount) {
     long startNanos = environment.executor().getMonotonicNanos();
     Duration requestedTimeout = search.request().timeout();
     Duration timeout = requestedTimeout == null ? ReadMessages.DEFAULT_TIMEOUT : requestedTimeout;
     if (timeout.compareTo(ReadMessages.MAX_TIMEOUT) > 0) {
       timeout = ReadMessages.MAX_TIMEOUT;
     }
-    CoordinatedSearch coordinated = new CoordinatedSearch(this, indexExpression, search);
+    CoordinatedSearch coordinated = new CoordinatedSearch(this, target, search);
     CompletableFuture<SearchResponse> response =
         dispatcher.runRead(timeout, memoryAccount, coordinated);
     response.whenComplete(
         (_, failure) -> {
           long endNanos = environment.executor().getMonotonicNanos();
           recordOutcome(coordinated.getSearchClass(), endNanos - startNanos, failure);
-          slowLog.recordSearch(indexExpression, search, coordinated, startNanos, endNanos, failure);
+          slowLog.recordSearch(
+              target.expression(), search, coordinated, startNanos, endNanos, failure);
         });
     return response;
   }

@@ -7,6 +7,8 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.SearchTrace;
+import com.kavra.search.cluster.search.fanout.NodeReply;
+import com.kavra.search.cluster.search.fanout.RetentionCheck;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.result.AggregationResult;
@@ -15,6 +17,7 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TermsResolver;
 import com.kavra.search.engine.search.result.TermsSelection;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.SearchRequest;
 import java.util.ArrayList;
@@ -43,12 +46,14 @@ final class ResultPhases {
   private final SearchContext context;
   private final SearchRequest request;
   private final ResultMerger merger;
+  private final List<SearchedIndex> indices;
   private final int shardCount;
   private final NodeResults nodes;
 
-  ResultPhases(SearchContext context, int shardCount, NodeResults nodes) {
+  ResultPhases(SearchContext context, List<SearchedIndex> indices, NodeResults nodes) {
     this.context = context;
-    this.shardCount = shardCount;
+    this.indices = indices;
+    this.shardCount = SearchedIndex.countShards(indices);
     this.nodes = nodes;
     request = context.getRequest();
     merger = new ResultMerger(request);
@@ -57,6 +62,7 @@ final class ResultPhases {
   CompletableFuture<SearchResponse> createResponse() {
     context.trace().enterPhase(SearchTrace.Phase.MERGE);
     List<NodeResult> results = nodes.getResults();
+    checkRetention(results);
     return mergeResults(results)
         .thenCompose(
             merged -> {
@@ -71,6 +77,18 @@ final class ResultPhases {
                               ? createResponse()
                               : reduceAggregations(results, merged));
             });
+  }
+
+  private void checkRetention(List<NodeResult> results) {
+    RetentionCheck check =
+        new RetentionCheck(context.service().getEnvironment().tombstoneRetention());
+    Map<IndexId, List<NodeReply<?>>> repliesByIndex = new HashMap<>();
+    for (NodeResult result : results) {
+      repliesByIndex
+          .computeIfAbsent(result.getIndex().getIndexId(), _ -> new ArrayList<>())
+          .add(result.getReply());
+    }
+    repliesByIndex.values().forEach(check::checkReplies);
   }
 
   private CompletableFuture<QueryResult> mergeResults(List<NodeResult> results) {
@@ -218,6 +236,7 @@ final class ResultPhases {
       context.service().getDocumentSizes().recordPage(page.getFirst().indexId(), hits);
     }
     return new SearchResponse(
+        indices.stream().map(index -> index.plan().index()).toList(),
         shardCount,
         merger.getTotalHits(merged),
         merger.getMaxScore(merged),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.query.QueryService;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
@@ -55,6 +56,7 @@ class SearchPhasesTest {
               node,
               searcher,
               WaveSettings.DEFAULT,
+              /* tombstoneRetention= */ Duration.ofSeconds(1),
               cluster.simulator.getRandom());
       coordinator =
           new QueryService(
@@ -144,11 +146,30 @@ class SearchPhasesTest {
 
     cluster.simulator.waitFor(
         coordinator.search(
-            "listings",
+            () -> "listings",
             ParsedSearch.parse(json.getBytes(UTF_8)),
             MemoryBudget.createUnlimited().openAccount()));
 
     assertThat(cluster.nodes.getLast().sliceCount).isEqualTo(expectedTaskCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, false", "1500, true"})
+  void searchesAgainIfTombstonesMayHaveExpiredBetweenTwoSnapshots(
+      int pauseMillis, boolean expectsRestart) {
+    // These are both replicas of shards that hold some generations of a slot.
+    List<ReadNode> pausedNodes = cluster.nodes.subList(0, 2);
+    pausedNodes.forEach(node -> node.process.pause());
+    CompletableFuture<SearchResponse> count =
+        coordinator.search(
+            () -> "listings",
+            ParsedSearch.parse("{\"size\":0,\"track_total_hits\":true}".getBytes(UTF_8)),
+            MemoryBudget.createUnlimited().openAccount());
+    cluster.simulator.runFor(Duration.ofMillis(pauseMillis));
+    searcher.scoreFunction = _ -> 0;
+    pausedNodes.forEach(node -> node.process.resume());
+
+    assertThat(cluster.simulator.waitFor(count).totalHits().value() == 0).isEqualTo(expectsRestart);
   }
 
   /** Also runs the search from which the coordinator learns the size. */
@@ -170,7 +191,7 @@ class SearchPhasesTest {
         "{\"from\":%d,\"size\":%d,\"track_total_hits\":%d}".formatted(from, size, countLimit);
     return coordinator
         .search(
-            "listings",
+            () -> "listings",
             ParsedSearch.parse(json.getBytes(UTF_8)),
             MemoryBudget.createUnlimited().openAccount())
         .thenAccept(

@@ -2,6 +2,7 @@ package com.kavra.search.server.rest.common;
 
 import com.google.common.base.Splitter;
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * @param expression names, aliases and patterns, separated by commas
  * @param ignoreUnavailable whether an unknown name is left out instead of failing with 404
  */
-public record IndexSelector(String expression, boolean ignoreUnavailable) {
+public record IndexSelector(String expression, boolean ignoreUnavailable) implements IndexTarget {
   public static final List<String> PARAMETERS =
       List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
 
@@ -37,11 +38,19 @@ public record IndexSelector(String expression, boolean ignoreUnavailable) {
         request.getBoolean("ignore_unavailable", false));
   }
 
+  @Override
+  public List<IndexMetadata> resolveIndices(ClusterMap map) {
+    return map.getNameResolver().resolveExpression(narrowExpression(map));
+  }
+
+  @Override
+  public boolean needsLatestMap(ClusterMap map) {
+    return IndexNameResolver.isPattern(expression) || (ignoreUnavailable && hasUnknownName(map));
+  }
+
   /** Returns the selected indices in {@code map}, by name. */
   public List<IndexMetadata> resolve(ClusterMap map) {
-    return map.getNameResolver().resolveExpression(narrowExpression(map)).stream()
-        .sorted(Comparator.comparing(IndexMetadata::name))
-        .toList();
+    return resolveIndices(map).stream().sorted(Comparator.comparing(IndexMetadata::name)).toList();
   }
 
   /** Returns the selected indices as of now: a change that was acknowledged earlier is seen. */

@@ -2,7 +2,6 @@ package com.kavra.search.server.rest.search;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.ErrorType;
@@ -26,13 +25,11 @@ import tools.jackson.databind.node.ObjectNode;
 public final class DeleteByQueryEndpoint {
   private static final int DEFAULT_BATCH_SIZE = 1000;
 
-  private final ClusterMapSource mapSource;
   private final SearchCoordinator searches;
   private final WriteEndpoints.Coordinator writes;
 
-  public DeleteByQueryEndpoint(
-      ClusterMapSource mapSource, SearchCoordinator searches, WriteEndpoints.Coordinator writes) {
-    this.mapSource = mapSource;
+  public DeleteByQueryEndpoint(SearchCoordinator searches, WriteEndpoints.Coordinator writes) {
+
     this.searches = searches;
     this.writes = writes;
   }
@@ -57,17 +54,14 @@ public final class DeleteByQueryEndpoint {
     searches.checkAdmission();
 
     Parameters.checkChoice(request, "wait_for_completion", "true", "");
-    Parameters.checkChoice(request, "requests_per_second", "-1");
+    Parameters.checkChoice(request, "requests_per_second", "-1", "-1.0");
     Parameters.checkChoice(request, "conflicts", "abort", "proceed");
     SearchRequestParser.checkBodySize(request.getRequiredBody().length);
     QueryDeletion.Options options =
         JsonCursor.parse(request.getBody(), cursor -> readOptions(request, cursor));
-    return IndexSelector.of(request)
-        .fetchIndices(mapSource)
-        .thenCompose(
-            indices ->
-                new QueryDeletion(searches, writes, options, request.getMemoryAccount())
-                    .start(indices));
+    return new QueryDeletion(
+            searches, writes, options, request.getMemoryAccount(), IndexSelector.of(request))
+        .start();
   }
 
   private static QueryDeletion.Options readOptions(RestRequest request, JsonCursor cursor) {

@@ -38,7 +38,7 @@ record ExplainEndpoint(SearchCoordinator coordinator) {
     return request
         .cancelOnDisconnect(
             coordinator.search(
-                request.getPathVariable("index"), search, request.getMemoryAccount()))
+                () -> request.getPathVariable("index"), search, request.getMemoryAccount()))
         .thenApply(response -> renderResult(request, response.hits()));
   }
 

@@ -3,20 +3,18 @@ package com.kavra.search.server.rest.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.KavraException;
-import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SortKey;
+import com.kavra.search.server.rest.search.ScrollCursor.HitKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -26,12 +24,11 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param search the body of {@code cursor}
  */
-record FixedOrderScroll(
-    ScrollCursor cursor,
-    ParsedSearch search,
-    Function<ParsedSearch, CompletableFuture<SearchResponse>> searcher) {
+record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence searches) {
   /** The most values of an {@code ids} query. */
   private static final int MAX_ID_COUNT = 65_536;
+
+  private static final int MIN_SPARE_HIT_COUNT = 1000;
 
   /** Returns whether an update or a change of statistics can reorder the hits of {@code sort}. */
   static boolean isNeeded(List<SortKey> sort) {
@@ -51,7 +48,7 @@ record FixedOrderScroll(
         .thenCompose(
             all ->
                 fetchHits(
-                    all.hits().stream().map(this::formatKey).toList(),
+                    all.hits().stream().map(this::createKey).toList(),
                     new ArrayList<>(),
                     _ -> all));
   }
@@ -65,13 +62,14 @@ record FixedOrderScroll(
             .put("size", size)
             .put("_source", false)
             .without(List.of("highlight", "explain", "docvalue_fields"));
-    return runSearch(body)
+    return searches
+        .runSearch(body)
         .thenCompose(
             response -> {
               long hitCount = response.totalHits() == null ? 0 : response.totalHits().value();
               return hitCount <= size
                   ? completedFuture(response)
-                  : listHits(hitCount).exceptionallyCompose(FixedOrderScroll::explainLimit);
+                  : listHits(chooseListSize(hitCount));
             });
   }
 
@@ -80,25 +78,24 @@ record FixedOrderScroll(
    * client's loop.
    */
   private CompletableFuture<ScrollCursor.Page> fetchHits(
-      List<String> keys,
+      List<HitKey> keys,
       List<SearchResponse.Hit> hits,
       UnaryOperator<SearchResponse> responseSelector) {
     int pageSize = search.request().size();
+    int indexCount = Ints.max(1, cursor.indices().indices().size(), searches.getIndices().size());
     // An id can have a hit in each index.
-    int keyCount =
-        Math.min(
-            keys.size(),
-            Math.clamp(pageSize / Math.max(1, cursor.indexIds().size()), 1, MAX_ID_COUNT));
-    return runSearch(createBody(keys.subList(0, keyCount)))
+    int keyCount = Math.min(keys.size(), Math.clamp(pageSize / indexCount, 1, MAX_ID_COUNT));
+    return searches
+        .runSearch(cursor.createBodyForKeys(keys.subList(0, keyCount), indexCount))
         .thenCompose(
             response -> {
-              Map<String, SearchResponse.Hit> hitsByKey =
-                  Maps.uniqueIndex(response.hits(), this::formatKey);
+              Map<HitKey, SearchResponse.Hit> hitsByKey =
+                  Maps.uniqueIndex(response.hits(), this::createKey);
               int usedCount = 0;
               while (usedCount < keyCount && hits.size() < pageSize) {
                 Optional.ofNullable(hitsByKey.get(keys.get(usedCount++))).ifPresent(hits::add);
               }
-              List<String> laterKeys = keys.subList(usedCount, keys.size());
+              List<HitKey> laterKeys = keys.subList(usedCount, keys.size());
               return hits.size() < pageSize && !laterKeys.isEmpty()
                   ? fetchHits(laterKeys, hits, responseSelector)
                   : completedFuture(
@@ -111,34 +108,22 @@ record FixedOrderScroll(
             });
   }
 
-  /** Returns the search, restricted to the ids of {@code keys}. */
-  private ObjectNode createBody(List<String> keys) {
-    ObjectNode body = cursor.createNextBody();
-    Optional.ofNullable(body.remove("query"))
-        .ifPresentOrElse(
-            body.withArray("/query/bool/must")::add,
-            () -> body.withObject("/query/bool/must/0/match_all"));
-    ArrayNode ids = body.withArray("/query/bool/filter/ids/values");
-    keys.forEach(key -> ids.add(key.substring(key.indexOf(':') + 1)));
-    return body;
+  /** Returns a size that leaves room for concurrent inserts, or throws a 400. */
+  private long chooseListSize(long hitCount) {
+    int maxWindow =
+        searches.getIndices().stream()
+            .mapToInt(index -> index.schema().maxResultWindow())
+            .min()
+            .orElseThrow();
+    if (hitCount > maxWindow) {
+      throw ErrorType.VALIDATION.createException(
+          "a scroll with [sort] fixes the order of all its %d hits, which must fit index.max_result_window of %d; for more, remove [sort] or use [search_after]",
+          hitCount, maxWindow);
+    }
+    return Math.min(maxWindow, 2 * hitCount + MIN_SPARE_HIT_COUNT);
   }
 
-  private CompletableFuture<SearchResponse> runSearch(ObjectNode body) {
-    return completedFuture(body)
-        .thenCompose(_ -> searcher.apply(ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body))));
-  }
-
-  private String formatKey(SearchResponse.Hit hit) {
-    return cursor.indexIds().headMap(hit.index()).size() + ":" + hit.document().id();
-  }
-
-  private static CompletableFuture<SearchResponse> explainLimit(Throwable failure) {
-    KavraException error = KavraException.from(failure);
-    return CompletableFuture.failedFuture(
-        error.getType() != ErrorType.ILLEGAL_ARGUMENT
-            ? error
-            : ErrorType.VALIDATION.createException(
-                "a scroll with [sort] fixes the order of all its hits, which must fit index.max_result_window; for more, remove [sort] or use [search_after]: %s",
-                error.getMessage()));
+  private HitKey createKey(SearchResponse.Hit hit) {
+    return HitKey.fromHit(hit, searches.getIndices());
   }
 }

@@ -10,14 +10,12 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.Collapse;
 import com.kavra.search.model.search.ParsedSearch;
-import com.kavra.search.server.http.RestRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,15 +25,10 @@ import tools.jackson.databind.node.ObjectNode;
  * group.
  */
 record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse page) {
-  /**
-   * Runs {@code search} with {@code searcher}, and then the search for its inner hits if it has
-   * any.
-   */
+  /** Runs {@code search}, and then the search for its inner hits if it has any. */
   static CompletableFuture<SearchResponse> searchAndExpand(
-      RestRequest request,
-      ParsedSearch search,
-      Function<ParsedSearch, CompletableFuture<SearchResponse>> searcher) {
-    CompletableFuture<SearchResponse> response = request.startPart(() -> searcher.apply(search));
+      ParsedSearch search, SearchSequence searches) {
+    CompletableFuture<SearchResponse> response = searches.runSearch(() -> search);
     Collapse collapse = search.request().collapse();
     if (collapse == null || collapse.innerHits().isEmpty()) {
       return response;
@@ -45,9 +38,7 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
           GroupExpansion expansion = new GroupExpansion(search, collapse, page);
           return page.hits().isEmpty()
               ? completedFuture(page)
-              : request
-                  .startPart(() -> searcher.apply(expansion.createSearch()))
-                  .thenApply(expansion::addInnerHits);
+              : searches.runSearch(expansion::createSearch).thenApply(expansion::addInnerHits);
         });
   }
 

@@ -1,9 +1,9 @@
 package com.kavra.search.server.rest.search;
 
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
@@ -39,7 +39,7 @@ final class QueryDeletion {
 
   private record Failure(WriteRequest request, KavraException error) {}
 
-  private final SearchCoordinator searches;
+  private final SearchSequence searches;
   private final WriteEndpoints.Coordinator writes;
   private final Options options;
   private final MemoryAccount account;
@@ -54,18 +54,22 @@ final class QueryDeletion {
   private int searchRetryCount;
 
   QueryDeletion(
-      SearchCoordinator searches,
+      SearchCoordinator coordinator,
       WriteEndpoints.Coordinator writes,
       Options options,
-      MemoryAccount account) {
-    this.searches = searches;
+      MemoryAccount account,
+      IndexTarget indices) {
+    this.searches =
+        new SearchSequence(
+            (target, searchFactory) -> coordinator.search(target, searchFactory.get(), account),
+            indices);
     this.writes = writes;
     this.options = options;
     this.account = account;
   }
 
-  CompletableFuture<RestResponse> start(List<IndexMetadata> indices) {
-    runBatch(ScrollCursor.create(indices, options.search()), 0);
+  CompletableFuture<RestResponse> start() {
+    runBatch(ScrollCursor.create(options.search()), 0);
     return response;
   }
 
@@ -76,7 +80,7 @@ final class QueryDeletion {
     var _ =
         CompletableFuture.supplyAsync(
                 () -> cursor, CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS))
-            .thenCompose(current -> current.fetchPage(searches, account))
+            .thenCompose(current -> current.fetchPage(searches))
             .thenCompose(
                 page -> {
                   account.release(account.getReservedBytes() - reservedBytes);
@@ -118,7 +122,8 @@ final class QueryDeletion {
                         hit.document().id(),
                         new WriteAction.Delete(),
                         new WriteCondition.IfSeqNo(
-                            hit.document().seqNo(), WriteCondition.PRIMARY_TERM)))
+                            hit.document().seqNo(), WriteCondition.PRIMARY_TERM),
+                        hit.rank().indexId()))
             .toList();
     batchCount += deletes.isEmpty() ? 0 : 1;
     return writes
@@ -162,18 +167,28 @@ final class QueryDeletion {
   }
 
   private RestResponse renderResponse() {
-    int status =
-        failures.stream()
-            .mapToInt(failure -> getReportedType(failure.error().getType()).getHttpStatus())
-            .max()
-            .orElse(200);
-    return RestResponse.ofJson(status, this::writeResponse);
+    return RestResponse.ofJson(computeStatus(), this::writeResponse);
   }
 
-  /** A client would repeat the request after a 429 or 503, and so exceed {@code max_docs}. */
-  private ErrorType getReportedType(ErrorType type) {
-    boolean isRetryable = type == ErrorType.BUSY || type == ErrorType.UNAVAILABLE;
-    return isRetryable && deletedCount > 0 ? ErrorType.WRITE_OUTCOME_UNKNOWN : type;
+  /**
+   * Any status but 409 and 500 promises that nothing was or will be deleted. After a 429 or 503, a
+   * client would also repeat the request, and so exceed {@code max_docs}.
+   */
+  private int computeStatus() {
+    boolean mayHaveDeleted =
+        deletedCount > 0
+            || failures.stream()
+                .anyMatch(failure -> failure.error().getType() == ErrorType.WRITE_OUTCOME_UNKNOWN);
+    return failures.stream()
+        .map(failure -> failure.error().getType())
+        .map(
+            type ->
+                mayHaveDeleted && type != ErrorType.VERSION_CONFLICT
+                    ? ErrorType.WRITE_OUTCOME_UNKNOWN
+                    : type)
+        .mapToInt(ErrorType::getHttpStatus)
+        .max()
+        .orElse(200);
   }
 
   private void writeResponse(JsonGenerator json) {

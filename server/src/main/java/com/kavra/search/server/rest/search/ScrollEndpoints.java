@@ -8,7 +8,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.TimeValues;
 import com.kavra.search.model.search.ParsedSearch;
-import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -22,6 +21,7 @@ import java.util.stream.Stream;
 
 /** {@code _search?scroll} and {@code _search/scroll}, which read all hits of a search in pages. */
 final class ScrollEndpoints {
+  private static final long EXPECTED_BYTES_PER_LISTED_HIT = 16;
   private static final String[] PATHS = {"/_search/scroll", "/_search/scroll/{scroll_id}"};
 
   private final ClusterMapSource mapSource;
@@ -47,51 +47,54 @@ final class ScrollEndpoints {
 
   CompletableFuture<RestResponse> startScroll(RestRequest request, ParsedSearch search) {
     request.getDuration("scroll", Duration.ZERO);
-    return IndexSelector.of(request)
-        .fetchIndices(mapSource)
-        .thenCompose(indices -> renderPage(request, ScrollCursor.create(indices, search)));
+    long startNanos = System.nanoTime();
+    return SearchSequence.runWithRestarts(
+            SearchSequence.createSearcher(coordinator, request),
+            IndexSelector.of(request),
+            ScrollCursor.create(search)::fetchPage)
+        .thenApply(page -> renderPage(request, page, /* isFirstPage= */ true, startNanos));
   }
 
   private CompletableFuture<RestResponse> continueScroll(RestRequest request) {
     coordinator.checkAdmission();
-    ScrollCursor cursor = ScrollCursor.decode(readScrollId(request));
-    return mapSource
-        .confirmLatestMap()
-        .thenCompose(
-            map -> {
-              cursor.checkIndices(map);
-              return renderPage(request, cursor);
-            });
+    long startNanos = System.nanoTime();
+    ScrollCursor cursor = ScrollIds.decodeCursor(readScrollId(request), request.getMemoryAccount());
+    return cursor
+        .fetchPage(
+            new SearchSequence(
+                SearchSequence.createSearcher(coordinator, request), cursor.indices()))
+        .thenApply(page -> renderPage(request, page, /* isFirstPage= */ false, startNanos));
   }
 
-  private CompletableFuture<RestResponse> renderPage(RestRequest request, ScrollCursor cursor) {
-    long startNanos = System.nanoTime();
-    return cursor
-        .fetchPage(coordinator, request.getMemoryAccount())
-        .thenApply(
-            page -> {
-              SearchResponseWriter writer =
-                  new SearchResponseWriter(
-                      page.search(),
-                      ResponseFormat.read(request),
-                      page.response(),
-                      Responses.computeTookMillis(startNanos),
-                      mapSource.getMap());
-              return RestResponse.ofJson(
-                      200,
-                      json -> {
-                        writer.writeFields(
-                            json.writeStartObject()
-                                .writeStringProperty("_scroll_id", page.next().encode()));
-                        json.writeEndObject();
-                      })
-                  .withExpectedBytes(writer.estimateBytes());
-            });
+  private RestResponse renderPage(
+      RestRequest request, ScrollCursor.Page page, boolean isFirstPage, long startNanos) {
+    SearchResponseWriter writer =
+        new SearchResponseWriter(
+            page.search(),
+            ResponseFormat.read(request),
+            page.response(),
+            Responses.computeTookMillis(startNanos),
+            mapSource.getMap());
+    long idBytes =
+        page.search().json().length
+            + EXPECTED_BYTES_PER_LISTED_HIT * page.next().remainingHits().size();
+    return RestResponse.ofJson(
+            200,
+            json -> {
+              String scrollId = ScrollIds.encodeCursor(page.next(), isFirstPage);
+              writer.writeFields(
+                  json.writeStartObject().writeStringProperty("_scroll_id", scrollId));
+              json.writeEndObject();
+            })
+        .withExpectedBytes(writer.estimateBytes() + idBytes);
   }
 
   private static String readScrollId(RestRequest request) {
-    // Base64 makes a search a third longer.
-    SearchRequestParser.checkBodySize(request.getBody().length / 2);
+    if (request.getBody().length > ScrollIds.MAX_BODY_BYTES) {
+      throw ErrorType.TOO_LARGE.createException(
+          "the body of a scroll request may have at most %d bytes, got %d",
+          ScrollIds.MAX_BODY_BYTES, request.getBody().length);
+    }
     String bodyId =
         request.getBody().length == 0
             ? ""

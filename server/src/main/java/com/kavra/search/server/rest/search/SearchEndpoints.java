@@ -135,15 +135,9 @@ public final class SearchEndpoints {
 
   private CompletableFuture<SearchResponse> startSearch(
       RestRequest request, IndexSelector selector, ParsedSearch search) {
-    return selector
-        .fetchExpression(mapSource)
-        .thenCompose(
-            expression ->
-                GroupExpansion.searchAndExpand(
-                    request,
-                    search,
-                    part ->
-                        request.cancelOnDisconnect(
-                            coordinator.search(expression, part, request.getMemoryAccount()))));
+    return SearchSequence.runWithRestarts(
+        SearchSequence.createSearcher(coordinator, request),
+        selector,
+        searches -> GroupExpansion.searchAndExpand(search, searches));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.get.GetRequest;
@@ -17,7 +18,9 @@ import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
@@ -81,6 +84,25 @@ final class QueryDeletionTest {
     assertThat(deleteMatches(/* proceeds= */ true).status()).isEqualTo(expectedStatus);
   }
 
+  @Test
+  void unknownOutcomeOutranksARefusal() {
+    addPage(INDEX.id(), "a", "b");
+    errorsById.put("a", ErrorType.WRITE_OUTCOME_UNKNOWN);
+    errorsById.put("b", ErrorType.UNAVAILABLE);
+
+    assertThat(deleteMatches(/* proceeds= */ true).status()).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 403", "b, 500"})
+  void statusIsForbiddenOnlyIfNothingWasDeleted(String blockedId, int expectedStatus) {
+    addPage(INDEX.id(), "a");
+    addPage(INDEX.id(), "b");
+    errorsById.put(blockedId, ErrorType.INDEX_BLOCKED);
+
+    assertThat(deleteMatches(/* proceeds= */ true).status()).isEqualTo(expectedStatus);
+  }
+
   private void addPage(IndexId indexId, String... ids) {
     RankedHit rank =
         new RankedHit(
@@ -100,12 +122,14 @@ final class QueryDeletionTest {
             new PageCoordinator(),
             (requests, _) -> completedFuture(requests.stream().map(this::applyDelete).toList()),
             new QueryDeletion.Options(search, Long.MAX_VALUE, proceeds, Duration.ofSeconds(1)),
-            new MemoryBudget(1 << 30).openAccount())
-        .start(List.of(INDEX))
+            new MemoryBudget(1 << 30).openAccount(),
+            INDEX::name)
+        .start()
         .join();
   }
 
   private WriteOutcome applyDelete(WriteRequest request) {
+    assertThat(request.indexId()).isEqualTo(INDEX.id());
     ErrorType error = errorsById.get(request.id());
     if (error != null) {
       return new WriteOutcome.Failure(new KavraException(error, "injected"));
@@ -121,11 +145,23 @@ final class QueryDeletionTest {
 
     @Override
     public CompletableFuture<SearchResponse> search(
-        String indexExpression, ParsedSearch search, MemoryAccount memoryAccount) {
+        IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount) {
       List<SearchResponse.Hit> hits = pages.isEmpty() ? List.of() : pages.remove();
+      IndexId currentId = hits.isEmpty() ? INDEX.id() : hits.getFirst().rank().indexId();
+      IndexMetadata current =
+          IndexMetadata.create(currentId, INDEX.name(), 0, IndexSettings.DEFAULTS, Mapping.EMPTY);
+      ClusterMap map =
+          ClusterMap.EMPTY.applyChanges(List.of(new MapChange.PutIndex(current.asOpen(List.of()))));
       return completedFuture(
           new SearchResponse(
-              1, new TotalHits(3, true), Float.NaN, hits, List.of(), Map.of(), null));
+              target.resolveIndices(map),
+              1,
+              new TotalHits(3, true),
+              Float.NaN,
+              hits,
+              List.of(),
+              Map.of(),
+              null));
     }
 
     @Override

@@ -1,0 +1,27 @@
+package com.kavra.search.cluster.search;
+
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import java.util.List;
+
+/**
+ * The indices that a search addresses. The search resolves them anew whenever it restarts, so its
+ * answer comes from one state of the names.
+ */
+public interface IndexTarget {
+  /** Returns the names, aliases and patterns, separated by commas. */
+  String expression();
+
+  /** Returns the indices in {@code map}, or throws a 404. */
+  default List<IndexMetadata> resolveIndices(ClusterMap map) {
+    return map.getNameResolver().resolveExpression(expression());
+  }
+
+  /**
+   * Returns whether {@link #resolveIndices} would silently omit an index that {@code map} lacks.
+   */
+  default boolean needsLatestMap(ClusterMap map) {
+    return IndexNameResolver.isPattern(expression());
+  }
+}

@@ -1,0 +1,11 @@
+# Searches got 404 or mixed two indices during an alias swap
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** `ignore_unavailable` and the first page of a scroll got 404 when an index was deleted. A collapsed hit of the old index had inner hits of the new one.
+
+**Cause.** Names were resolved before the read, whose restart kept the result, or once for each search of a request.
+
+**Fix.** A search gets an `IndexTarget`, which it resolves at every start, and its response lists the indices that it read. `SearchSequence` sends the later searches of a request to those ids, and starts the request again if one is deleted, up to 8 times. The cost is that repeat.
+
+**Test.** `SearchSequenceTest`.

@@ -1,0 +1,103 @@
+package com.kavra.search.server.rest.search;
+
+import com.kavra.search.cluster.search.IndexTarget;
+import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.server.http.RestRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The searches of one request, which run one at a time. The first resolves the names, and the
+ * others read the same indices, or get 404 if one has been deleted.
+ */
+final class SearchSequence {
+  private static final int MAX_RESTART_COUNT = 8;
+
+  /** Starts one search. */
+  interface Searcher {
+    CompletableFuture<SearchResponse> startSearch(
+        IndexTarget target, Supplier<ParsedSearch> searchFactory);
+  }
+
+  private final Searcher searcher;
+  private IndexTarget target;
+  private List<IndexMetadata> indices = List.of();
+
+  SearchSequence(Searcher searcher, IndexTarget target) {
+    this.searcher = searcher;
+    this.target = target;
+  }
+
+  /**
+   * Returns a searcher whose searches are charged to {@code request}, and end with its connection.
+   */
+  static Searcher createSearcher(SearchCoordinator coordinator, RestRequest request) {
+    return (target, searchFactory) ->
+        request.startPart(
+            () ->
+                request.cancelOnDisconnect(
+                    coordinator.search(target, searchFactory.get(), request.getMemoryAccount())));
+  }
+
+  /** Runs {@code read}, and runs it again if an index is deleted between two of its searches. */
+  static <T> CompletableFuture<T> runWithRestarts(
+      Searcher searcher, IndexTarget target, Function<SearchSequence, CompletableFuture<T>> read) {
+    return runAttempt(searcher, target, read, 0);
+  }
+
+  CompletableFuture<SearchResponse> runSearch(Supplier<ParsedSearch> searchFactory) {
+    return searcher
+        .startSearch(target, searchFactory)
+        .thenApply(
+            response -> {
+              indices = response.indices();
+              target = PinnedIndices.fromMetadata(indices);
+              return response;
+            });
+  }
+
+  CompletableFuture<SearchResponse> runSearch(ObjectNode body) {
+    return runSearch(() -> ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body)));
+  }
+
+  /** Returns a sequence over {@code selectedIndices}. */
+  SearchSequence selectIndices(List<IndexMetadata> selectedIndices) {
+    return new SearchSequence(searcher, PinnedIndices.fromMetadata(selectedIndices));
+  }
+
+  /** Returns the indices that the last search has read, always in the same order. */
+  List<IndexMetadata> getIndices() {
+    return indices;
+  }
+
+  private static <T> CompletableFuture<T> runAttempt(
+      Searcher searcher,
+      IndexTarget target,
+      Function<SearchSequence, CompletableFuture<T>> read,
+      int restartCount) {
+    SearchSequence searches = new SearchSequence(searcher, target);
+    return read.apply(searches)
+        .exceptionallyCompose(
+            failure -> {
+              KavraException error = KavraException.from(failure);
+              if (searches.indices.isEmpty() || error.getType() != ErrorType.INDEX_NOT_FOUND) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              if (restartCount == MAX_RESTART_COUNT) {
+                throw ErrorType.UNAVAILABLE.createException(
+                    "the indices of [%s] changed during each of %d attempts",
+                    target.expression(), restartCount + 1);
+              }
+              return runAttempt(searcher, target, read, restartCount + 1);
+            });
+  }
+}
