@@ -42,5 +42,4 @@ which an unsealed partition accepts ids that exist elsewhere. The repair is ther
 | A restarted survivor outside the metadata group had a stored map up to 30 s behind its shards | Seeds 536 and 744 | New schemas and generations are stored at once, and owners within about a second. |
 | The only survivor was draining, so no index could be created | Seed 14 of `LostMajorityRun` | Drains are cancelled if no node is active. |
 
-Not handled: a shard that is ahead of every remaining copy of the map. The repair follows the map, so it drops a partition
-that moved in later. That needs a map change that no remaining node has stored, followed by a shard command that one has.
+A shard that is ahead of every remaining copy of the map is [handled since](bug-k1-recover-drops-moved-partition.md).

@@ -80,6 +80,9 @@ public interface ClusterAdmin {
   CompletableFuture<Void> recordRecovery(
       List<NodeId> expelledNodes, @Nullable RecoveredGroup group);
 
+  /** Corrects the map from the shards of an index, in a recovery. */
+  CompletableFuture<Void> repairIndex(IndexRepair repair);
+
   /** Returns health, sizes and move progress from the controller, and brings the map up to date. */
   CompletableFuture<ClusterStatus> fetchStatus();
 }

@@ -101,6 +101,12 @@ public interface ShardEngine extends AutoCloseable {
   /** Removes the documents, tombstones and counter of {@code partition}. */
   void dropPartition(PartitionId partition);
 
+  /** Removes the documents and tombstones with {@code ids}, without leaving tombstones. */
+  void removeIds(PartitionId partition, List<String> ids);
+
+  /** Returns a cursor over the current ids of {@code partition}. The caller closes it. */
+  IdCursor openIdCursor(PartitionId partition);
+
   /** Returns the document or tombstone with {@code id}, or null if the partition has neither. */
   @Nullable DocumentState getDocumentState(PartitionId partition, String id);
 

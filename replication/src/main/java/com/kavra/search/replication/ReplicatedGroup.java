@@ -83,8 +83,10 @@ public interface ReplicatedGroup<R> {
    * durable and applied.
    *
    * @param changeNumber as in {@link #changeVoters}
+   * @param checkpointPeers the members from which a checkpoint can be copied meanwhile
    */
-  CompletableFuture<Void> forceSoleVoter(long changeNumber, List<byte[]> commands);
+  CompletableFuture<Void> forceSoleVoter(
+      long changeNumber, List<byte[]> commands, List<NodeId> checkpointPeers);
 
   /** On the leader, makes the voter {@code target} the leader. */
   CompletableFuture<Void> transferLeadership(NodeId target);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.HealthSummary;
+import com.kavra.search.cluster.IndexRepair;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
@@ -165,6 +166,7 @@ final class Controller {
           commitAndReply(map -> SnapshotPlanner.planRemoval(map, delete.name()));
       case ControllerRequest.StartSnapshotJob start ->
           commitAndReply(map -> SnapshotPlanner.planStart(map, start.job()));
+      case ControllerRequest.RepairIndex(IndexRepair repair) -> commitAndReply(repair::planChanges);
       case ControllerRequest.RecordRecovery recovery ->
           commitAndReply(
               map ->

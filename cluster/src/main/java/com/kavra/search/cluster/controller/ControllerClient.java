@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterStatus;
+import com.kavra.search.cluster.IndexRepair;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.RecoveredGroup;
 import com.kavra.search.cluster.membership.MembershipMessages;
@@ -185,6 +186,11 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> startSnapshotJob(SnapshotJob job) {
     return sendChange(() -> new ControllerRequest.StartSnapshotJob(job));
+  }
+
+  @Override
+  public CompletableFuture<Void> repairIndex(IndexRepair repair) {
+    return sendRequest(new ControllerRequest.RepairIndex(repair)).thenAccept(_ -> {});
   }
 
   @Override

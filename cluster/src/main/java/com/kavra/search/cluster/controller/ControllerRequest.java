@@ -3,6 +3,7 @@ package com.kavra.search.cluster.controller;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.IndexRepair;
 import com.kavra.search.cluster.RecoveredGroup;
 import com.kavra.search.cluster.membership.MembershipMessages.JoinRequest;
 import com.kavra.search.model.IndexId;
@@ -60,6 +61,8 @@ sealed interface ControllerRequest {
   record DeleteRepository(String name) implements ControllerRequest {}
 
   record StartSnapshotJob(SnapshotJob job) implements ControllerRequest {}
+
+  record RepairIndex(IndexRepair repair) implements ControllerRequest {}
 
   record RecordRecovery(List<NodeId> expelledNodes, @Nullable RecoveredGroup group)
       implements Idempotent {}

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * member/expelled          the nodes that a recovery has expelled, if any
  * member/groups/NAME/      one replica
  * member/invalid           present once the directory must not be used again
- * quarantine/ID/           a former member/, kept until the cluster has replaced its replicas
+ * quarantine/ID/           a former member/, kept until {@link #deleteQuarantine}
  * </pre>
  *
  * <p>A node whose {@code member/} is absent, damaged or marked invalid gets a new id (I11).
@@ -208,8 +208,35 @@ public final class DataDirectory {
     DurableFiles.syncDirectory(root.resolve(MEMBER));
   }
 
-  void deleteQuarantine() throws IOException {
-    DurableFiles.deleteRecursively(root.resolve(QUARANTINE));
+  /**
+   * Deletes the former members whose replicas the cluster has replaced. One that a recovery went on
+   * without may have the only copy of acknowledged writes, so only an operator deletes it.
+   */
+  void deleteQuarantine(ClusterMap map) throws IOException {
+    boolean isAnyKept = false;
+    for (Path quarantined : listEntries(root.resolve(QUARANTINE))) {
+      if (wasExpelled(quarantined, map)) {
+        isAnyKept = true;
+        LOGGER.warn(
+            "Keeping {}, which may hold writes that a recovery has lost. Delete it to free its disk space",
+            quarantined);
+      } else {
+        DurableFiles.deleteRecursively(quarantined);
+      }
+    }
+    if (!isAnyKept) {
+      Files.deleteIfExists(root.resolve(QUARANTINE));
+    }
+  }
+
+  private static boolean wasExpelled(Path member, ClusterMap map) {
+    try {
+      StoredMembership membership = getMembershipFile(member).read();
+      return map.getExpelledNodes().contains(membership.nodeId())
+          || map.hasLostMember(membership.nodeId(), membership.map().version());
+    } catch (CorruptStateException _) {
+      return !map.getExpelledNodes().isEmpty();
+    }
   }
 
   private StoredEpochs readNewestEpochs(Path member) {

@@ -177,7 +177,7 @@ public final class MembershipService {
         && map.getNodes().stream().filter(node -> node.name().equals(localNode.name())).count()
             == 1) {
       quarantineDeleted = true;
-      FileTask.submitTask(environment, directory::deleteQuarantine)
+      FileTask.submitTask(environment, () -> directory.deleteQuarantine(map))
           .exceptionally(
               failure -> {
                 LOGGER.warn("Cannot delete the quarantined data", failure);

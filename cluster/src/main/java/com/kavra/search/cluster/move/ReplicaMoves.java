@@ -57,7 +57,7 @@ final class ReplicaMoves {
       }
     }
     GroupStatus status = replica.getGroup().getStatus();
-    if (replica.isClosed() || !status.isLeader()) {
+    if (replica.isClosed() || !replica.canRunMoves()) {
       return;
     }
     for (OutgoingMove outgoing : replica.getStateMachine().getMetadata().getOutgoingMoves()) {
@@ -76,6 +76,7 @@ final class ReplicaMoves {
    * log.
    */
   CompletableFuture<MoveStatus> controlMove(MoveRequest request) {
+    replica.checkMovesEnabled();
     MovePhase phase = replica.getStateMachine().getMetadata().findSourcePhase(request.move());
     MoveDriver driver = drivers.get(request.move());
     ShardLocation target = request.target();

@@ -168,7 +168,14 @@ public final class ClusterNode {
     recoveryAdmin = new RecoveryAdmin(environment, mapSource, admin, shardClient);
     recoveryParticipant =
         new RecoveryParticipant(
-            environment, directory, localMap, mapSource, membership, replicas::findGroup);
+            environment,
+            directory,
+            localMap,
+            mapSource,
+            membership,
+            shardService,
+            shardClient,
+            replicas::findGroup);
   }
 
   /**

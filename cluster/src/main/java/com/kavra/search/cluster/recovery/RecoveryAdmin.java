@@ -102,6 +102,10 @@ public final class RecoveryAdmin {
         .askNodes(map.getNodes(), RecoveryMessages.SURVEY, true, SURVEY_TIMEOUT)
         .thenCompose(
             surveys -> {
+              if (!surveys.containsKey(environment.getLocalNodeId())) {
+                throw ErrorType.UNAVAILABLE.createException(
+                    "this node is starting or overloaded; request the plan again");
+              }
               NodeId newest =
                   Collections.max(
                           surveys.entrySet(),

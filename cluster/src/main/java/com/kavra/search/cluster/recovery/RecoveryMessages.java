@@ -1,5 +1,9 @@
 package com.kavra.search.cluster.recovery;
 
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.LogPosition;
@@ -16,11 +20,15 @@ final class RecoveryMessages {
       MessageType.ofRecords("recovery.expel", MapChange.ExpelNodes.class, Boolean.class);
 
   /** Fails with a 503 until the receiver's replica is open. */
-  static final MessageType<GroupId, LogPosition> GET_POSITION =
-      MessageType.ofRecords("recovery.get_position", GroupId.class, LogPosition.class);
+  static final MessageType<GroupId, ReplicaPosition> GET_POSITION =
+      MessageType.ofRecords("recovery.get_position", GroupId.class, ReplicaPosition.class);
 
   static final MessageType<ForceRequest, Boolean> FORCE_SOLE_VOTER =
       MessageType.ofRecords("recovery.force_sole_voter", ForceRequest.class, Boolean.class);
+
+  /** Answered once the receiver's suspended replica has run a {@link DuplicateRemoval}. */
+  static final MessageType<DuplicateCheck, Boolean> REMOVE_DUPLICATES =
+      MessageType.ofRecords("recovery.remove_duplicates", DuplicateCheck.class, Boolean.class);
 
   /** Makes the receiver found a new metadata group from its own map. */
   static final MessageType<Boolean, Boolean> BOOTSTRAP_METADATA_GROUP =
@@ -29,7 +37,18 @@ final class RecoveryMessages {
   /** {@code unusableReplicas} are the groups whose log is damaged on the node. */
   record Survey(long mapVersion, List<GroupId> unusableReplicas) {}
 
-  record ForceRequest(GroupId groupId, long changeNumber, List<byte[]> commands) {}
+  record ReplicaPosition(NodeId nodeId, LogPosition lastEntry, long appliedIndex) {}
+
+  /** {@code peers} are the other replicas that remain. */
+  record ForceRequest(
+      GroupId groupId, long changeNumber, List<byte[]> commands, List<ReplicaPosition> peers) {}
+
+  /** One shard's copy of a partition. */
+  record PartitionCopy(PartitionId partition, ShardLocation shard) {}
+
+  /** The ids that any of {@code laterCopies} holds are to be removed from {@code copy}. */
+  record DuplicateCheck(
+      PartitionCopy copy, List<PartitionCopy> laterCopies, List<ShardId> lostShards) {}
 
   private RecoveryMessages() {}
 }

@@ -7,10 +7,17 @@ import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.MembershipService;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.ForceRequest;
+import com.kavra.search.cluster.recovery.RecoveryMessages.ReplicaPosition;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.shard.state.ShardStateMachine;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
@@ -37,6 +44,8 @@ public record RecoveryParticipant(
     LocalClusterMap localMap,
     MapExchange mapSource,
     MembershipService membership,
+    ShardService shardService,
+    ShardClient shardClient,
     Function<GroupId, @Nullable ReplicatedGroup<?>> findGroup) {
 
   /** Call it before the node opens a replica. */
@@ -64,7 +73,17 @@ public record RecoveryParticipant(
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(
         RecoveryMessages.GET_POSITION,
-        (_, groupId) -> completedFuture(getGroup(groupId).getLastLogPosition()));
+        (_, groupId) ->
+            completedFuture(
+                new ReplicaPosition(
+                    environment.getLocalNodeId(),
+                    getGroup(groupId).getLastLogPosition(),
+                    getGroup(groupId).getAppliedIndex())));
+    registerHandler(
+        RecoveryMessages.REMOVE_DUPLICATES,
+        (_, check) ->
+            new DuplicateRemoval(getReplica(check.copy().shard().shardId()), shardClient, check)
+                .removeDuplicates());
     registerHandler(RecoveryMessages.FORCE_SOLE_VOTER, (_, request) -> forceSoleVoter(request));
     registerHandler(
         RecoveryMessages.BOOTSTRAP_METADATA_GROUP,
@@ -98,11 +117,53 @@ public record RecoveryParticipant(
   private CompletableFuture<Boolean> forceSoleVoter(ForceRequest request) {
     GroupId groupId = request.groupId();
     GroupMembership current = RecoveryPlan.findMembership(localMap.getMap(), groupId);
-    return current == null || current.changeNumber() >= request.changeNumber()
-        ? completedFuture(false)
-        : getGroup(groupId)
-            .forceSoleVoter(request.changeNumber(), request.commands())
-            .thenApply(_ -> true);
+    if (current == null || current.changeNumber() >= request.changeNumber()) {
+      return completedFuture(false);
+    }
+    return (groupId.equals(MetadataReplica.GROUP_ID)
+            ? forceGroup(getGroup(groupId), request)
+            : forceShard(getReplica(ShardService.toShardId(groupId)), request))
+        .thenApply(_ -> true);
+  }
+
+  private static CompletableFuture<Void> forceGroup(
+      ReplicatedGroup<?> group, ForceRequest request) {
+    return group.forceSoleVoter(
+        request.changeNumber(),
+        request.commands(),
+        request.peers().stream().map(ReplicaPosition::nodeId).toList());
+  }
+
+  /** An entry that was applied without its files cannot be replayed, so a checkpoint follows. */
+  private static CompletableFuture<Void> forceShard(ShardReplica replica, ForceRequest request) {
+    ShardStateMachine machine = replica.getStateMachine();
+    return replica
+        .getWriterExecutor()
+        .submit(
+            () -> {
+              machine.setLastIndexOfPeers(
+                  request.peers().stream()
+                      .mapToLong(ReplicaPosition::appliedIndex)
+                      .max()
+                      .orElse(0));
+              return forceGroup(replica.getGroup(), request);
+            })
+        .thenComposeAsync(
+            _ -> {
+              machine.setLastIndexOfPeers(Long.MAX_VALUE);
+              return machine.hasAppliedWithoutFiles()
+                  ? replica.getGroup().writeCheckpoint()
+                  : completedFuture(null);
+            },
+            replica.getWriterExecutor());
+  }
+
+  private ShardReplica getReplica(ShardId shardId) {
+    ShardReplica replica = shardService.findReplica(shardId);
+    if (replica == null) {
+      throw ErrorType.UNAVAILABLE.createException("the replica of shard %s is not open", shardId);
+    }
+    return replica;
   }
 
   private boolean bootstrapMetadataGroup() {

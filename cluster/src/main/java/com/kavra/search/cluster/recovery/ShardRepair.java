@@ -7,26 +7,29 @@ import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
-import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Builds the records that bring a shard, whose log may end anywhere, in line with the cluster map.
  */
 final class ShardRepair {
+  private static final int RECOVERY_COUNT_BITS = 10;
+
   private ShardRepair() {}
 
   /**
    * A move out of the shard is fenced and then aborted, because its target may have taken over. The
    * target's log then decides, as in any abort (I10).
    */
-  static List<byte[]> createCommands(ClusterMap map, ShardInfo shard) {
+  static List<ShardCommand> createCommands(ClusterMap map, ShardInfo shard) {
     List<MoveInfo> moves =
         map.getMoves().stream().filter(move -> move.involvesShard(shard.id())).toList();
     List<ShardCommand> commands = new ArrayList<>();
@@ -44,18 +47,30 @@ final class ShardRepair {
         commands.add(new ShardCommand.RequestAbort(getMoveId(move)));
       }
     }
-    return commands.stream().map(command -> new ShardEntry.Command(command).encode()).toList();
+    // A recovered map may have lost the shard's earlier recoveries, but has a new lineage.
+    commands.add(
+        new ShardCommand.ResumeShard(
+            (ClusterMap.getLineage(map.getVersion()) << RECOVERY_COUNT_BITS)
+                + shard.membership().getRecoveryCount()
+                + 1));
+    if (map.findSchemaChange(shard.indexId())
+        .filter(change -> change.deletedIndices().contains(shard.indexId()))
+        .isPresent()) {
+      commands.add(new ShardCommand.DeleteIndex());
+    }
+    return commands;
   }
 
   /**
-   * Aborts the moves into {@code shard}, and returns {@code map} with those recorded that their
-   * source has completed. The shard may have lost their activation.
+   * Aborts the moves into {@code shard} from shards with a majority, and returns {@code map} with
+   * those recorded that their source has completed. The shard may have lost their activation.
    */
   static CompletableFuture<ClusterMap> settleIncomingMoves(
-      ClusterMap map, ShardInfo shard, ShardClient shardClient) {
+      ClusterMap map, ShardInfo shard, Set<ShardId> lostShards, ShardClient shardClient) {
     return Futures.collectAll(
             map.getMoves().stream()
-                .filter(move -> move.target().equals(shard.id()))
+                .filter(
+                    move -> move.target().equals(shard.id()) && !lostShards.contains(move.source()))
                 .map(
                     move ->
                         shardClient
@@ -72,7 +87,7 @@ final class ShardRepair {
         .thenApply(changes -> map.applyChanges(changes.stream().flatMap(List::stream).toList()));
   }
 
-  private static MoveId getMoveId(MoveInfo move) {
+  static MoveId getMoveId(MoveInfo move) {
     return new MoveId(move.partition(), move.id());
   }
 }

@@ -16,6 +16,7 @@ import com.kavra.search.cluster.shard.state.ShardDirectory;
 import com.kavra.search.cluster.shard.state.ShardSnapshot;
 import com.kavra.search.cluster.shard.state.ShardStateMachine;
 import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -181,9 +182,32 @@ public final class ShardReplica implements ReadableReplica {
 
   /** Appends a command of another node, if this replica is in a position to. */
   CompletableFuture<CommandResult> submitCommand(ShardCommand command) {
-    return command instanceof ShardCommand.Import request
-        ? writerExecutor.submit(() -> appendImport(request))
-        : appendCommand(command);
+    if (!(command instanceof ShardCommand.TargetCommand)) {
+      return appendCommand(command);
+    }
+    return writerExecutor.submit(
+        () -> {
+          checkMovesEnabled();
+          return command instanceof ShardCommand.Import request
+              ? appendImport(request)
+              : appendCommand(command);
+        });
+  }
+
+  /**
+   * Returns whether this replica leads a shard that is neither deleted nor suspended. Call on the
+   * writer thread.
+   */
+  public boolean canRunMoves() {
+    return group.getStatus().isLeader() && !stateMachine.getMetadata().isIndexDeleted();
+  }
+
+  /** Throws a 503 unless {@link #canRunMoves}. */
+  public void checkMovesEnabled() {
+    if (!canRunMoves()) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "the replica of shard %s is not the leader, or is being recovered", shardId);
+    }
   }
 
   /**

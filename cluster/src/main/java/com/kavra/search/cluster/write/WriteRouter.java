@@ -201,7 +201,7 @@ final class WriteRouter implements ShardChannel.Listener {
     previousMap = map;
   }
 
-  /** A recovery can lose a session and give its id, a log index, to another coordinator. */
+  /** A recovery can lose a session, so new writes open another. */
   private static long getRecoveryCount(ClusterMap map, ShardId shardId) {
     ShardInfo shard = map.findShard(shardId);
     return shard == null ? 0 : shard.membership().getRecoveryCount();

@@ -2,6 +2,7 @@ package com.kavra.search.engine.storage;
 
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineStatistics;
+import com.kavra.search.engine.IdCursor;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
@@ -280,6 +281,17 @@ final class LeafShardEngine implements ShardEngine {
     removePartition(partition.toOrdinal());
     mergeScheduler.getWorkloadDetector().recordDrop();
     onLayoutChange();
+  }
+
+  @Override
+  public void removeIds(PartitionId partition, List<String> ids) {
+    ids.forEach(id -> store.removeId(partition.toOrdinal(), id));
+    onLayoutChange();
+  }
+
+  @Override
+  public IdCursor openIdCursor(PartitionId partition) {
+    return new LeafIdCursor(createSnapshot(), partition);
   }
 
   @Override

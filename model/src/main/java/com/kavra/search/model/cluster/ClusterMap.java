@@ -302,7 +302,7 @@ public final class ClusterMap {
   }
 
   /** Returns how often the metadata group was recovered before the map of {@code mapVersion}. */
-  private static long getLineage(long mapVersion) {
+  public static long getLineage(long mapVersion) {
     return mapVersion >>> Integer.SIZE;
   }
 

@@ -1,5 +1,7 @@
 package com.kavra.search.replication.group;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptCheckpointException;
@@ -71,6 +73,9 @@ final class CheckpointInstaller {
   private @Nullable NodeId source;
   private int remainingSourceAttempts;
 
+  /** During a forced change of voters, the only peers that remain. */
+  private @Nullable List<NodeId> survivors;
+
   CheckpointInstaller(
       GroupContext context, ReplicatedLog log, CheckpointWriter writer, Target target) {
     this.context = context;
@@ -105,6 +110,27 @@ final class CheckpointInstaller {
     startDownload();
     installIfReady();
     return future;
+  }
+
+  /**
+   * Prepares a forced change of voters. The state machine gets its blocked entry again, and a
+   * checkpoint from beyond the end of the log is discarded, since other entries take those indexes.
+   */
+  void restartWithSurvivors(List<NodeId> peers) {
+    survivors = peers;
+    source = null;
+    remainingSourceAttempts = 0;
+    if (phase == Phase.DOWNLOADED
+        && requireNonNull(downloaded).index() > log.getLastPosition().index()) {
+      finishAttempt(new CancellationException("the checkpoint is past the end of the log"));
+    }
+    if (phase != Phase.DOWNLOADED) {
+      blockedIndex = 0;
+    }
+  }
+
+  void clearSurvivors() {
+    survivors = null;
   }
 
   void onTick() {
@@ -173,7 +199,7 @@ final class CheckpointInstaller {
 
   /** Returns the peers in turn, since any of them may be down or blocked at the same entry. */
   private void selectNextSource() {
-    List<NodeId> peers = target.getPeers();
+    List<NodeId> peers = survivors != null ? survivors : target.getPeers();
     source =
         peers.isEmpty()
             ? null

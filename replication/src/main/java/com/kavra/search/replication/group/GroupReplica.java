@@ -141,12 +141,15 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
-  public CompletableFuture<Void> forceSoleVoter(long changeNumber, List<byte[]> commands) {
+  public CompletableFuture<Void> forceSoleVoter(
+      long changeNumber, List<byte[]> commands, List<NodeId> checkpointPeers) {
     return callRunning(
         () -> {
           recoveryCheck.discardReadIndexAfter(log.getLastPosition().index());
+          checkpointInstaller.restartWithSurvivors(checkpointPeers);
           return new ForcedVoterChange(context, log, appliedLog, this::isRunning)
-              .start(changeNumber, commands);
+              .start(changeNumber, commands)
+              .thenRun(checkpointInstaller::clearSurvivors);
         });
   }
 

@@ -71,19 +71,27 @@ public record RecoveryEndpoints(RecoveryAdmin admin, boolean isSupported) {
                           .formatted(shard.id(), map.getIndex(shard.indexId()).name()));
       map.getSortedNodeNames(group.membership().voters()).forEach(entry.putArray("voters")::add);
       map.getSortedNodeNames(group.survivors()).forEach(entry.putArray("survivors")::add);
-      entry.put("loss", describeLoss(group));
+      entry.put("loss", describeLoss(map, group));
     }
     if (!plan.expelledNodes().isEmpty()) {
       json.put(
           "warning",
-          "Stop the expelled nodes first: if they are only cut off, they accept writes that will be lost. An expelled node that returns deletes all its data. If they can return with their disks, wait for them instead, and nothing is lost.");
+          "Stop the expelled nodes first: if they are only cut off, they accept writes that will be lost. An expelled node that returns joins empty, and keeps its old data in quarantine/. If they can return with their disks, wait for them instead, and nothing is lost.");
     }
     return json.put("confirmation_code", plan.computeConfirmationCode());
   }
 
-  private static String describeLoss(RecoveryPlan.LostGroup group) {
-    if (group.shard() == null) {
+  private static String describeLoss(ClusterMap map, RecoveryPlan.LostGroup group) {
+    ShardInfo shard = group.shard();
+    if (shard == null) {
       return "Changes to indices, mappings, aliases and partition owners that no remaining node received are lost.";
+    }
+    if (map.isBeingRestored(map.getIndex(shard.indexId()))) {
+      return "The restore of its index fails. Start it again afterwards.";
+    }
+    if (group.survivors().isEmpty()
+        && !map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id())) {
+      return "No copy is left, but it owns no partition. It is removed, and moves into it are aborted. Writes to a partition that it had just taken over are lost.";
     }
     return group.survivors().isEmpty()
         ? "No copy is left, so all its documents are lost. Afterwards, delete the index and restore it from a snapshot."

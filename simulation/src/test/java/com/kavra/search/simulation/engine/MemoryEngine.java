@@ -2,10 +2,13 @@ package com.kavra.search.simulation.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
 import com.google.common.primitives.Bytes;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
+import com.kavra.search.engine.IdCursor;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
@@ -26,6 +29,7 @@ import com.kavra.search.simulation.engine.MemoryEngineFactory.Content;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -224,6 +228,25 @@ public final class MemoryEngine implements ShardEngine {
   @Override
   public void dropPartition(PartitionId partition) {
     partitions.remove(partition);
+  }
+
+  @Override
+  public void removeIds(PartitionId partition, List<String> ids) {
+    putPartition(getPartition(partition).withoutStates(state -> ids.contains(state.id())));
+  }
+
+  @Override
+  public IdCursor openIdCursor(PartitionId partition) {
+    Iterator<String> ids = getPartition(partition).states().keySet().iterator();
+    return new IdCursor() {
+      @Override
+      public List<String> readIds(int maxCount) {
+        return ImmutableList.copyOf(Iterators.limit(ids, maxCount));
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Override

@@ -2,9 +2,13 @@ package com.kavra.search.cluster.shard.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.IndexSchema;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What applying a {@link ShardCommand} produced. A sender sees it once it is quorum-applied. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -19,6 +23,25 @@ public sealed interface CommandResult extends EntryResult {
   record Voters(List<NodeId> voters) implements CommandResult {}
 
   record SessionOpened(long sessionId) implements CommandResult {}
+
+  /** Every partition that a shard's log has named, and the shard's schema. */
+  record ShardContent(IndexSchema schema, List<PartitionContent> partitions)
+      implements CommandResult {}
+
+  /**
+   * One shard's copy of a partition.
+   *
+   * @param isComplete false if a recovery had to import the partition without its files
+   */
+  record PartitionContent(
+      PartitionId id, PartitionState state, long nextSequenceNumber, boolean isComplete) {}
+
+  /**
+   * Those of some ids for which a partition has a document or tombstone.
+   *
+   * @param successor the shard that may have taken over the partition
+   */
+  record FoundIds(List<String> ids, @Nullable ShardLocation successor) implements CommandResult {}
 
   /** Where a move stands in the source's log. */
   record SourceState(MovePhase phase) implements CommandResult {}

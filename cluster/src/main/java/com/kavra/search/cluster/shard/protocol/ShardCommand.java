@@ -81,6 +81,32 @@ public sealed interface ShardCommand {
   record ResetPartitions(List<AssignedPartition> partitions, List<MoveId> moves)
       implements ShardCommand {}
 
+  /**
+   * A step of a recovery from a lost majority. The recovery suspends a shard with {@link
+   * DeleteIndex} until it has repaired it.
+   */
+  sealed interface RecoveryCommand extends ShardCommand {}
+
+  /** Changes nothing. Results in {@link CommandResult.ShardContent}. */
+  record DescribeShard() implements RecoveryCommand {}
+
+  /** Changes nothing. Results in {@link CommandResult.FoundIds}. */
+  record FindIds(PartitionId partition, List<String> ids) implements RecoveryCommand {}
+
+  /** Removes documents and tombstones, if the shard is suspended. */
+  record RemoveIds(PartitionId partition, List<String> ids) implements RecoveryCommand {}
+
+  /** Skips the {@code _seq_no}s that the target may have used, if {@code move} is fenced. */
+  record SkipSequenceNumbers(MoveId move) implements RecoveryCommand {}
+
+  /**
+   * Ends the suspension, and skips the session ids and {@code _seq_no}s that the lost entries may
+   * have used. Like {@link ResetPartitions}, it is appended only with forced voters.
+   *
+   * @param recoveryNumber positive, and different in each recovery of the shard
+   */
+  record ResumeShard(long recoveryNumber) implements RecoveryCommand {}
+
   /** A step of a move in the source's log. Results in {@link CommandResult.SourceState}. */
   sealed interface SourceCommand extends ShardCommand {
     MoveId move();
@@ -123,8 +149,13 @@ public sealed interface ShardCommand {
     }
   }
 
+  /** A step that carries changed documents. */
+  sealed interface ChangeCommand extends TargetCommand {
+    ChangeBatch changes();
+  }
+
   /** Stores later changes in the hidden partition, if they directly follow what it holds. */
-  record ApplyChanges(MoveId move, ChangeBatch changes) implements TargetCommand {}
+  record ApplyChanges(MoveId move, ChangeBatch changes) implements ChangeCommand {}
 
   /**
    * Stores the last changes and takes ownership. Proposed only once {@link Fence} is
@@ -133,7 +164,7 @@ public sealed interface ShardCommand {
    * @param nextGeneration the partition's seal, as in {@link PartitionState}
    */
   record Activate(MoveId move, ChangeBatch changes, @Nullable ShardLocation nextGeneration)
-      implements TargetCommand {}
+      implements ChangeCommand {}
 
   /** Ensures that the move never activates, unless it already has. */
   record Abort(MoveId move) implements TargetCommand {}

@@ -19,12 +19,16 @@ import java.util.stream.Collectors;
 record AssignmentApplier(ShardMetadata metadata, ShardEngine engine, MoveApplier moveApplier) {
 
   void restorePartitions(ShardCommand.Restore restore) {
-    MoveId marker = restore.export().move();
-    if (metadata.getPartitions().hasSeenEpoch(marker)) {
+    if (metadata.getPartitions().hasSeenEpoch(restore.export().move())) {
       return;
     }
     moveApplier.attachExport(restore.export(), restore.schema());
     restore.droppedPartitions().forEach(engine::dropPartition);
+    assignRestoredPartitions(restore);
+  }
+
+  void assignRestoredPartitions(ShardCommand.Restore restore) {
+    MoveId marker = restore.export().move();
     metadata.putPartitionState(
         marker.partition(), PartitionState.UNKNOWN.withEpoch(marker.epoch()));
     assignPartitions(restore.partitions(), Set.of());

@@ -25,6 +25,7 @@ final class CommandApplier {
   private final ShardEngine engine;
   private final MoveApplier moveApplier;
   private final AssignmentApplier assignmentApplier;
+  private final RecoveryApplier recoveryApplier;
 
   CommandApplier(
       ShardMetadata metadata,
@@ -34,6 +35,7 @@ final class CommandApplier {
     this.engine = engine;
     this.moveApplier = new MoveApplier(metadata, engine, preparedImports);
     this.assignmentApplier = new AssignmentApplier(metadata, engine, moveApplier);
+    this.recoveryApplier = new RecoveryApplier(metadata, engine);
   }
 
   CommandResult applyCommand(long logIndex, ShardCommand command, EntryVersion version) {
@@ -46,7 +48,7 @@ final class CommandApplier {
       case ShardCommand.Seal seal -> sealPartitions(seal.groups());
       case ShardCommand.Retire retire -> retirePartitions(retire.partitions());
       case ShardCommand.OpenSession _ ->
-          new CommandResult.SessionOpened(metadata.getSessions().openSession(logIndex));
+          new CommandResult.SessionOpened(metadata.openSession(logIndex));
       case ShardCommand.ExpireSessions expire ->
           runAction(() -> metadata.getSessions().expireSessionsIdleSince(expire.logIndex()));
       case ShardCommand.ExpireTombstones expire ->
@@ -58,8 +60,27 @@ final class CommandApplier {
       case ShardCommand.ResetPartitions reset ->
           runAction(() -> assignmentApplier.resetPartitions(reset));
       case ShardCommand.SourceCommand step -> moveApplier.applySourceCommand(step, version);
-      case ShardCommand.TargetCommand step -> moveApplier.applyTargetCommand(step, version);
+      case ShardCommand.TargetCommand step -> {
+        if (step instanceof ShardCommand.ChangeCommand change) {
+          recoveryApplier.prepareChanges(step.move(), change.changes());
+        }
+        yield moveApplier.applyTargetCommand(step, version);
+      }
+      case ShardCommand.RecoveryCommand step -> recoveryApplier.applyCommand(step);
     };
+  }
+
+  /** Applies an {@code Import} or a {@code Restore} whose files no replica has any more. */
+  CommandResult applyWithoutFiles(ShardCommand command) {
+    if (command instanceof ShardCommand.Restore restore) {
+      recoveryApplier.attachNothing(restore.export(), restore.schema());
+      assignmentApplier.assignRestoredPartitions(restore);
+    } else {
+      ShardCommand.Import request = (ShardCommand.Import) command;
+      recoveryApplier.attachNothing(request.export(), request.schema());
+      moveApplier.markImporting(request.move());
+    }
+    return new CommandResult.Done();
   }
 
   private static CommandResult runAction(Runnable action) {

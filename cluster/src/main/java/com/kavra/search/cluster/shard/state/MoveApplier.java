@@ -147,7 +147,12 @@ final class MoveApplier {
       return;
     }
     attachExport(request.export(), request.schema());
-    putState(move, state.withEpoch(move.epoch()).withPhase(PartitionPhase.IMPORTING, null));
+    markImporting(move);
+  }
+
+  void markImporting(MoveId move) {
+    putState(
+        move, getState(move).withEpoch(move.epoch()).withPhase(PartitionPhase.IMPORTING, null));
   }
 
   private boolean canApplyChanges(MoveId move, ChangeBatch changes) {

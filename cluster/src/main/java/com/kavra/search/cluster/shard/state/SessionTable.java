@@ -14,13 +14,16 @@ import java.util.function.Supplier;
  * Makes each write batch apply at most once, however often and however late it arrives (I3).
  *
  * <p>A session belongs to one coordinator and one shard, and its id is the log index that opened
- * it. The table keeps the result of every batch at or above the session's low watermark. It stays
- * on this shard when a partition moves: a coordinator sends a write elsewhere only after this log
- * has recorded that it was not applied here. Confined to the writer thread.
+ * it, below the number of the last recovery, after which log indexes repeat. The table keeps the
+ * result of every batch at or above the session's low watermark. It stays on this shard when a
+ * partition moves: a coordinator sends a write elsewhere only after this log has recorded that it
+ * was not applied here. Confined to the writer thread.
  */
 final class SessionTable {
   /** Opening a session beyond this count ends the least recently used one. */
   static final int MAX_SESSION_COUNT = 4096;
+
+  private static final int LOG_INDEX_BITS = 42;
 
   private final SortedMap<Long, Session> sessions = new TreeMap<>();
 
@@ -36,7 +39,7 @@ final class SessionTable {
   }
 
   /** Opens a session, and returns its id. */
-  long openSession(long logIndex) {
+  long openSession(long recoveryNumber, long logIndex) {
     if (sessions.size() >= MAX_SESSION_COUNT) {
       sessions.remove(
           Collections.min(
@@ -44,8 +47,9 @@ final class SessionTable {
                   Comparator.comparingLong(entry -> entry.getValue().lastUsedIndex))
               .getKey());
     }
-    sessions.put(logIndex, new Session(0, logIndex));
-    return logIndex;
+    long sessionId = recoveryNumber << LOG_INDEX_BITS | logIndex;
+    sessions.put(sessionId, new Session(0, logIndex));
+    return sessionId;
   }
 
   /**

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.shard.state;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
@@ -32,10 +34,15 @@ public final class ShardMetadata {
   private final SortedMap<PartitionId, OutgoingMove> outgoingMoves = new TreeMap<>();
   private IndexSchema schema = new IndexSchema(0, Mapping.EMPTY, AnalysisSettings.EMPTY);
   private boolean isIndexDeleted;
+  private long recoveryNumber;
   private PartitionTable partitions = PartitionTable.EMPTY;
 
   private record StoredFields(
-      IndexSchema schema, boolean isIndexDeleted, List<StoredPartition> partitions) {}
+      IndexSchema schema,
+      boolean isIndexDeleted,
+      List<StoredPartition> partitions,
+      // Stored format versions 1 and 2 lack the following.
+      @JsonSetter(nulls = Nulls.AS_EMPTY) long recoveryNumber) {}
 
   private record StoredPartition(PartitionId id, PartitionState state) {}
 
@@ -102,6 +109,16 @@ public final class ShardMetadata {
     }
   }
 
+  void resumeAfterRecovery(long newRecoveryNumber) {
+    isIndexDeleted = false;
+    recoveryNumber = newRecoveryNumber;
+  }
+
+  /** Opens a write session, and returns its id. */
+  long openSession(long logIndex) {
+    return sessions.openSession(recoveryNumber, logIndex);
+  }
+
   void markIndexDeleted() {
     isIndexDeleted = true;
   }
@@ -128,7 +145,8 @@ public final class ShardMetadata {
         partitions.getStates().entrySet().stream()
             .map(entry -> new StoredPartition(entry.getKey(), entry.getValue()))
             .toList();
-    STORED_FIELDS_CODEC.write(writer, new StoredFields(schema, isIndexDeleted, storedPartitions));
+    STORED_FIELDS_CODEC.write(
+        writer, new StoredFields(schema, isIndexDeleted, storedPartitions, recoveryNumber));
     writer.writeList(outgoingMoves.values(), (output, move) -> move.writeTo(output));
   }
 
@@ -137,6 +155,7 @@ public final class ShardMetadata {
     StoredFields fields = STORED_FIELDS_CODEC.read(reader);
     metadata.schema = fields.schema();
     metadata.isIndexDeleted = fields.isIndexDeleted();
+    metadata.recoveryNumber = fields.recoveryNumber();
     SortedMap<PartitionId, PartitionState> states = new TreeMap<>();
     fields.partitions().forEach(partition -> states.put(partition.id(), partition.state()));
     metadata.partitions = new PartitionTable(states);

@@ -11,6 +11,7 @@ import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.io.DamagedFileException;
+import com.kavra.search.replication.CheckpointRequiredException;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.StateMachine;
@@ -42,6 +43,8 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private volatile @Nullable ShardSnapshot snapshot;
   private Runnable publishAction = () -> {};
   private long publishedIndex;
+  private boolean hasAppliedWithoutFiles;
+  private long lastIndexOfPeers = Long.MAX_VALUE;
   private int lastEngineNumber;
   private boolean isControlStateChanged;
   private CompletableFuture<?> pendingCheckpoint = completedFuture(true);
@@ -148,6 +151,18 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return imports;
   }
 
+  /**
+   * Says that no checkpoint after {@code logIndex} can be copied, because the replicas that had one
+   * are lost. A later entry whose files this replica lacks is then applied without them.
+   */
+  public void setLastIndexOfPeers(long logIndex) {
+    lastIndexOfPeers = logIndex;
+  }
+
+  public boolean hasAppliedWithoutFiles() {
+    return hasAppliedWithoutFiles;
+  }
+
   public void addListener(Listener listener) {
     listeners.add(listener);
   }
@@ -172,7 +187,15 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       case ShardEntry.Writes writes -> content.writeApplier().applyEntry(index, writes);
       case ShardEntry.Command entry -> {
         isControlStateChanged = true;
-        yield content.commandApplier().applyCommand(index, entry.command(), entry.version());
+        try {
+          yield content.commandApplier().applyCommand(index, entry.command(), entry.version());
+        } catch (CheckpointRequiredException e) {
+          if (index <= lastIndexOfPeers) {
+            throw e;
+          }
+          hasAppliedWithoutFiles = true;
+          yield content.commandApplier().applyWithoutFiles(entry.command());
+        }
       }
     };
   }

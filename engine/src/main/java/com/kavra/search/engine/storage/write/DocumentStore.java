@@ -142,6 +142,12 @@ public final class DocumentStore {
     recordAddedDocument(0);
   }
 
+  /** Removes the document or tombstone with {@code id}, if the partition has one. */
+  public void removeId(int partitionOrdinal, String id) {
+    remove(find(DocumentKey.of(id), partitionOrdinal));
+    textChangeCount++;
+  }
+
   /** Removes a document or tombstone, if {@code current} is not null. */
   public void remove(@Nullable CurrentDocument current) {
     if (current == null) {

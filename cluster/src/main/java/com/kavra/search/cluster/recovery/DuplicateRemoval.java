@@ -1,0 +1,90 @@
+package com.kavra.search.cluster.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.recovery.RecoveryMessages.DuplicateCheck;
+import com.kavra.search.cluster.recovery.RecoveryMessages.PartitionCopy;
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.engine.IdCursor;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Removes from a sealed partition of a suspended shard the ids that a later generation holds (I9).
+ * Such an id was deleted, and created again, in entries that the shard has lost. Used once, on the
+ * replica's writer thread.
+ */
+record DuplicateRemoval(ShardReplica replica, ShardClient shardClient, DuplicateCheck check) {
+  /** At most 2 MiB of ids in one log entry. */
+  private static final int BATCH_ID_COUNT = 4096;
+
+  /** Callable on any thread. */
+  CompletableFuture<Boolean> removeDuplicates() {
+    return replica
+        .getWriterExecutor()
+        .submit(
+            () -> {
+              IdCursor cursor =
+                  replica.getStateMachine().getEngine().openIdCursor(check.copy().partition());
+              CompletableFuture<Boolean> result = new CompletableFuture<>();
+              processNextBatch(cursor, result);
+              return result.whenCompleteAsync(
+                  (_, _) -> cursor.close(), replica.getWriterExecutor());
+            });
+  }
+
+  private void processNextBatch(IdCursor cursor, CompletableFuture<Boolean> result) {
+    var _ =
+        replica
+            .getWriterExecutor()
+            .submit(() -> processBatch(cursor.readIds(BATCH_ID_COUNT)))
+            .whenComplete(
+                (hadIds, failure) -> {
+                  if (failure != null) {
+                    result.completeExceptionally(failure);
+                  } else if (hadIds) {
+                    processNextBatch(cursor, result);
+                  } else {
+                    result.complete(true);
+                  }
+                });
+  }
+
+  private CompletableFuture<Boolean> processBatch(List<String> ids) {
+    if (ids.isEmpty()) {
+      return completedFuture(false);
+    }
+    return Futures.collectAll(
+            check.laterCopies().stream().map(copy -> removeIdsOfCopy(copy, ids)).toList())
+        .thenApply(_ -> true);
+  }
+
+  /** Follows the later partition if it moves meanwhile, which it cannot do into a lost shard. */
+  private CompletableFuture<Boolean> removeIdsOfCopy(PartitionCopy later, List<String> ids) {
+    return shardClient
+        .execute(
+            later.shard(),
+            new ShardCommand.FindIds(later.partition(), ids),
+            CommandResult.FoundIds.class)
+        .thenCompose(
+            found ->
+                found.ids().isEmpty()
+                    ? completedFuture(found)
+                    : replica
+                        .appendCommand(
+                            new ShardCommand.RemoveIds(check.copy().partition(), found.ids()))
+                        .thenApply(_ -> found))
+        .thenCompose(
+            found -> {
+              ShardLocation successor = found.successor();
+              return successor == null || check.lostShards().contains(successor.shardId())
+                  ? completedFuture(true)
+                  : removeIdsOfCopy(new PartitionCopy(later.partition(), successor), ids);
+            });
+  }
+}

@@ -1,0 +1,150 @@
+package com.kavra.search.cluster.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.RecoveredGroup;
+import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.cluster.recovery.RecoveryMessages.ForceRequest;
+import com.kavra.search.cluster.recovery.RecoveryMessages.ReplicaPosition;
+import com.kavra.search.cluster.recovery.RecoveryPlan.LostGroup;
+import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.MessageType;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Continues lost groups from their best replicas. Its futures complete on the control executor. */
+record GroupRecovery(
+    NodeEnvironment environment,
+    MapExchange mapSource,
+    ClusterAdmin admin,
+    List<NodeId> expelledNodes) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupRecovery.class);
+
+  /** Long, because a replica may first verify its files and replay its log. */
+  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  /** The replica from which {@code group} continues, and the others that remain. */
+  record Survivor(LostGroup group, NodeId nodeId, List<ReplicaPosition> peers) {
+    GroupMembership createMembership() {
+      return group.membership().withSoleVoter(nodeId);
+    }
+  }
+
+  /** Returns the replica with the newest log, or nothing if the map lists none any more. */
+  CompletableFuture<Optional<Survivor>> selectSurvivor(LostGroup group) {
+    return Futures.collectAll(
+            group.candidates().stream()
+                .map(nodeId -> retryWhileUnavailable(() -> fetchPosition(nodeId, group.getId())))
+                .toList())
+        .thenApply(
+            answers -> {
+              List<ReplicaPosition> positions =
+                  answers.stream()
+                      .flatMap(Optional::stream)
+                      .sorted(
+                          Comparator.comparing(ReplicaPosition::lastEntry)
+                              .thenComparingLong(ReplicaPosition::appliedIndex)
+                              .reversed())
+                      .toList();
+              if (positions.isEmpty()) {
+                return Optional.empty();
+              }
+              ReplicaPosition best = positions.getFirst();
+              LOGGER.warn(
+                  "Continuing {} from entry {} of node [{}]",
+                  group.getId(),
+                  best.lastEntry().index(),
+                  mapSource.getMap().getNodeName(best.nodeId()));
+              return Optional.of(
+                  new Survivor(group, best.nodeId(), positions.subList(1, positions.size())));
+            });
+  }
+
+  /**
+   * Makes {@code survivor} the only voter, with {@code commands} as its next entries. Repeatable.
+   */
+  CompletableFuture<Boolean> forceCommands(Survivor survivor, List<ShardCommand> commands) {
+    return sendRequest(
+        survivor.nodeId(),
+        RecoveryMessages.FORCE_SOLE_VOTER,
+        new ForceRequest(
+            survivor.group().getId(),
+            survivor.createMembership().changeNumber(),
+            commands.stream().map(command -> new ShardEntry.Command(command).encode()).toList(),
+            survivor.peers()));
+  }
+
+  /** Calls {@link #forceCommands} for the last time, and records the new voter in the map. */
+  CompletableFuture<Void> continueGroup(Survivor survivor, List<ShardCommand> commands) {
+    ShardInfo shard = survivor.group().shard();
+    RecoveredGroup recovered =
+        new RecoveredGroup(shard == null ? null : shard.id(), survivor.createMembership());
+    return forceCommands(survivor, commands)
+        .thenCompose(_ -> admin.recordRecovery(expelledNodes, recovered))
+        .thenRunAsync(() -> {}, environment.executor());
+  }
+
+  /** Repeats {@code step}, on the control executor, while it fails with a 503. */
+  <T> CompletableFuture<T> retryWhileUnavailable(Supplier<CompletableFuture<T>> step) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    runAttempt(step, environment.executor().getMonotonicNanos() + STEP_TIMEOUT.toNanos(), result);
+    return result;
+  }
+
+  <Q, R> CompletableFuture<R> sendRequest(NodeId nodeId, MessageType<Q, R> type, Q request) {
+    return environment.askNode(mapSource.getMap(), nodeId, type, request, STEP_TIMEOUT);
+  }
+
+  private <T> void runAttempt(
+      Supplier<CompletableFuture<T>> step, long deadlineNanos, CompletableFuture<T> result) {
+    SerialExecutor executor = environment.executor();
+    executor
+        .submit(step)
+        .whenCompleteAsync(
+            (value, failure) -> {
+              if (failure == null) {
+                result.complete(value);
+              } else if (KavraException.from(failure).getType() == ErrorType.UNAVAILABLE
+                  && executor.getMonotonicNanos() - deadlineNanos < 0) {
+                LOGGER.debug(
+                    "Repeating a step of the recovery: {}",
+                    KavraException.from(failure).getMessage());
+                executor.schedule(RETRY_DELAY, () -> runAttempt(step, deadlineNanos, result));
+              } else {
+                result.completeExceptionally(failure);
+              }
+            },
+            executor);
+  }
+
+  /**
+   * A restarted node opens its replicas only once the expelled nodes need not confirm its disk. The
+   * planner may remove an empty shard, or an unfinished copy, meanwhile.
+   */
+  private CompletableFuture<Optional<ReplicaPosition>> fetchPosition(
+      NodeId nodeId, GroupId groupId) {
+    GroupMembership membership = RecoveryPlan.findMembership(mapSource.getMap(), groupId);
+    return membership != null && membership.isHostedBy(nodeId)
+        ? sendRequest(nodeId, RecoveryMessages.GET_POSITION, groupId).thenApply(Optional::of)
+        : completedFuture(Optional.empty());
+  }
+}

@@ -1,0 +1,216 @@
+package com.kavra.search.cluster.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.IndexRepair;
+import com.kavra.search.cluster.planner.CreationPacing;
+import com.kavra.search.cluster.recovery.GroupRecovery.Survivor;
+import com.kavra.search.cluster.recovery.RecoveryMessages.DuplicateCheck;
+import com.kavra.search.cluster.recovery.RecoveryPlan.LostGroup;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.shard.protocol.CommandResult.ShardContent;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MoveInfo;
+import com.kavra.search.model.cluster.ShardInfo;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Recovers the shards of one index. Used once, on the control executor.
+ *
+ * <ol>
+ *   <li>The survivor of each lost shard applies its whole log, and is suspended: it serves no
+ *       request and takes part in no move.
+ *   <li>Moves into shards without a copy are reclaimed, and {@link MapRepair} corrects the map.
+ *   <li>{@link DuplicateRemoval} removes the revived ids that a later generation holds.
+ *   <li>{@link ShardRepair} gives each survivor the partitions of that map, and resumes it.
+ * </ol>
+ *
+ * A shard counts as lost until the last step, so another recovery repeats an interrupted one.
+ */
+final class IndexRecovery {
+  private final GroupRecovery groups;
+  private final ShardClient shardClient;
+  private final IndexId indexId;
+  private final SortedMap<ShardId, LostGroup> lostGroups = new TreeMap<>();
+  private final SortedMap<ShardId, Survivor> survivors = new TreeMap<>();
+
+  IndexRecovery(
+      GroupRecovery groups,
+      ShardClient shardClient,
+      IndexId indexId,
+      List<LostGroup> allLostGroups) {
+    this.groups = groups;
+    this.shardClient = shardClient;
+    this.indexId = indexId;
+    for (LostGroup group : allLostGroups) {
+      ShardInfo shard = group.shard();
+      if (shard != null && shard.indexId().equals(indexId)) {
+        lostGroups.put(shard.id(), group);
+      }
+    }
+  }
+
+  boolean hasLostShard() {
+    return !lostGroups.isEmpty();
+  }
+
+  CompletableFuture<Void> recoverIndex() {
+    return awaitAll(lostGroups.keySet().stream().map(this::suspendShard))
+        .thenCompose(_ -> groups.retryWhileUnavailable(this::skipNumbersOfFencedSources))
+        .thenCompose(_ -> groups.retryWhileUnavailable(this::repairIndex))
+        .thenCompose(_ -> awaitAll(survivors.keySet().stream().map(this::resumeShard)));
+  }
+
+  private CompletableFuture<?> suspendShard(ShardId shardId) {
+    LostGroup group = requireNonNull(lostGroups.get(shardId));
+    if (group.survivors().isEmpty()) {
+      return completedFuture(false);
+    }
+    return groups
+        .selectSurvivor(group)
+        .thenCompose(
+            survivor -> {
+              if (survivor.isEmpty()) {
+                return completedFuture(false);
+              }
+              survivors.put(shardId, survivor.get());
+              return groups.forceCommands(survivor.get(), List.of(new ShardCommand.DeleteIndex()));
+            });
+  }
+
+  /** The target of a move may have taken over, and numbered writes, in entries that it has lost. */
+  private CompletableFuture<Void> skipNumbersOfFencedSources() {
+    ClusterMap map = groups.mapSource().getMap();
+    return awaitAll(
+        map.getMoves().stream()
+            .filter(
+                move ->
+                    lostGroups.containsKey(move.target()) && !lostGroups.containsKey(move.source()))
+            .map(
+                move ->
+                    shardClient.execute(
+                        locateShard(map.getShard(move.source())),
+                        new ShardCommand.SkipSequenceNumbers(ShardRepair.getMoveId(move)),
+                        CommandResult.class)));
+  }
+
+  /** Repeats the survey until it finds nothing to change in the map. */
+  private CompletableFuture<Void> repairIndex() {
+    return groups
+        .mapSource()
+        .confirmLatestMap()
+        .thenComposeAsync(
+            map ->
+                map.findIndex(indexId) == null
+                    ? completedFuture(null)
+                    : reclaimMoves(map)
+                        .thenCompose(_ -> surveyShards(map))
+                        .thenCompose(this::applySurvey),
+            groups.environment().executor());
+  }
+
+  private CompletableFuture<Void> applySurvey(IndexSurvey survey) {
+    IndexRepair repair = new MapRepair(survey).planRepair();
+    return repair.changes().isEmpty()
+            && repair.schema().epoch() == survey.map().getNewestDefinition(indexId).schema().epoch()
+        ? removeDuplicates(survey)
+        : groups.admin().repairIndex(repair).thenCompose(_ -> repairIndex());
+  }
+
+  /**
+   * A target without a copy can never serve, since its nodes are expelled or have lost its log
+   * (I10).
+   */
+  private CompletableFuture<Void> reclaimMoves(ClusterMap map) {
+    return awaitAll(
+        map.getMoves().stream()
+            .filter(move -> hasNoCopy(move.target()) && !hasNoCopy(move.source()))
+            .map(move -> reclaimMove(map, move)));
+  }
+
+  /** The abort comes first, because it also prevents a move that has not begun. */
+  private CompletableFuture<?> reclaimMove(ClusterMap map, MoveInfo move) {
+    ShardLocation source = locateShard(map.getShard(move.source()));
+    MoveId id = ShardRepair.getMoveId(move);
+    return shardClient
+        .execute(source, new ShardCommand.RequestAbort(id), CommandResult.class)
+        .thenCompose(
+            _ -> shardClient.execute(source, new ShardCommand.Reclaim(id), CommandResult.class));
+  }
+
+  private CompletableFuture<IndexSurvey> surveyShards(ClusterMap map) {
+    SortedMap<ShardId, ShardContent> contents = new TreeMap<>();
+    return awaitAll(
+            map.getShards(indexId).stream()
+                .filter(
+                    shard ->
+                        survivors.containsKey(shard.id())
+                            || (!hasNoCopy(shard.id()) && !CreationPacing.isDeferred(map, shard)))
+                .map(
+                    shard ->
+                        shardClient
+                            .execute(
+                                locateShard(shard),
+                                new ShardCommand.DescribeShard(),
+                                ShardContent.class)
+                            .thenAcceptAsync(
+                                content -> contents.put(shard.id(), content),
+                                groups.environment().executor())))
+        .thenApply(
+            _ -> new IndexSurvey(map, indexId, contents, lostGroups.keySet(), this::locateShard));
+  }
+
+  /** Checks one partition at a time, so that each check fits the timeout of a step. */
+  private CompletableFuture<Void> removeDuplicates(IndexSurvey survey) {
+    CompletableFuture<Boolean> result = completedFuture(true);
+    for (DuplicateCheck check : survey.listDuplicateChecks()) {
+      NodeId nodeId = requireNonNull(survivors.get(check.copy().shard().shardId())).nodeId();
+      result =
+          result.thenCompose(
+              _ -> groups.sendRequest(nodeId, RecoveryMessages.REMOVE_DUPLICATES, check));
+    }
+    return result.thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<Void> resumeShard(ShardId shardId) {
+    ClusterMap map = groups.mapSource().getMap();
+    ShardInfo shard = map.findShard(shardId);
+    return shard == null
+        ? completedFuture(null)
+        : ShardRepair.settleIncomingMoves(map, shard, lostGroups.keySet(), shardClient)
+            .thenCompose(
+                settled ->
+                    groups.continueGroup(
+                        requireNonNull(survivors.get(shardId)),
+                        ShardRepair.createCommands(settled, shard)));
+  }
+
+  /** A survivor may be a search replica, which the map's location omits. */
+  private ShardLocation locateShard(ShardInfo shard) {
+    Survivor survivor = survivors.get(shard.id());
+    return survivor == null
+        ? ShardLocation.of(shard)
+        : new ShardLocation(shard.id(), List.of(survivor.nodeId()));
+  }
+
+  private boolean hasNoCopy(ShardId shardId) {
+    return lostGroups.containsKey(shardId) && !survivors.containsKey(shardId);
+  }
+
+  private CompletableFuture<Void> awaitAll(Stream<CompletableFuture<?>> steps) {
+    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
+        .thenRunAsync(() -> {}, groups.environment().executor());
+  }
+}

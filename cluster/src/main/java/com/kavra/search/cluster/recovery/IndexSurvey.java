@@ -1,0 +1,124 @@
+package com.kavra.search.cluster.recovery;
+
+import com.kavra.search.cluster.recovery.RecoveryMessages.DuplicateCheck;
+import com.kavra.search.cluster.recovery.RecoveryMessages.PartitionCopy;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.CommandResult.PartitionContent;
+import com.kavra.search.cluster.shard.protocol.CommandResult.ShardContent;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What the shards of one index hold, read after {@code map} was confirmed.
+ *
+ * @param contents lacks the shards that have no copy, or no log yet
+ * @param lostShards those without a majority. The ones among {@code contents} are suspended.
+ */
+record IndexSurvey(
+    ClusterMap map,
+    IndexId indexId,
+    SortedMap<ShardId, ShardContent> contents,
+    Set<ShardId> lostShards,
+    Function<ShardInfo, ShardLocation> locateShard) {
+  /** One shard's copy of a partition. */
+  record Copy(ShardId shardId, boolean isSuspended, PartitionContent content) {
+    PartitionState getState() {
+      return content.state();
+    }
+
+    /** Two partitions that one log owns are from the same moment, and so have no id in common. */
+    private boolean mayShareIdsWith(Copy later) {
+      return isSuspended
+          && later.content.id().generation() > content.id().generation()
+          && !(later.shardId.equals(shardId) && getPhase().isOwned() && later.getPhase().isOwned());
+    }
+
+    PartitionPhase getPhase() {
+      return content.state().phase();
+    }
+  }
+
+  SortedMap<PartitionId, List<Copy>> groupCopiesByPartition() {
+    SortedMap<PartitionId, List<Copy>> copies = new TreeMap<>();
+    contents.forEach(
+        (shardId, shard) ->
+            shard
+                .partitions()
+                .forEach(
+                    partition ->
+                        copies
+                            .computeIfAbsent(partition.id(), _ -> new ArrayList<>())
+                            .add(new Copy(shardId, lostShards.contains(shardId), partition))));
+    return copies;
+  }
+
+  IndexSchema getNewestSchema() {
+    return Stream.concat(
+            Stream.of(map.getNewestDefinition(indexId).schema()),
+            contents.values().stream().map(ShardContent::schema))
+        .max(Comparator.comparingLong(IndexSchema::epoch))
+        .orElseThrow();
+  }
+
+  /** Returns whether every copy of a shard is lost. */
+  boolean hasNoCopy(ShardId shardId) {
+    return lostShards.contains(shardId) && !contents.containsKey(shardId);
+  }
+
+  boolean hasMajority(ShardId shardId) {
+    return contents.containsKey(shardId) && !lostShards.contains(shardId);
+  }
+
+  /**
+   * Returns a check for each copy on a suspended shard that may share ids with a later partition.
+   */
+  List<DuplicateCheck> listDuplicateChecks() {
+    Map<Integer, List<Copy>> copiesBySlot =
+        groupCopiesByPartition().values().stream()
+            .flatMap(List::stream)
+            .filter(this::isRetained)
+            .collect(
+                Collectors.groupingBy(
+                    copy -> copy.content().id().slot(), TreeMap::new, Collectors.toList()));
+
+    List<DuplicateCheck> checks = new ArrayList<>();
+    for (List<Copy> copies : copiesBySlot.values()) {
+      for (Copy copy : copies) {
+        List<PartitionCopy> laterCopies =
+            copies.stream().filter(copy::mayShareIdsWith).map(this::locateCopy).toList();
+        if (!laterCopies.isEmpty()) {
+          checks.add(new DuplicateCheck(locateCopy(copy), laterCopies, List.copyOf(lostShards)));
+        }
+      }
+    }
+    return checks;
+  }
+
+  /** Returns whether the map gives the partition to the copy's shard, or is moving it there. */
+  private boolean isRetained(Copy copy) {
+    return copy.getPhase().hasDocuments()
+        && (!copy.isSuspended()
+            || copy.shardId().equals(map.getRouting(indexId).findShard(copy.content().id()))
+            || map.findMove(copy.getState().epoch()) != null);
+  }
+
+  private PartitionCopy locateCopy(Copy copy) {
+    return new PartitionCopy(copy.content().id(), locateShard.apply(map.getShard(copy.shardId())));
+  }
+}

@@ -1,0 +1,222 @@
+package com.kavra.search.cluster.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.cluster.IndexRepair;
+import com.kavra.search.cluster.recovery.IndexSurvey.Copy;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.Generation;
+import com.kavra.search.model.cluster.GenerationState;
+import com.kavra.search.model.cluster.IndexRouting;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.MoveInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/**
+ * Derives the owners of an index's partitions from its shards. After the loss of a majority, the
+ * map and each shard's log may end at different times, so none of them alone is right. Used once.
+ *
+ * <p>A shard that has kept its majority keeps what it owns. Any other partition goes to the
+ * suspended shard with the highest {@code _seq_no}, which continues across moves.
+ */
+final class MapRepair {
+  private final IndexSurvey survey;
+  private final IndexId indexId;
+  private final SortedMap<PartitionId, List<Copy>> copiesByPartition;
+  private final List<MapChange> changes = new ArrayList<>();
+
+  /** The surveyed map with {@link #changes}. */
+  private ClusterMap map;
+
+  MapRepair(IndexSurvey survey) {
+    this.survey = survey;
+    indexId = survey.indexId();
+    map = survey.map();
+    copiesByPartition = survey.groupCopiesByPartition();
+  }
+
+  IndexRepair planRepair() {
+    addMissingGenerations();
+    copiesByPartition.forEach(this::repairOwner);
+    survey.lostShards().stream().filter(survey::hasNoCopy).forEach(this::removeShardIfEmpty);
+    return new IndexRepair(
+        indexId,
+        survey.map().getRouting(indexId).getAllGenerations(),
+        changes,
+        survey.getNewestSchema());
+  }
+
+  /** Leaves the last one opening, so that the controller completes its rollover. */
+  private void addMissingGenerations() {
+    int newestNumber =
+        copiesByPartition.keySet().stream().mapToInt(PartitionId::generation).max().orElse(0);
+    while (getGenerations().getLast().number() < newestNumber) {
+      Generation last = getGenerations().getLast();
+      if (last.state() == GenerationState.OPENING) {
+        getGenerations().stream()
+            .filter(generation -> generation.state() == GenerationState.OPEN)
+            .forEach(generation -> putGeneration(generation.withState(GenerationState.SEALING)));
+        putGeneration(last.withState(GenerationState.OPEN));
+      }
+      putGeneration(
+          new Generation(last.number() + 1, GenerationState.OPENING, last.shardsBySlot()));
+    }
+  }
+
+  private void repairOwner(PartitionId partition, List<Copy> copies) {
+    ShardId mappedOwner = map.getRouting(indexId).findShard(partition);
+    if (mappedOwner == null || copies.stream().anyMatch(this::isInLaterMove)) {
+      return;
+    }
+    Optional<MoveInfo> move =
+        map.getMoves().stream()
+            .filter(
+                candidate ->
+                    candidate.indexId().equals(indexId) && candidate.partition().equals(partition))
+            .findFirst();
+    if (move.isPresent()) {
+      if (hasCompleted(move.get(), copies)) {
+        addChange(new MapChange.RemoveMove(move.get().id()));
+        mappedOwner = move.get().target();
+      } else if (survey.hasNoCopy(move.get().target())) {
+        // The source has reclaimed the partition before the survey.
+        addChange(new MapChange.RemoveMove(move.get().id()));
+      } else if (!isSourceStale(move.get(), copies)) {
+        return;
+      }
+    }
+    ShardId owner = selectOwner(copies, mappedOwner);
+    assignPartition(partition, owner);
+    copies.forEach(copy -> adoptUnlistedMove(copy, owner));
+  }
+
+  /** A move that began after the map was read is between shards that have a majority. */
+  private boolean isInLaterMove(Copy copy) {
+    long firstEpoch = survey.map().getNextOperationId();
+    PartitionState state = copy.getState();
+    return (state.epoch() >= firstEpoch && state.phase().hasDocuments() && !copy.isSuspended())
+        || state.completedEpochs().stream().anyMatch(epoch -> epoch >= firstEpoch);
+  }
+
+  private boolean hasCompleted(MoveInfo move, List<Copy> copies) {
+    ShardId witness = survey.hasNoCopy(move.source()) ? move.target() : move.source();
+    return copies.stream()
+        .anyMatch(
+            copy -> copy.shardId().equals(witness) && copy.getState().hasCompletedMove(move.id()));
+  }
+
+  /** Returns whether the move was planned from a wrong owner, which will report it as aborted. */
+  private boolean isSourceStale(MoveInfo move, List<Copy> copies) {
+    return survey.hasMajority(move.source())
+        && copies.stream()
+            .noneMatch(
+                copy -> copy.shardId().equals(move.source()) && copy.getPhase().hasDocuments());
+  }
+
+  private ShardId selectOwner(List<Copy> copies, ShardId mappedOwner) {
+    List<Copy> held = copies.stream().filter(copy -> copy.getPhase().hasDocuments()).toList();
+    return held.stream()
+        .filter(
+            copy ->
+                !copy.isSuspended()
+                    && (copy.getPhase() != PartitionPhase.IMPORTING || isActivated(copy, copies)))
+        // A fenced source stays the owner in the map until its move has ended.
+        .max(Comparator.comparing(copy -> copy.getPhase() == PartitionPhase.FENCED))
+        .or(
+            () ->
+                held.stream()
+                    .filter(Copy::isSuspended)
+                    .max(
+                        Comparator.comparing((Copy copy) -> copy.content().isComplete())
+                            .thenComparingLong(copy -> copy.content().nextSequenceNumber())
+                            .thenComparing(copy -> copy.shardId().equals(mappedOwner))))
+        .map(Copy::shardId)
+        .orElseGet(() -> findLastSuccessor(copies, mappedOwner));
+  }
+
+  /** The shards are read one by one, so a move may end between the reads of its two shards. */
+  private static boolean isActivated(Copy target, List<Copy> copies) {
+    return copies.stream()
+        .anyMatch(copy -> copy.getState().hasCompletedMove(target.getState().epoch()));
+  }
+
+  /** No shard has the documents. A shard with a majority does not take back a moved partition. */
+  private ShardId findLastSuccessor(List<Copy> copies, ShardId mappedOwner) {
+    return copies.stream()
+        .filter(copy -> !copy.isSuspended() && copy.getPhase() == PartitionPhase.MOVED)
+        .max(Comparator.comparingLong(copy -> copy.getState().completedEpochs().getLast()))
+        .map(copy -> requireNonNull(copy.getState().successor()).shardId())
+        .filter(
+            successor -> survey.hasMajority(mappedOwner) && survey.lostShards().contains(successor))
+        .orElse(mappedOwner);
+  }
+
+  /** Lists, for an abort, a move that the map has lost and a shard with a majority still runs. */
+  private void adoptUnlistedMove(Copy copy, ShardId owner) {
+    PartitionState state = copy.getState();
+    if (copy.isSuspended()
+        || !state.phase().hasDocuments()
+        || state.phase() == PartitionPhase.ACTIVE
+        || map.findMove(state.epoch()) != null
+        || survey.map().findMove(state.epoch()) != null) {
+      return;
+    }
+    ShardId target = state.successor() == null ? copy.shardId() : state.successor().shardId();
+    if (!target.equals(owner) && map.findShard(target) != null) {
+      addChange(
+          new MapChange.PutMove(
+              new MoveInfo(
+                  state.epoch(),
+                  indexId,
+                  copy.content().id(),
+                  owner,
+                  target,
+                  0,
+                  /* abortRequested= */ true)));
+    }
+  }
+
+  /** The partitions of an opening generation have had no write, so other shards can take them. */
+  private void removeShardIfEmpty(ShardId shardId) {
+    IndexRouting routing = map.getRouting(indexId);
+    if (map.findShard(shardId) == null
+        || routing.getGenerations().isEmpty()
+        || routing.getPartitionsByShard().containsKey(shardId)
+        || map.getMoves().stream().anyMatch(move -> move.involvesShard(shardId))) {
+      return;
+    }
+    for (PartitionId partition :
+        getGenerations().getLast().groupPartitionsByShard().getOrDefault(shardId, List.of())) {
+      assignPartition(partition, routing.getNewestGeneration().getShard(partition.slot()));
+    }
+    addChange(new MapChange.RemoveShard(shardId));
+  }
+
+  private void assignPartition(PartitionId partition, ShardId owner) {
+    if (!owner.equals(map.getRouting(indexId).findShard(partition))) {
+      addChange(new MapChange.AssignPartition(indexId, partition, owner));
+    }
+  }
+
+  private List<Generation> getGenerations() {
+    return map.getRouting(indexId).getAllGenerations();
+  }
+
+  private void putGeneration(Generation generation) {
+    addChange(new MapChange.PutGeneration(indexId, generation));
+  }
+
+  private void addChange(MapChange change) {
+    changes.add(change);
+    map = map.applyChanges(List.of(change));
+  }
+}

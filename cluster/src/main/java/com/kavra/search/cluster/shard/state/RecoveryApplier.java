@@ -1,0 +1,121 @@
+package com.kavra.search.cluster.shard.state;
+
+import com.google.common.collect.Maps;
+import com.kavra.search.cluster.shard.ownership.ExportId;
+import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.protocol.ChangeBatch;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the steps of a recovery from a lost majority, and the imports whose files were lost with
+ * that majority. Confined to the writer thread.
+ */
+final class RecoveryApplier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryApplier.class);
+
+  /** More changes of one partition than a survivor is assumed to lack. */
+  private static final long MAX_LOST_CHANGE_COUNT = 1L << 30;
+
+  private final ShardMetadata metadata;
+  private final ShardEngine engine;
+  private final Set<MoveId> movesWithoutFiles = new HashSet<>();
+
+  RecoveryApplier(ShardMetadata metadata, ShardEngine engine) {
+    this.metadata = metadata;
+    this.engine = engine;
+  }
+
+  CommandResult applyCommand(ShardCommand.RecoveryCommand command) {
+    return switch (command) {
+      case ShardCommand.DescribeShard _ -> describeShard();
+      case ShardCommand.FindIds find -> findIds(find.partition(), find.ids());
+      case ShardCommand.RemoveIds remove -> {
+        if (metadata.isIndexDeleted()) {
+          engine.removeIds(remove.partition(), remove.ids());
+        }
+        yield new CommandResult.Done();
+      }
+      case ShardCommand.SkipSequenceNumbers(MoveId move) -> {
+        if (metadata
+            .getPartitions()
+            .getState(move.partition())
+            .isInPhase(PartitionPhase.FENCED, move.epoch())) {
+          skipSequenceNumbers(move.partition());
+        }
+        yield new CommandResult.Done();
+      }
+      case ShardCommand.ResumeShard(long recoveryNumber) -> {
+        metadata.resumeAfterRecovery(recoveryNumber);
+        Maps.filterValues(
+                metadata.getPartitions().getStates(),
+                state -> state.phase().isOwned() || state.phase() == PartitionPhase.FENCED)
+            .keySet()
+            .forEach(this::skipSequenceNumbers);
+        yield new CommandResult.Done();
+      }
+    };
+  }
+
+  /** Starts the partitions of {@code export} empty, so that the entries after it can be applied. */
+  void attachNothing(ExportId export, IndexSchema schema) {
+    LOGGER.warn(
+        "No remaining replica has the files of export {}, so this shard lacks its documents",
+        export);
+    metadata.upgradeSchema(schema, engine);
+    movesWithoutFiles.add(export.move());
+  }
+
+  /** Lets {@code changes} follow an import without files, which has set no sequence number. */
+  void prepareChanges(MoveId move, ChangeBatch changes) {
+    if (movesWithoutFiles.contains(move)
+        && metadata
+            .getPartitions()
+            .getState(move.partition())
+            .isInPhase(PartitionPhase.IMPORTING, move.epoch())) {
+      engine.advanceSequenceNumber(move.partition(), changes.firstSequenceNumber());
+    }
+  }
+
+  private void skipSequenceNumbers(PartitionId partition) {
+    engine.advanceSequenceNumber(
+        partition,
+        Math.max(engine.getNextSequenceNumber(partition), partition.getFirstSequenceNumber())
+            + MAX_LOST_CHANGE_COUNT);
+  }
+
+  private CommandResult describeShard() {
+    List<CommandResult.PartitionContent> partitions = new ArrayList<>();
+    metadata
+        .getPartitions()
+        .getStates()
+        .forEach(
+            (partition, state) ->
+                partitions.add(
+                    new CommandResult.PartitionContent(
+                        partition,
+                        state,
+                        state.phase().hasDocuments() ? engine.getNextSequenceNumber(partition) : 0,
+                        movesWithoutFiles.stream()
+                            .noneMatch(move -> move.partition().equals(partition)))));
+    return new CommandResult.ShardContent(metadata.getSchema(), partitions);
+  }
+
+  private CommandResult findIds(PartitionId partition, List<String> ids) {
+    PartitionState state = metadata.getPartitions().getState(partition);
+    return new CommandResult.FoundIds(
+        ids.stream().filter(id -> engine.getDocumentState(partition, id) != null).toList(),
+        state.phase().isOwned() || metadata.isIndexDeleted() ? null : state.successor());
+  }
+}

@@ -1,0 +1,376 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.recovery.RecoveryAdmin;
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
+import com.kavra.search.simulation.workload.InsertWorkload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/**
+ * A recovery from a lost majority keeps what the survivors hold, once, and leaves nothing blocked.
+ */
+@ParameterizedClass(name = "seed {0}")
+@ValueSource(longs = {1, 2})
+final class RecoveryScenarioTest {
+  private static final String INDEX_NAME = SimulatedCluster.INDEX_NAME;
+  private static final PartitionId PARTITION = Scenario.PARTITION;
+  private static final int DOCUMENT_COUNT = 20;
+  private static final WriteAction INDEX_ACTION =
+      new WriteAction.Index(Listing.createSource(0, null));
+
+  private final long seed;
+  private SimulatedCluster cluster;
+  private Simulator simulator;
+  private ShardId source;
+  private ShardId target;
+
+  RecoveryScenarioTest(long seed) {
+    this.seed = seed;
+  }
+
+  @Test
+  void changeOfSeveralIndicesEndsWithoutAShardThatHasNoCopy() {
+    startCluster(3);
+    SimulatedNode node = cluster.findController().orElseThrow();
+    simulator.waitFor(
+        getAdmin(node)
+            .createIndex(
+                "single",
+                Json.MAPPER.readTree("{\"number_of_replicas\": 0}"),
+                Json.MAPPER.readTree(Listing.MAPPING),
+                List.of()));
+    getOtherNodes(node).getFirst().getProcess().pause();
+    getAdmin(node)
+        .updateAliases(
+            Stream.of(INDEX_NAME, "single")
+                .map(name -> new AliasAction(AliasAction.Type.ADD, name, "live"))
+                .toList());
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(node.getMap().getSchemaChanges()).hasSize(1);
+
+    runRecovery(node);
+
+    simulator.waitFor(getAdmin(node).deleteIndices("single"));
+    assertThat(countDocuments(node)).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
+  void survivorWithoutTheFilesOfAnImportKeepsTheWritesAfterIt() {
+    startCluster(3);
+    SimulatedNode node = cluster.findController().orElseThrow();
+    SimulatedNode survivor = getOtherNodes(node).getFirst();
+    survivor.crash();
+    movePartition(node, PARTITION);
+    writeIds(node, listIds(DOCUMENT_COUNT), INDEX_ACTION);
+    var leases = holdMessages("group.lease_checkpoint");
+    survivor.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(leases.getHeldCount()).isPositive();
+    getOtherNodes(survivor).forEach(SimulatedNode::crash);
+
+    runRecovery(survivor);
+
+    long unmovedCount =
+        listIds(0).stream()
+            .filter(id -> cluster.getIndex().computeSlot(id) != PARTITION.slot())
+            .count();
+    assertThat(countDocuments(survivor)).isEqualTo(unmovedCount + DOCUMENT_COUNT);
+    survivor.restart();
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(countDocuments(survivor)).isEqualTo(unmovedCount + DOCUMENT_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"move", "rollover", "mapping"})
+  void shardsThatAreAheadOfTheMapKeepTheirDocuments(String change) throws IOException {
+    startCluster(4);
+    SimulatedNode node = cluster.findController().orElseThrow();
+    simulator.waitFor(
+        getAdmin(node)
+            .updateSettings(
+                INDEX_NAME,
+                Json.MAPPER.readTree("{\"number_of_replicas\": 3, \"max_voters\": 4}")));
+    cluster.waitUntilSettled();
+    selectShards();
+    SimulatedNode survivor =
+        cluster.getNodes().stream()
+            .filter(other -> !node.getMap().getMetadataGroup().isHostedBy(other.getId()))
+            .findFirst()
+            .orElseThrow();
+    simulator.runFor(Duration.ofSeconds(35));
+    Path membershipFile = survivor.getDataDirectory().resolve("member/membership");
+    byte[] storedMap = Files.readAllBytes(membershipFile);
+    switch (change) {
+      case "move" -> movePartition(node, PARTITION);
+      case "rollover" -> simulator.waitFor(getAdmin(node).rollOverIndex(INDEX_NAME));
+      default ->
+          simulator.waitFor(
+              getAdmin(node)
+                  .putMapping(
+                      INDEX_NAME,
+                      Json.MAPPER.readTree(
+                          "{\"properties\": {\"color\": {\"type\": \"keyword\"}}}")));
+    }
+    writeIds(node, listIds(DOCUMENT_COUNT), INDEX_ACTION);
+    simulator.runFor(Duration.ofSeconds(1));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    // The file is written in the background, so a crash can leave the earlier version.
+    Files.write(membershipFile, storedMap);
+    survivor.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(40));
+
+    runRecovery(survivor);
+
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(countDocuments(survivor)).isEqualTo(2 * DOCUMENT_COUNT);
+    writeIds(survivor, listIds(DOCUMENT_COUNT), INDEX_ACTION);
+    assertThat(countDocuments(survivor)).isEqualTo(2 * DOCUMENT_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idOfALaterGenerationIsRemovedFromTheSurvivor(boolean hasSurvivorTombstones) {
+    startCluster(6);
+    SimulatedNode node = getHosts(target).getFirst();
+    simulator.waitFor(getAdmin(node).rollOverIndex(INDEX_NAME));
+    movePartition(node, PARTITION.getSuccessor());
+    List<SimulatedNode> sourceHosts = getHosts(source);
+    SimulatedNode survivor =
+        sourceHosts.stream()
+            .filter(host -> !host.equals(cluster.findLeader(source).orElseThrow()))
+            .findFirst()
+            .orElseThrow();
+    // One document keeps the first generation from being retired.
+    List<String> ids = listIds(0).subList(1, DOCUMENT_COUNT);
+    if (!hasSurvivorTombstones) {
+      survivor.crash();
+    }
+    writeIds(node, ids, new WriteAction.Delete());
+    simulator.runFor(Duration.ofMillis(500));
+    survivor.crash();
+    simulator.runFor(Duration.ofSeconds(40));
+    writeIds(node, ids, INDEX_ACTION);
+    sourceHosts.forEach(SimulatedNode::crash);
+    survivor.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(1));
+
+    runRecovery(node);
+
+    assertThat(countDocuments(node)).isEqualTo(DOCUMENT_COUNT);
+    writeIds(node, listIds(0), INDEX_ACTION);
+    assertThat(countDocuments(node)).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {ShardCommand.Import.class, ShardCommand.Activate.class})
+  void moveIntoAShardWithoutACopyIsReclaimedAndTheShardRemoved(Class<?> heldCommand) {
+    startCluster(6);
+    SimulatedNode node = getHosts(target).getFirst();
+    movePartition(node, PARTITION);
+    var hold =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.CommandRequest request
+                        && heldCommand.isInstance(request.command()));
+    simulator.waitFor(getAdmin(node).startMove(INDEX_NAME, PARTITION, source));
+    simulator.waitUntil(() -> hold.getHeldCount() > 0);
+    getHosts(source).forEach(SimulatedNode::crash);
+    hold.release();
+
+    runRecovery(node);
+
+    assertThat(simulator.waitFor(node.getClusterNode().getRecoveryAdmin().planRecovery()).groups())
+        .isEmpty();
+    simulator.waitFor(
+        getAdmin(node)
+            .updateSettings(INDEX_NAME, Json.MAPPER.readTree("{\"max_result_window\": 20000}")));
+    assertThat(countDocuments(node)).isEqualTo(DOCUMENT_COUNT);
+    writeIds(node, listIds(0), INDEX_ACTION);
+  }
+
+  @Test
+  void sequenceNumbersAndSessionIdsOfLostEntriesAreNotUsedAgain() {
+    startCluster(3);
+    SimulatedNode node = cluster.findController().orElseThrow();
+    SimulatedNode survivor = getOtherNodes(node).getFirst();
+    survivor.crash();
+    List<String> ids = List.of("id-0");
+    long lostNumber =
+        ((WriteOutcome.Success) sendWrites(node, ids, INDEX_ACTION).getFirst()).seqNo();
+    List<CommandResult> lostSessions = openSessions();
+    getOtherNodes(survivor).forEach(SimulatedNode::crash);
+    survivor.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    runRecovery(survivor);
+
+    assertThat(openSessions()).doesNotContainAnyElementsOf(lostSessions);
+    assertThat(((WriteOutcome.Success) sendWrites(survivor, ids, INDEX_ACTION).getFirst()).seqNo())
+        .isGreaterThan(lostNumber);
+  }
+
+  @Test
+  void expelledNodesKeepTheirData() {
+    recoverBesideAServingMajority();
+
+    for (SimulatedNode node : getOtherNodes(cluster.getNodes().getLast())) {
+      assertThat(node.getDataDirectory().resolve("quarantine"))
+          .isDirectoryRecursivelyContaining("glob:**/groups/shard-*/log/**.log");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an expelled majority that is only partitioned acknowledges writes that are lost",
+      withExceptions = AssertionFailedError.class)
+  void writesOfAnExpelledMajoritySurvive() {
+    long acknowledgedCount = recoverBesideAServingMajority();
+
+    assertThat(countDocuments(cluster.getNodes().getLast()))
+        .isEqualTo(DOCUMENT_COUNT + acknowledgedCount);
+  }
+
+  /** Returns how many new documents the majority has acknowledged after its expulsion. */
+  private long recoverBesideAServingMajority() {
+    startCluster(3);
+    SimulatedNode survivor = cluster.getNodes().getLast();
+    cluster.isolateNode(survivor);
+    runRecovery(survivor);
+    List<WriteOutcome> outcomes =
+        sendWrites(cluster.getNodes().getFirst(), listIds(DOCUMENT_COUNT), INDEX_ACTION);
+    cluster.getNetwork().heal();
+    simulator.runFor(Duration.ofSeconds(15));
+    cluster.waitUntilSettled();
+    return outcomes.stream().filter(WriteOutcome.Success.class::isInstance).count();
+  }
+
+  private void startCluster(int nodeCount) {
+    SimulationSettings defaults = SimulationSettings.DEFAULT;
+    cluster =
+        SimulatedCluster.start(
+            seed,
+            nodeCount,
+            defaults
+                .withReplication(ReplicationSettings.DEFAULT)
+                .withShard(defaults.shard().withTombstoneRetention(Duration.ofSeconds(20))));
+    simulator = cluster.getSimulator();
+    cluster.createIndex(2, 2);
+    selectShards();
+    writeIds(cluster.getNodes().getFirst(), listIds(0), INDEX_ACTION);
+    simulator.runFor(Duration.ofSeconds(1));
+  }
+
+  private List<CommandResult> openSessions() {
+    simulator.waitUntil(() -> cluster.findLeader(source).isPresent());
+    ShardReplica leader = cluster.findLeader(source).orElseThrow().findReplica(source);
+    return Stream.generate(() -> leader.appendCommand(new ShardCommand.OpenSession()))
+        .limit(40)
+        .toList()
+        .stream()
+        .map(simulator::waitFor)
+        .toList();
+  }
+
+  private void selectShards() {
+    ClusterMap map = cluster.getNewestMap();
+    source = map.getRouting(cluster.getIndex().id()).findShard(PARTITION);
+    target =
+        map.getShards().stream()
+            .map(ShardInfo::id)
+            .filter(id -> !id.equals(source))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  private void runRecovery(SimulatedNode node) {
+    RecoveryAdmin admin = node.getClusterNode().getRecoveryAdmin();
+    simulator.waitFor(
+        admin.recoverGroups(simulator.waitFor(admin.planRecovery()).computeConfirmationCode()));
+  }
+
+  private void movePartition(SimulatedNode node, PartitionId partition) {
+    simulator.waitFor(getAdmin(node).startMove(INDEX_NAME, partition, target));
+    simulator.waitUntil(
+        () ->
+            target.equals(
+                cluster.getNewestMap().getRouting(cluster.getIndex().id()).findShard(partition)));
+  }
+
+  private void writeIds(SimulatedNode node, List<String> ids, WriteAction action) {
+    assertThat(sendWrites(node, ids, action)).hasOnlyElementsOfType(WriteOutcome.Success.class);
+  }
+
+  private List<WriteOutcome> sendWrites(SimulatedNode node, List<String> ids, WriteAction action) {
+    return simulator.waitFor(
+        node.getClusterNode()
+            .getWriteCoordinator()
+            .write(
+                ids.stream()
+                    .map(id -> new WriteRequest(INDEX_NAME, id, action, WriteCondition.NONE))
+                    .toList(),
+                WriteCoordinator.DEFAULT_TIMEOUT));
+  }
+
+  private static List<String> listIds(int firstNumber) {
+    return IntStream.range(firstNumber, firstNumber + DOCUMENT_COUNT)
+        .mapToObj(number -> "id-" + number)
+        .toList();
+  }
+
+  private long countDocuments(SimulatedNode node) {
+    return simulator.waitFor(InsertWorkload.countDocuments(node.getClusterNode(), INDEX_NAME));
+  }
+
+  private SimulatedNetwork.Hold holdMessages(String typeName) {
+    return cluster.getNetwork().holdMessages(message -> message.typeName().equals(typeName));
+  }
+
+  private static ClusterAdmin getAdmin(SimulatedNode node) {
+    return node.getClusterNode().getAdmin();
+  }
+
+  private List<SimulatedNode> getHosts(ShardId shard) {
+    return cluster.getNodes().stream().filter(node -> node.findReplica(shard) != null).toList();
+  }
+
+  private List<SimulatedNode> getOtherNodes(SimulatedNode node) {
+    return cluster.getNodes().stream().filter(other -> !other.equals(node)).toList();
+  }
+}
