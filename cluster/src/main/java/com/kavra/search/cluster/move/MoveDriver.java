@@ -24,9 +24,9 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.GroupStatus;
-import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.files.AsyncSemaphore;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -58,13 +58,8 @@ final class MoveDriver {
   private static final Logger LOG = LoggerFactory.getLogger(MoveDriver.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  /**
-   * Leaves space in a log entry for a schema, and exceeds the largest document that one write can
-   * store. Only a document that partial updates have grown further aborts the move, and the next
-   * move carries it in its export.
-   */
-  private static final int MAX_CHANGE_RECORD_BYTES =
-      ReplicatedGroup.MAX_COMMAND_BYTES - (768 << 10);
+  /** A larger batch, which is a single document, is sent in parts of this size. */
+  private static final int MAX_PART_BYTES = 4 << 20;
 
   /** So many documents may be sent after the fence, if they never fit one batch. */
   private static final int SMALL_BACKLOG_DOCUMENT_COUNT = 8;
@@ -263,22 +258,38 @@ final class MoveDriver {
         source.getWriterExecutor().getMonotonicNanos());
     ChangeBatch changes = collectChanges(state, endSequenceNumber);
     boolean isCaughtUp = changes.endSequenceNumber() == endSequenceNumber;
-    if (changes.encodedStates().length > MAX_CHANGE_RECORD_BYTES) {
-      LOG.warn(
-          "Aborting move {}: a document that changed during it exceeds {} bytes",
-          move,
-          MAX_CHANGE_RECORD_BYTES);
-      continueAfter(
-          source.appendCommand(new ShardCommand.RequestAbort(move)), _ -> chooseStep(state));
+    if (!isFenceQuorumApplied && ((isCaughtUp && wasCaughtUp) || recordSmallBacklog(state))) {
+      fencePartition(state);
+      return;
+    }
+    wasCaughtUp = isCaughtUp;
+    if (changes.encodedStates().length > MAX_PART_BYTES) {
+      sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
     } else if (isCaughtUp && isFenceQuorumApplied) {
       sendToTarget(new ShardCommand.Activate(move, changes, getPartitionState().nextGeneration()));
-    } else if ((isCaughtUp && wasCaughtUp)
-        || (!isFenceQuorumApplied && recordSmallBacklog(state))) {
-      fencePartition(state);
     } else {
-      wasCaughtUp = isCaughtUp;
       sendToTarget(new ShardCommand.ApplyChanges(move, changes));
     }
+  }
+
+  /** Sends the parts of {@code changes} from {@code partIndex} on, one at a time. */
+  private void sendPart(ChangeBatch changes, int checksum, int partIndex) {
+    byte[] states = changes.encodedStates();
+    int partCount = Math.ceilDiv(states.length, MAX_PART_BYTES);
+    int offset = partIndex * MAX_PART_BYTES;
+    ChangeBatch part =
+        changes.withEncodedStates(
+            Arrays.copyOfRange(states, offset, Math.min(states.length, offset + MAX_PART_BYTES)));
+    continueAfter(
+        context
+            .shardClient()
+            .execute(
+                target,
+                new ShardCommand.ApplyChangePart(move, part, partIndex, partCount, checksum),
+                TargetState.class),
+        partIndex + 1 == partCount
+            ? this::chooseStep
+            : _ -> sendPart(changes, checksum, partIndex + 1));
   }
 
   /** Returns whether a few documents keep changing faster than the target can store them. */

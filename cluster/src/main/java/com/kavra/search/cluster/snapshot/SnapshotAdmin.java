@@ -8,6 +8,7 @@ import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.RepositoryInfo;
@@ -17,18 +18,39 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Creates, lists, deletes and restores snapshots, on any node. Thread-safe. */
-public record SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
+public final class SnapshotAdmin {
   private static final Pattern NAME_SYNTAX = Pattern.compile("[a-z0-9][a-z0-9._:+@=-]{0,199}");
 
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
 
   /** How often a node that waits for a job checks that it can still hear of its end. */
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(30);
+
+  private final SnapshotContext context;
+  private final ClusterAdmin admin;
+  private final LongAccumulator lastFailureEpochMillis = new LongAccumulator(Math::max, 0);
+
+  public SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
+    this.context = context;
+    this.admin = admin;
+    recordFailedJobs(context.getMap());
+    context.mapSource().addListener(this::recordFailedJobs);
+  }
+
+  /**
+   * Returns the start of the newest operation that this node has seen fail, or 0. That may have
+   * failed before it became a job, or have left the map since.
+   */
+  public long getLastFailureEpochMillis() {
+    return lastFailureEpochMillis.get();
+  }
 
   /** Starts a snapshot of {@code indices}. */
   public CompletableFuture<SnapshotJob> startSnapshot(
@@ -48,6 +70,7 @@ public record SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
             metadata);
     return context
         .runOnRepository(repository, files -> files.checkNameUnused(name))
+        .whenComplete((_, failure) -> recordRepositoryFailure(failure))
         .thenCompose(_ -> startJob(repository, name, () -> task));
   }
 
@@ -71,6 +94,7 @@ public record SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
           "snapshot [%s] cannot be restored in state %s", summary.name(), snapshot.state());
     }
     return readContent(snapshot)
+        .whenComplete((_, failure) -> recordRepositoryFailure(failure))
         .thenCompose(
             content ->
                 startJob(
@@ -200,6 +224,20 @@ public record SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
                 result);
           }
         });
+  }
+
+  private void recordFailedJobs(ClusterMap map) {
+    map.getSnapshotJobs().stream()
+        .filter(job -> !job.isActive())
+        .forEach(job -> lastFailureEpochMillis.accumulate(job.startEpochMillis()));
+  }
+
+  private void recordRepositoryFailure(@Nullable Throwable failure) {
+    if (failure != null && KavraException.from(failure).getType() == ErrorType.SNAPSHOT_FAILED) {
+      LoggerFactory.getLogger(SnapshotAdmin.class)
+          .error("Cannot start a snapshot job: {}", KavraException.from(failure).getMessage());
+      lastFailureEpochMillis.accumulate(context.getExecutor().getEpochMillis());
+    }
   }
 
   private static void checkWritable(RepositoryInfo repository) {

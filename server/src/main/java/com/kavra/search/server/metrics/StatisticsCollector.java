@@ -8,6 +8,7 @@ import com.kavra.search.cluster.search.query.QueryMetrics;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardReport;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.search.cache.SearchCache;
@@ -31,6 +32,7 @@ import java.util.Map;
 public record StatisticsCollector(
     String nodeName,
     ClusterMapSource mapSource,
+    SnapshotAdmin snapshots,
     CoreScheduler scheduler,
     SearchService searches,
     SearchCache cache,
@@ -74,11 +76,7 @@ public record StatisticsCollector(
         view.hasController(),
         view.unavailableShards().size(),
         map.getSnapshotJobs().stream().filter(SnapshotJob::isActive).count(),
-        map.getSnapshotJobs().stream()
-            .filter(job -> !job.isActive())
-            .mapToLong(SnapshotJob::startEpochMillis)
-            .max()
-            .orElse(0),
+        snapshots.getLastFailureEpochMillis(),
         view.problems());
   }
 

@@ -192,6 +192,7 @@ final class NodeInstance implements Closeable {
         new StatisticsCollector(
             nodeName,
             node.getMapSource(),
+            node.getSnapshotAdmin(),
             scheduler,
             node.getSearchService(),
             cache,

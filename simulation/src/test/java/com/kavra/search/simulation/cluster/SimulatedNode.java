@@ -30,8 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class SimulatedNode {
   private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedNode.class);
 
-  private static final long DISK_BYTES = 2 << 20;
-
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
   private final NodeDescription description;
@@ -43,7 +41,8 @@ public final class SimulatedNode {
   SimulatedNode(SimulatedCluster cluster, String name) {
     this.cluster = cluster;
     this.machine =
-        new SimulatedMachine(cluster.getSimulator(), cluster.getNetwork(), name, DISK_BYTES);
+        new SimulatedMachine(
+            cluster.getSimulator(), cluster.getNetwork(), name, cluster.getSettings().diskBytes());
     int port = SimulatedNetwork.getAddress(name).getPort();
     this.description = new NodeDescription(name, "default", name, port - 100, port);
   }

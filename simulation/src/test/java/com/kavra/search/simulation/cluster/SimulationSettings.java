@@ -13,7 +13,8 @@ public record SimulationSettings(
     ReplicationSettings replication,
     ShardSettings shard,
     WriteSettings write,
-    WaveSettings waves) {
+    WaveSettings waves,
+    long diskBytes) {
 
   /** Checkpoints come every few dozen writes, so that restarts and installs use them. */
   public static final SimulationSettings DEFAULT =
@@ -28,25 +29,30 @@ public record SimulationSettings(
               1 << 20),
           ShardSettings.DEFAULT,
           WriteSettings.DEFAULT,
-          WaveSettings.DEFAULT);
+          WaveSettings.DEFAULT,
+          /* diskBytes= */ 2 << 20);
 
   public SimulationSettings withController(ControllerSettings newController) {
-    return new SimulationSettings(newController, replication, shard, write, waves);
+    return new SimulationSettings(newController, replication, shard, write, waves, diskBytes);
   }
 
   public SimulationSettings withReplication(ReplicationSettings newReplication) {
-    return new SimulationSettings(controller, newReplication, shard, write, waves);
+    return new SimulationSettings(controller, newReplication, shard, write, waves, diskBytes);
   }
 
   public SimulationSettings withShard(ShardSettings newShard) {
-    return new SimulationSettings(controller, replication, newShard, write, waves);
+    return new SimulationSettings(controller, replication, newShard, write, waves, diskBytes);
   }
 
   public SimulationSettings withWrite(WriteSettings newWrite) {
-    return new SimulationSettings(controller, replication, shard, newWrite, waves);
+    return new SimulationSettings(controller, replication, shard, newWrite, waves, diskBytes);
   }
 
   public SimulationSettings withWaves(WaveSettings newWaves) {
-    return new SimulationSettings(controller, replication, shard, write, newWaves);
+    return new SimulationSettings(controller, replication, shard, write, newWaves, diskBytes);
+  }
+
+  public SimulationSettings withDiskBytes(long newDiskBytes) {
+    return new SimulationSettings(controller, replication, shard, write, waves, newDiskBytes);
   }
 }

@@ -42,6 +42,7 @@ final class MoveScenarioTest {
         new Scenario(
             seed,
             defaults
+                .withDiskBytes(256 << 20)
                 .withReplication(ReplicationSettings.DEFAULT)
                 .withShard(defaults.shard().withTombstoneRetention(Duration.ofSeconds(1))));
     source = scenario.source;
@@ -133,7 +134,7 @@ final class MoveScenarioTest {
 
   /** Release 0.1.0 let updates grow a document to any size. */
   @Test
-  void changeThatExceedsALogEntryAbortsTheMoveAndTheNextMoveExportsIt() {
+  void changeThatExceedsALogEntryIsSentInParts() {
     Hold download = scenario.holdMessages("files.read");
     scenario.startMove(target);
     scenario.waitUntilHeld(download);
@@ -141,13 +142,23 @@ final class MoveScenarioTest {
     MemoryEngine engine =
         (MemoryEngine) scenario.getLeader(source).findReplica(source).getStateMachine().getEngine();
     engine.setSourcePadding(ReplicatedGroup.MAX_COMMAND_BYTES);
+    byte[] expectedSource = engine.getDocumentState(PARTITION, scenario.getExistingId()).source();
 
     download.release();
     scenario.waitUntilMovesEnd();
 
-    assertThat(scenario.getMappedOwner()).isEqualTo(source);
-    scenario.movePartition(target);
-    engine.setSourcePadding(0);
+    assertThat(scenario.getMappedOwner()).isEqualTo(target);
+    String id = scenario.getExistingId();
+    assertThat(
+            scenario
+                .getLeader(target)
+                .findReplica(target)
+                .getStateMachine()
+                .getEngine()
+                .getDocumentState(PARTITION, id)
+                .source())
+        .isEqualTo(expectedSource);
+    scenario.indexDocument(scenario.getFollower(source), id);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
 import com.kavra.search.model.cluster.RepositoryInfo;
@@ -144,6 +145,30 @@ final class SnapshotScenarioTest {
     truncateSnapshotFile(damagedId, "summary");
 
     scenario.assertRestorable(damagedId);
+  }
+
+  @Test
+  void unmountedRepositoryCountsAsAFailure() throws IOException {
+    Files.move(
+        scenario.getRepositoryDirectory(), cluster.getSharedDirectory().resolve("unmounted"));
+
+    assertThatThrownBy(() -> scenario.createSnapshot("first"))
+        .hasStackTraceContaining("NoSuchFileException");
+
+    assertThat(scenario.getAdmin().getLastFailureEpochMillis()).isPositive();
+  }
+
+  @Test
+  void failureStillCountsAfterTheSnapshotIsDeleted() {
+    scenario.holdMessages("snapshot.upload");
+    scenario.createWideIndex(/* replicaCount= */ 0);
+    SnapshotJob job = scenario.startSnapshot("first", "wide");
+    simulator.waitFor(scenario.client.getClusterNode().getAdmin().deleteIndices("wide"));
+    scenario.awaitFailure(job);
+
+    scenario.deleteSnapshots(scenario.listSnapshots());
+
+    assertThat(scenario.getAdmin().getLastFailureEpochMillis()).isEqualTo(job.startEpochMillis());
   }
 
   private void truncateSnapshotFile(String snapshotId, String fileName) throws IOException {

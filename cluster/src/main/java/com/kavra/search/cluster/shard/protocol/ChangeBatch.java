@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard.protocol;
 
+import com.google.common.hash.Hashing;
 import com.kavra.search.model.mapping.IndexSchema;
 import org.jspecify.annotations.Nullable;
 
@@ -16,4 +17,13 @@ public record ChangeBatch(
     long firstSequenceNumber,
     long endSequenceNumber,
     byte[] encodedStates,
-    @Nullable IndexSchema schema) {}
+    @Nullable IndexSchema schema) {
+
+  public ChangeBatch withEncodedStates(byte[] newStates) {
+    return new ChangeBatch(firstSequenceNumber, endSequenceNumber, newStates, schema);
+  }
+
+  public int computeChecksum() {
+    return Hashing.crc32c().hashBytes(encodedStates).asInt();
+  }
+}

@@ -158,6 +158,17 @@ public sealed interface ShardCommand {
   record ApplyChanges(MoveId move, ChangeBatch changes) implements ChangeCommand {}
 
   /**
+   * One part of an {@link ApplyChanges} that is too large for one entry. The last part applies the
+   * changes, if all parts have arrived in order.
+   *
+   * @param changes has only this part of the encoded states
+   * @param checksum the CRC-32C of all parts
+   */
+  record ApplyChangePart(
+      MoveId move, ChangeBatch changes, int partIndex, int partCount, int checksum)
+      implements ChangeCommand {}
+
+  /**
    * Stores the last changes and takes ownership. Proposed only once {@link Fence} is
    * quorum-applied.
    *

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard.state;
 
+import com.google.common.primitives.Bytes;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
@@ -18,6 +19,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.CheckpointRequiredException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,7 @@ final class MoveApplier {
           applyChanges(move.partition(), request.changes(), version);
         }
       }
+      case ShardCommand.ApplyChangePart part -> applyChangePart(part, version);
       case ShardCommand.Activate request -> activatePartition(request, version);
       case ShardCommand.Abort _ -> abortImport(move);
     }
@@ -170,6 +173,26 @@ final class MoveApplier {
       engine.putDocumentState(partition, DocumentState.CODEC.read(reader), version);
     }
     engine.advanceSequenceNumber(partition, changes.endSequenceNumber());
+  }
+
+  private void applyChangePart(ShardCommand.ApplyChangePart part, EntryVersion version) {
+    if (!canApplyChanges(part.move(), part.changes())) {
+      return;
+    }
+    List<byte[]> parts = metadata.getChangeParts(part.move().partition());
+    if (part.partIndex() > parts.size()) {
+      return;
+    }
+    parts.subList(part.partIndex(), parts.size()).clear();
+    parts.add(part.changes().encodedStates());
+    if (parts.size() == part.partCount()) {
+      ChangeBatch changes =
+          part.changes().withEncodedStates(Bytes.concat(parts.toArray(byte[][]::new)));
+      parts.clear();
+      if (changes.computeChecksum() == part.checksum()) {
+        applyChanges(part.move().partition(), changes, version);
+      }
+    }
   }
 
   private void activatePartition(ShardCommand.Activate request, EntryVersion version) {

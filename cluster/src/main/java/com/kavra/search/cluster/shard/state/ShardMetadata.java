@@ -2,6 +2,8 @@ package com.kavra.search.cluster.shard.state;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
@@ -33,6 +35,8 @@ public final class ShardMetadata {
   private final SessionTable sessions;
   private final SortedMap<PartitionId, OutgoingMove> outgoingMoves = new TreeMap<>();
   private IndexSchema schema = new IndexSchema(0, Mapping.EMPTY, AnalysisSettings.EMPTY);
+  private final ListMultimap<PartitionId, byte[]> changeParts =
+      MultimapBuilder.treeKeys().arrayListValues().build();
   private boolean isIndexDeleted;
   private long recoveryNumber;
   private PartitionTable partitions = PartitionTable.EMPTY;
@@ -42,7 +46,11 @@ public final class ShardMetadata {
       boolean isIndexDeleted,
       List<StoredPartition> partitions,
       // Stored format versions 1 and 2 lack the following.
-      @JsonSetter(nulls = Nulls.AS_EMPTY) long recoveryNumber) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) long recoveryNumber,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<StoredChangePart> changeParts) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  private record StoredChangePart(PartitionId partition, byte[] bytes) {}
 
   private record StoredPartition(PartitionId id, PartitionState state) {}
 
@@ -125,6 +133,14 @@ public final class ShardMetadata {
 
   void putPartitionStates(Map<PartitionId, PartitionState> states) {
     partitions = partitions.withStates(states);
+    changeParts
+        .keySet()
+        .removeIf(partition -> partitions.getState(partition).phase() != PartitionPhase.IMPORTING);
+  }
+
+  /** Returns the parts of a large change that an importing partition has received. Modifiable. */
+  List<byte[]> getChangeParts(PartitionId partition) {
+    return changeParts.get(partition);
   }
 
   void putPartitionState(PartitionId partition, PartitionState state) {
@@ -146,7 +162,15 @@ public final class ShardMetadata {
             .map(entry -> new StoredPartition(entry.getKey(), entry.getValue()))
             .toList();
     STORED_FIELDS_CODEC.write(
-        writer, new StoredFields(schema, isIndexDeleted, storedPartitions, recoveryNumber));
+        writer,
+        new StoredFields(
+            schema,
+            isIndexDeleted,
+            storedPartitions,
+            recoveryNumber,
+            changeParts.entries().stream()
+                .map(entry -> new StoredChangePart(entry.getKey(), entry.getValue()))
+                .toList()));
     writer.writeList(outgoingMoves.values(), (output, move) -> move.writeTo(output));
   }
 
@@ -156,6 +180,7 @@ public final class ShardMetadata {
     metadata.schema = fields.schema();
     metadata.isIndexDeleted = fields.isIndexDeleted();
     metadata.recoveryNumber = fields.recoveryNumber();
+    fields.changeParts().forEach(part -> metadata.changeParts.put(part.partition(), part.bytes()));
     SortedMap<PartitionId, PartitionState> states = new TreeMap<>();
     fields.partitions().forEach(partition -> states.put(partition.id(), partition.state()));
     metadata.partitions = new PartitionTable(states);

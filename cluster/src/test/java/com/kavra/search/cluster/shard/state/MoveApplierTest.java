@@ -12,6 +12,7 @@ import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
+import com.kavra.search.cluster.shard.protocol.ChangeBatch;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult.ImportPhase;
 import com.kavra.search.cluster.shard.protocol.ItemResult;
@@ -22,6 +23,7 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.replication.CheckpointRequiredException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -71,6 +73,38 @@ final class MoveApplierTest {
     assertThat(target.applyWrite(PARTITION, "c", createIndexAction(1)))
         .isEqualTo(new ItemResult.Redirected(1, source.getLocation()));
     assertThat(source.getDocument(PARTITION, "a")).isNull();
+  }
+
+  @Test
+  void changeInPartsSurvivesARestartAndAppliesOnlyWhenComplete() {
+    importPartition(MOVE, source, target);
+    source.applyWrite(PARTITION, "a", createPriceUpdate(2));
+    ChangeBatch changes = source.collectChanges(MOVE, target);
+    byte[] states = changes.encodedStates();
+    ShardCommand first =
+        new ShardCommand.ApplyChangePart(
+            MOVE,
+            changes.withEncodedStates(Arrays.copyOf(states, 5)),
+            0,
+            2,
+            changes.computeChecksum());
+    ShardCommand last =
+        new ShardCommand.ApplyChangePart(
+            MOVE,
+            changes.withEncodedStates(Arrays.copyOfRange(states, 5, states.length)),
+            1,
+            2,
+            changes.computeChecksum());
+    ShardCommand partOfAnotherChange =
+        new ShardCommand.ApplyChangePart(MOVE, changes.withEncodedStates(new byte[5]), 0, 2, 0);
+
+    List.of(last, partOfAnotherChange, last, first, first).forEach(target::applyCommand);
+    assertThat(target.getDocument(PARTITION, "a").version()).isEqualTo(1);
+    target.writeCheckpoint();
+    target.restart();
+    target.applyCommand(last);
+
+    assertThat(target.getDocument(PARTITION, "a").version()).isEqualTo(2);
   }
 
   @Test
