@@ -11,7 +11,7 @@ public record AliasAction(Type type, String indexExpression, String alias) {
   /** What the action does. */
   public enum Type {
     ADD,
-    /** Fails with a 404 if no index has a matching alias. */
+    /** Matches the aliases from before the request. A request in which all match none gets 404. */
     REMOVE,
     /** Deletes the indices, so that an alias can take over the name of one. */
     REMOVE_INDEX

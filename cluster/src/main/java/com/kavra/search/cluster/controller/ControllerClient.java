@@ -26,6 +26,7 @@ import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.model.mapping.MappingUpdate;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import com.kavra.search.transport.TransportException;
@@ -112,7 +113,7 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> putMapping(String expression, JsonNode mappings) {
     return sendChange(
-        () -> new ControllerRequest.PutMapping(expression, MappingParser.parse(mappings)));
+        () -> new ControllerRequest.PutMapping(expression, MappingUpdate.parse(mappings)));
   }
 
   @Override

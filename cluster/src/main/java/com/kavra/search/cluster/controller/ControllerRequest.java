@@ -15,6 +15,7 @@ import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingUpdate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ sealed interface ControllerRequest {
   /** By id, so that a delayed request cannot delete a later index of the same name. */
   record DeleteIndices(List<IndexId> indexIds) implements Idempotent {}
 
-  record PutMapping(String expression, Mapping update) implements ControllerRequest {}
+  record PutMapping(String expression, MappingUpdate update) implements ControllerRequest {}
 
   record UpdateSettings(String expression, IndexSettings update) implements ControllerRequest {}
 

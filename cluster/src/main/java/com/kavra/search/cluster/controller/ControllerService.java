@@ -6,10 +6,10 @@ import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.metadata.UpdateFragments;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.snapshot.JobRunner;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.transport.MessageType;
@@ -121,8 +121,7 @@ public final class ControllerService {
           new Controller(environment, settings, localMap, group, shardClient, snapshotRunner);
       controller.start();
     } else {
-      group
-          .append(MapUpdate.CODEC.encode(localMap.getMap().toUpdate()))
+      UpdateFragments.appendUpdate(group, localMap.getMap().toUpdate())
           .whenComplete(
               (_, failure) ->
                   environment

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.cluster.metadata.UpdateFragments;
 import com.kavra.search.cluster.planner.ReplicaCapacity;
 import com.kavra.search.cluster.planner.ReplicaStates;
 import com.kavra.search.model.ErrorType;
@@ -32,6 +33,8 @@ final class MapCommitter {
   private final ReplicaStates states;
   private final CoalescedOperation<Void> flush;
   private final List<Decision> queuedDecisions = new ArrayList<>();
+  private final DefinitionLimits definitionLimits =
+      new DefinitionLimits(Runtime.getRuntime().maxMemory());
 
   private record Decision(
       Function<ClusterMap, List<? extends MapChange>> planChanges,
@@ -73,6 +76,7 @@ final class MapCommitter {
           checkEncoding(planned);
           ClusterMap changed = working.applyChanges(planned);
           ReplicaCapacity.checkNewShards(working, changed, states);
+          definitionLimits.checkGrowth(working, changed);
           working = changed;
           changes.addAll(planned);
         }
@@ -85,7 +89,7 @@ final class MapCommitter {
             ? completedFuture(true)
             : completedFuture(
                     new MapUpdate(base.getVersion(), base.computeNextVersion(changes), changes))
-                .thenCompose(update -> group.append(MapUpdate.CODEC.encode(update)));
+                .thenCompose(update -> UpdateFragments.appendUpdate(group, update));
     return applied.handle(
         (wasApplied, failure) -> {
           for (Decision decision : decisions) {

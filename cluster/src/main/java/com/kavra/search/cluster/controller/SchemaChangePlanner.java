@@ -21,6 +21,8 @@ import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingBuilder;
+import com.kavra.search.model.mapping.MappingUpdate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -65,7 +67,7 @@ final class SchemaChangePlanner {
       throw ErrorType.ALREADY_EXISTS.createException("index [%s] already exists", index.name());
     }
     if (!map.getNameResolver().findIndices(index.name()).isEmpty()
-        || isReservedByRestore(index.name())) {
+        || map.isReservedByRestore(index.name())) {
       throw ErrorType.INVALID_INDEX_NAME.createException(
           "Invalid index name [%s], already exists as alias", index.name());
     }
@@ -73,7 +75,8 @@ final class SchemaChangePlanner {
       throw ErrorType.VALIDATION.createException(
           "the cluster has reached its limit of %d indices", MAX_INDEX_COUNT);
     }
-    validateMapping(index.schema().mapping(), index, Mapping.EMPTY);
+    new MappingBuilder(index.schema().mapping()).checkFieldLimit(getFieldLimit(index));
+    IndexAnalyzers.validate(index.schema().mapping(), index.schema().analysis());
     preparations.add(new MapChange.PutIndex(index));
     preparations.addAll(LayoutPlanner.planNewIndex(map, index));
     putIndex(index.asOpen(aliases));
@@ -101,19 +104,10 @@ final class SchemaChangePlanner {
     if (!map.getNameResolver().findIndices(index.name()).isEmpty()) {
       return;
     }
-    if (isReservedByRestore(index.name())) {
+    if (map.isReservedByRestore(index.name())) {
       throw ErrorType.UNAVAILABLE.createException("index [%s] is being restored", index.name());
     }
     createIndex(index, List.of());
-  }
-
-  /**
-   * Returns whether an index that is being restored has {@code name} as its name or as an alias.
-   */
-  private boolean isReservedByRestore(String name) {
-    return map.getIndices().stream()
-        .filter(map::isBeingRestored)
-        .anyMatch(index -> index.name().equals(name) || index.aliases().contains(name));
   }
 
   /**
@@ -135,13 +129,11 @@ final class SchemaChangePlanner {
     }
   }
 
-  void putMapping(String expression, Mapping update) {
+  void putMapping(String expression, MappingUpdate update) {
     for (IndexMetadata index : resolveAtLeastOneIndex(expression)) {
-      changeIndex(
-          index,
-          index.settings(),
-          validateMapping(update, index, index.schema().mapping()),
-          index.aliases());
+      Mapping merged = update.applyTo(index.schema().mapping(), getFieldLimit(index));
+      IndexAnalyzers.validate(merged, index.schema().analysis());
+      changeIndex(index, index.settings(), merged, index.aliases());
     }
   }
 
@@ -159,9 +151,7 @@ final class SchemaChangePlanner {
     }
     Mapping merged;
     try {
-      merged =
-          mapping.mergeDynamic(
-              extended, index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+      merged = mapping.mergeDynamic(extended, getFieldLimit(index));
       IndexAnalyzers.validate(merged, index.schema().analysis());
     } catch (KavraException e) {
       if (isCurrent) {
@@ -170,6 +160,10 @@ final class SchemaChangePlanner {
       return;
     }
     changeIndex(index, index.settings(), merged, index.aliases());
+    if (!merged.mayIndexValuesIgnoredBy(mapping)) {
+      updatedIndices.replaceAll(
+          (_, next) -> next.withSchema(next.schema().withPreviousSize(mapping.getSize())));
+    }
   }
 
   void updateSettings(String expression, IndexSettings update) {
@@ -187,12 +181,16 @@ final class SchemaChangePlanner {
         .forEach(
             action ->
                 deleteIndices(ConcreteIndices.resolveForDeletion(map, action.indexExpression())));
+    List<String> missingAliases = new ArrayList<>();
     for (AliasAction action : actions) {
-      switch (action.type()) {
-        case ADD -> addAlias(action);
-        case REMOVE -> removeAliases(action);
-        case REMOVE_INDEX -> {}
+      if (action.type() == AliasAction.Type.ADD) {
+        addAlias(action);
+      } else if (action.type() == AliasAction.Type.REMOVE && !removeAliases(action)) {
+        missingAliases.add(action.alias());
       }
+    }
+    if (!actions.isEmpty() && missingAliases.size() == actions.size()) {
+      throw ErrorType.NOT_FOUND.createException("aliases %s missing", missingAliases);
     }
   }
 
@@ -244,23 +242,22 @@ final class SchemaChangePlanner {
     checkNewAlias(action.alias());
   }
 
-  private void removeAliases(AliasAction action) {
-    boolean removedAny = false;
+  /** Removes the aliases that matched before the request, and returns whether there were any. */
+  private boolean removeAliases(AliasAction action) {
+    boolean hasMatch = false;
     for (IndexMetadata index : resolveAliasTargets(action)) {
-      List<String> aliases = getPlannedAliases(index);
-      List<String> remaining =
-          aliases.stream()
+      List<String> matches =
+          index.aliases().stream()
               .filter(
                   alias ->
-                      !action.alias().equals("_all")
-                          && !NamePatterns.matches(action.alias(), alias))
+                      action.alias().equals("_all") || NamePatterns.matches(action.alias(), alias))
               .toList();
-      removedAny |= remaining.size() < aliases.size();
+      List<String> remaining = new ArrayList<>(getPlannedAliases(index));
+      remaining.removeAll(Set.copyOf(matches));
+      hasMatch |= !matches.isEmpty();
       changeIndex(index, index.settings(), index.schema().mapping(), remaining);
     }
-    if (!removedAny) {
-      throw ErrorType.NOT_FOUND.createException("aliases [%s] missing", action.alias());
-    }
+    return hasMatch;
   }
 
   /**
@@ -351,13 +348,7 @@ final class SchemaChangePlanner {
     return indices;
   }
 
-  /**
-   * Returns {@code base} merged with {@code update}, after checking the field limit and analyzers.
-   */
-  private static Mapping validateMapping(Mapping update, IndexMetadata index, Mapping base) {
-    Mapping merged =
-        base.merge(update, index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
-    IndexAnalyzers.validate(merged, index.schema().analysis());
-    return merged;
+  private static int getFieldLimit(IndexMetadata index) {
+    return index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT);
   }
 }

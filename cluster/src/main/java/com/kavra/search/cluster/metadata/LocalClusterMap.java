@@ -27,12 +27,19 @@ import java.util.function.Predicate;
  */
 public final class LocalClusterMap {
   private static final int MAX_RETAINED_UPDATES = 256;
+  private static final int MAX_RETAINED_BYTES = 2 << 20;
+
+  /** The two updates of a schema change are kept at any size, or each would send the whole map. */
+  private static final int MIN_RETAINED_UPDATES = 2;
 
   private final SerialExecutor executor;
-  private final Deque<MapUpdate> recentUpdates = new ArrayDeque<>();
+  private final Deque<RetainedUpdate> recentUpdates = new ArrayDeque<>();
   private final List<Consumer<ClusterMap>> listeners = new CopyOnWriteArrayList<>();
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private volatile ClusterMap map;
+  private long retainedBytes;
+
+  private record RetainedUpdate(MapUpdate update, int encodedBytes) {}
 
   private record Waiter(Predicate<ClusterMap> condition, CompletableFuture<ClusterMap> result) {}
 
@@ -80,9 +87,9 @@ public final class LocalClusterMap {
       return List.of();
     }
     List<MapUpdate> missingUpdates = new ArrayList<>();
-    for (MapUpdate update : recentUpdates.reversed()) {
-      missingUpdates.add(update);
-      if (update.baseVersion() == version) {
+    for (RetainedUpdate retained : recentUpdates.reversed()) {
+      missingUpdates.add(retained.update());
+      if (retained.update().baseVersion() == version) {
         return missingUpdates.reversed();
       }
     }
@@ -111,12 +118,16 @@ public final class LocalClusterMap {
   private void retainUpdate(MapUpdate update) {
     if (update.baseVersion() == 0) {
       recentUpdates.clear();
+      retainedBytes = 0;
       return;
     }
-    if (recentUpdates.size() == MAX_RETAINED_UPDATES) {
-      recentUpdates.removeFirst();
+    int encodedBytes = MapUpdate.CODEC.encode(update).length;
+    recentUpdates.add(new RetainedUpdate(update, encodedBytes));
+    retainedBytes += encodedBytes;
+    while (recentUpdates.size()
+        > (retainedBytes > MAX_RETAINED_BYTES ? MIN_RETAINED_UPDATES : MAX_RETAINED_UPDATES)) {
+      retainedBytes -= recentUpdates.removeFirst().encodedBytes();
     }
-    recentUpdates.add(update);
   }
 
   private void notifyListeners(ClusterMap newMap) {

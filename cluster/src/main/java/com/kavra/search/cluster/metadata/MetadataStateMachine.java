@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.codec.Codec;
@@ -37,9 +39,14 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
   private final Consumer<GroupStatus> statusListener;
   private final List<MapUpdate> unpublishedUpdates = new ArrayList<>();
   private ClusterMap map = ClusterMap.EMPTY;
+  private UpdateFragments fragments = new UpdateFragments(List.of());
   private long pinCount;
 
-  record Checkpoint(MapUpdate map, byte[] groupState) {}
+  record Checkpoint(
+      MapUpdate map,
+      byte[] groupState,
+      // Stored format versions 1 and 2 lack it.
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<UpdateFragments.Fragment> fragments) {}
 
   MetadataStateMachine(
       Path directory,
@@ -66,7 +73,10 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
 
   @Override
   public Boolean apply(long index, byte[] command) {
-    MapUpdate update = MapUpdate.CODEC.decode(command);
+    MapUpdate update = fragments.decodeEntry(command);
+    if (update == null) {
+      return false;
+    }
     boolean isNewerWholeMap = update.baseVersion() == 0 && update.version() > map.getVersion();
     if (update.baseVersion() != map.getVersion() && !isNewerWholeMap) {
       return false;
@@ -90,7 +100,8 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
 
   @Override
   public CompletableFuture<Void> writeCheckpoint(byte[] groupState) {
-    Checkpoint checkpoint = new Checkpoint(map.toUpdate(), groupState);
+    Checkpoint checkpoint =
+        new Checkpoint(map.toUpdate(), groupState, fragments.getAppliedFragments());
     return CompletableFuture.runAsync(
         () -> getCheckpointFile(directory).replace(checkpoint), fileExecutor);
   }
@@ -145,6 +156,7 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
 
   private byte[] restoreCheckpoint(Checkpoint checkpoint) {
     map = ClusterMap.EMPTY.apply(checkpoint.map());
+    fragments = new UpdateFragments(checkpoint.fragments());
     unpublishedUpdates.add(checkpoint.map());
     return checkpoint.groupState();
   }

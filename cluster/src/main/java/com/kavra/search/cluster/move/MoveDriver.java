@@ -318,7 +318,7 @@ final class MoveDriver {
         state.nextSequenceNumber(),
         batchEnd,
         states.toByteArray(),
-        schema.epoch() > state.schemaEpoch() ? schema : null);
+        schema.epoch() > state.oldestSchemaEpoch() ? schema : null);
   }
 
   /**

@@ -65,7 +65,7 @@ public record RestoreOptions(
   }
 
   private IndexMetadata applySettingChanges(IndexMetadata source) {
-    if (settingChanges.values().isEmpty()) {
+    if (settingChanges.equals(IndexSettings.DEFAULTS)) {
       return source;
     }
     IndexSchema schema = source.schema();

@@ -11,6 +11,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -175,11 +176,15 @@ final class SchemaResolver {
               });
     }
 
-    /** A delete creates no index, and neither does a document that is invalid under any mapping. */
+    /**
+     * An invalid document creates no index, nor does a delete whose tombstone has no external
+     * version.
+     */
     private CompletableFuture<Void> createIndex() {
       for (PendingWrite write : waiting) {
         MappingExtension.infer(Mapping.EMPTY, IndexSettings.DEFAULTS, List.of(write), 1);
-        if (write.request.action() instanceof WriteAction.Delete) {
+        if (write.request.action() instanceof WriteAction.Delete
+            && !(write.request.condition() instanceof WriteCondition.ExternalVersion)) {
           write.setRefusal(IndexNameResolver.createNotFoundException(indexName));
         } else if (write.refusal == null) {
           return awaitChange(

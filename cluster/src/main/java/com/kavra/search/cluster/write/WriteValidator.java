@@ -88,6 +88,9 @@ final class WriteValidator {
     String name = write.request.index();
     IndexMetadata index = map.getNameResolver().findSingleIndex(name);
     if (index == null) {
+      if (map.isReservedByRestore(name)) {
+        throw ErrorType.UNAVAILABLE.createException("index [%s] is being restored", name);
+      }
       return null;
     }
     if (index.settings().isWriteBlocked()) {

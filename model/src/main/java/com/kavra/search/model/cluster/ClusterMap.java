@@ -269,6 +269,15 @@ public final class ClusterMap {
         .orElseGet(() -> getIndex(indexId));
   }
 
+  /**
+   * Returns whether an index that is being restored has {@code name} as its name or as an alias.
+   */
+  public boolean isReservedByRestore(String name) {
+    return getIndices().stream()
+        .filter(this::isBeingRestored)
+        .anyMatch(index -> index.name().equals(name) || index.aliases().contains(name));
+  }
+
   /** Returns whether an index is unopened because its restore has not finished. */
   public boolean isBeingRestored(IndexMetadata index) {
     return !index.open()

@@ -1,5 +1,7 @@
 package com.kavra.search.model.cluster;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.mapping.AnalysisSettings;
@@ -26,7 +28,11 @@ public record IndexMetadata(
     IndexSchema schema,
     List<String> aliases) {
 
+  /** Every map update decodes its own copy, which may hold megabytes of synonyms. */
+  private static final Interner<IndexSettings> SETTINGS = Interners.newWeakInterner();
+
   public IndexMetadata {
+    settings = SETTINGS.intern(settings);
     aliases = aliases.stream().distinct().sorted().toList();
   }
 
@@ -40,7 +46,8 @@ public record IndexMetadata(
             1,
             mapping,
             settings.getAnalysis(),
-            settings.getIntValue(IndexSetting.MAX_RESULT_WINDOW));
+            settings.getIntValue(IndexSetting.MAX_RESULT_WINDOW),
+            null);
     return new IndexMetadata(
         id, name, creationEpochMillis, false, slotCount, settings, schema, List.of());
   }
@@ -99,7 +106,8 @@ public record IndexMetadata(
             schema.epoch() + 1,
             newMapping,
             newAnalysis,
-            newSettings.getIntValue(IndexSetting.MAX_RESULT_WINDOW));
+            newSettings.getIntValue(IndexSetting.MAX_RESULT_WINDOW),
+            null);
     return new IndexMetadata(
         id, name, creationEpochMillis, open, slotCount, newSettings, newSchema, newAliases);
   }

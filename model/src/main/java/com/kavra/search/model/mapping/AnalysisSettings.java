@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code index.analysis} and {@code index.similarity} settings: the custom components of each
@@ -79,7 +80,7 @@ public record AnalysisSettings(
         && normalizers.isEmpty();
   }
 
-  /** Returns these definitions with the parameters in {@code update} added or replaced. */
+  /** Returns these definitions with the parameters in {@code update} added, replaced or reset. */
   public AnalysisSettings merge(IndexSettings update) {
     AnalysisSettings merged =
         new AnalysisSettings(
@@ -89,6 +90,9 @@ public record AnalysisSettings(
             new TreeMap<>(charFilters),
             new TreeMap<>(normalizers),
             new TreeMap<>(similarities));
+    update.resetKeys().stream()
+        .filter(AnalysisSettings::hasKey)
+        .forEach(key -> merged.setParameter(key, null));
     update
         .values()
         .forEach(
@@ -101,7 +105,8 @@ public record AnalysisSettings(
     return merged.equals(this) ? this : merged;
   }
 
-  private void setParameter(String key, List<String> values) {
+  /** Removes the parameter if {@code values} is null, and a definition with its last parameter. */
+  private void setParameter(String key, @Nullable List<String> values) {
     String[] names =
         key.substring((key.startsWith(KEY_PREFIX) ? KEY_PREFIX : "index.").length())
             .split("\\.", 3);
@@ -121,11 +126,12 @@ public record AnalysisSettings(
     Definition existing = definitions.get(names[1]);
     SortedMap<String, List<String>> parameters =
         existing == null ? new TreeMap<>() : new TreeMap<>(existing.parameters());
-    parameters.put(names[2], values);
+    parameters.compute(names[2], (_, _) -> values);
     if (parameters.size() > MAX_PARAMETER_COUNT) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "%s [%s] has more than %d parameters", names[0], names[1], MAX_PARAMETER_COUNT);
     }
-    definitions.put(names[1], new Definition(parameters));
+    definitions.compute(
+        names[1], (_, _) -> parameters.isEmpty() ? null : new Definition(parameters));
   }
 }

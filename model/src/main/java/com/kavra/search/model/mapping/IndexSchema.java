@@ -2,7 +2,10 @@ package com.kavra.search.model.mapping;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.kavra.search.model.codec.Codec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard needs in order to index and search an index's documents.
@@ -10,21 +13,47 @@ import com.kavra.search.model.codec.Codec;
  * @param epoch increases with every change of mapping or aliases; shards refuse older epochs (I1)
  * @param maxResultWindow {@code index.max_result_window}; 0, as in stored format version 1, gives
  *     its default
+ * @param previousSize the size of the previous epoch's mapping, if this epoch only appended fields
+ *     that no document of that epoch has; else null. A shard then serves both epochs.
  */
 public record IndexSchema(
     long epoch,
     Mapping mapping,
     AnalysisSettings analysis,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) int maxResultWindow) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int maxResultWindow,
+    Mapping.@Nullable Size previousSize) {
   public static final Codec<IndexSchema> CODEC = Codec.ofRecord(IndexSchema.class);
 
+  // Every map update and every shard decodes its own copy, and analyzers are cached by identity.
+  private static final Interner<Mapping> MAPPINGS = Interners.newWeakInterner();
+  private static final Interner<AnalysisSettings> ANALYSIS_SETTINGS = Interners.newWeakInterner();
+
   public IndexSchema {
+    mapping = MAPPINGS.intern(mapping);
+    analysis = ANALYSIS_SETTINGS.intern(analysis);
     if (maxResultWindow == 0) {
       maxResultWindow = (int) IndexSetting.MAX_RESULT_WINDOW.getDefaultValue();
     }
   }
 
   public IndexSchema(long epoch, Mapping mapping, AnalysisSettings analysis) {
-    this(epoch, mapping, analysis, 0);
+    this(epoch, mapping, analysis, 0, null);
+  }
+
+  /** Returns the oldest epoch of the requests that a shard with this schema accepts. */
+  public long getOldestServedEpoch() {
+    return previousSize == null ? epoch : epoch - 1;
+  }
+
+  /** Returns the schema of {@link #getOldestServedEpoch}. */
+  public IndexSchema toOldestServedSchema() {
+    return previousSize == null
+        ? this
+        : new IndexSchema(
+            epoch - 1, mapping.truncateTo(previousSize), analysis, maxResultWindow, null);
+  }
+
+  public IndexSchema withPreviousSize(Mapping.@Nullable Size newPreviousSize) {
+    return new IndexSchema(epoch, mapping, analysis, maxResultWindow, newPreviousSize);
   }
 }

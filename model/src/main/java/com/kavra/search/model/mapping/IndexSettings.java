@@ -1,10 +1,14 @@
 package com.kavra.search.model.mapping;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.Iterables;
 import com.kavra.search.model.ErrorType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -15,8 +19,11 @@ import tools.jackson.databind.JsonNode;
  *
  * @param values the settings that were given, by flat key with the {@code index.} prefix. A scalar
  *     is a list of one value. Never modified.
+ * @param resetKeys the settings that were given as null
  */
-public record IndexSettings(SortedMap<String, List<String>> values) {
+public record IndexSettings(
+    SortedMap<String, List<String>> values,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> resetKeys) {
   public static final IndexSettings DEFAULTS = new IndexSettings(new TreeMap<>());
 
   /**
@@ -37,31 +44,35 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
   private static final List<String> TRUE = List.of("true");
   private static final List<String> FALSE = List.of("false");
 
+  public IndexSettings(SortedMap<String, List<String>> values) {
+    this(values, List.of());
+  }
+
   /** Parses settings that are flat or nested, with or without the {@code index.} prefix. */
   public static IndexSettings parse(JsonNode settings) {
     if (!settings.isObject()) {
       throw ErrorType.PARSING.createException("[settings] must be an object, got [%s]", settings);
     }
-    SortedMap<String, List<String>> values = new TreeMap<>();
-    flatten("", settings, values);
-    values.forEach(IndexSettings::validateSetting);
-    IndexSettings parsed = new IndexSettings(values);
+    IndexSettings parsed = new IndexSettings(new TreeMap<>(), new ArrayList<>());
+    parsed.flatten("", settings);
+    parsed.values.forEach(IndexSettings::validateSetting);
+    parsed.resetKeys.forEach(key -> validateSetting(key, List.of()));
     parsed.getAnalysis();
     return parsed;
   }
 
-  /** Returns these settings changed by {@code update}, in which an empty list resets a setting. */
+  /** Returns these settings changed by {@code update}. */
   public IndexSettings merge(IndexSettings update) {
     SortedMap<String, List<String>> merged = new TreeMap<>(values);
-    for (String key : update.values.keySet()) {
+    for (String key : Iterables.concat(update.values.keySet(), update.resetKeys)) {
 
       if (isNumeric(key) && !IndexSetting.forKey(key).isUpdatable()) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "setting [%s] can be set only when the index is created", key);
       }
     }
+    merged.keySet().removeAll(Set.copyOf(update.resetKeys));
     merged.putAll(update.values);
-    merged.values().removeIf(List::isEmpty);
     IndexSettings result = new IndexSettings(merged);
     result.checkVoterCount(update);
     return result;
@@ -116,15 +127,14 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
     return AnalysisSettings.EMPTY.merge(this);
   }
 
-  private static void flatten(String path, JsonNode node, Map<String, List<String>> values) {
+  private void flatten(String path, JsonNode node) {
     if (path.length() > MAX_KEY_LENGTH) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "the name of a setting may have at most %d characters, got %d in [%.100s...]",
           MAX_KEY_LENGTH, path.length(), path);
     }
     if (node.isObject()) {
-      node.forEachEntry(
-          (name, child) -> flatten(ObjectMapping.joinPath(path, name), child, values));
+      node.forEachEntry((name, child) -> flatten(ObjectMapping.joinPath(path, name), child));
       return;
     }
     String key = path.startsWith("index.") ? path : "index." + path;
@@ -132,7 +142,10 @@ public record IndexSettings(SortedMap<String, List<String>> values) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "setting [%s] must be a value or a list of values", key);
     }
-    if (node.isArray() || node.isNull()) {
+    // An empty list is a value only in the analysis settings.
+    if (node.isNull() || (node.isArray() && node.isEmpty() && !AnalysisSettings.hasKey(key))) {
+      resetKeys.add(key);
+    } else if (node.isArray()) {
       values.put(key, node.valueStream().map(JsonNode::asString).toList());
     } else {
       values.put(key, List.of(node.asString()));

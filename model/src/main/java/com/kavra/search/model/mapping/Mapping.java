@@ -24,6 +24,9 @@ public final class Mapping {
   private final Map<String, List<FieldMapping>> fieldsBySourcePath = new HashMap<>();
   private final Map<String, ObjectMapping> objectsByPath = new HashMap<>();
 
+  /** The lengths of {@link #getFields} and {@link #getObjects}. */
+  public record Size(int fieldCount, int objectCount) {}
+
   @JsonCreator
   Mapping(
       @JsonProperty("fields") List<FieldMapping> fields,
@@ -64,6 +67,17 @@ public final class Mapping {
   /** Returns every object, parents first. The first is the document itself. */
   public List<ObjectMapping> getObjects() {
     return objects;
+  }
+
+  @JsonIgnore
+  public Size getSize() {
+    return new Size(fields.size(), objects.size());
+  }
+
+  /** Returns this mapping without the fields and objects that were appended after {@code size}. */
+  Mapping truncateTo(Size size) {
+    return new Mapping(
+        fields.subList(0, size.fieldCount()), objects.subList(0, size.objectCount()), options);
   }
 
   public MappingOptions getOptions() {
@@ -137,6 +151,20 @@ public final class Mapping {
                 object -> isUnmapped(object.path()) || object.equals(findObject(object.path())))
         && other.visibleFields.stream()
             .allMatch(field -> isUnmapped(field.name()) || hasEqualDefinition(field));
+  }
+
+  /**
+   * Returns whether a field that this mapping has appended to {@code base} can get a value from a
+   * document that needs no new field under {@code base}.
+   */
+  public boolean mayIndexValuesIgnoredBy(Mapping base) {
+    return fields.stream()
+        .skip(base.fields.size())
+        .anyMatch(
+            field ->
+                field.options().getNullValue() != null
+                    || base.getDynamicMode(field.getSourcePath())
+                        == DynamicMode.FALSE_ALLOW_TEMPLATES);
   }
 
   private boolean hasEqualDefinition(FieldMapping field) {

@@ -3,6 +3,7 @@ package com.kavra.search.simulation.scenario;
 import static com.kavra.search.simulation.scenario.Scenario.PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
@@ -14,6 +15,7 @@ import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Duration;
@@ -93,6 +95,34 @@ final class GenerationScenarioTest {
         .isEqualTo(1);
     assertThat(findHolder(scenario.source, scenario.getExistingId()))
         .isEqualTo(PARTITION.getSuccessor());
+  }
+
+  @Test
+  void newIdSkipsTheShardOfARetiredGeneration() {
+    scenario.rollOver();
+    scenario.rollOver();
+    scenario.simulator.waitUntil(() -> scenario.getRouting().findGeneration(1) == null);
+    scenario.movePartition(scenario.target);
+    scenario.simulator.waitFor(
+        scenario
+            .getAdmin()
+            .startMove(
+                SimulatedCluster.INDEX_NAME,
+                new PartitionId(2, PARTITION.slot()),
+                scenario.target));
+    scenario.waitUntilMovesEnd();
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+    Hold sourceWrites =
+        scenario
+            .cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.WriteBatchRequest request
+                        && request.shardId().equals(scenario.source));
+
+    scenario.indexDocument(scenario.getFollower(scenario.target), scenario.getNewId());
+    sourceWrites.release();
   }
 
   @Test

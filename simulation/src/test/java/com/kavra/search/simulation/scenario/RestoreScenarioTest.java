@@ -8,12 +8,17 @@ import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.workload.InsertWorkload;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +85,23 @@ final class RestoreScenarioTest {
 
     scenario.assertRestored(job);
     assertThat(scenario.getIndex("restored-live").name()).isEqualTo("restored-wide");
+  }
+
+  @Test
+  void bulkItemsForARestoredIndexFailAloneAndAtOnce() {
+    scenario.holdMessages("snapshot.download");
+    scenario.startRestore("first", "{}");
+
+    CompletableFuture<List<WriteOutcome>> outcomes =
+        new NodeClient(cluster, scenario.client)
+            .startBulk(
+                Stream.of("restored-wide", "listings", "restored-live", "listings")
+                    .map(name -> NodeClient.createIndexRequest(name, "a", "{'value':1}"))
+                    .toArray(WriteRequest[]::new));
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(outcomes.thenApply(NodeClient::getStatuses))
+        .isCompletedWithValue(List.of(503, 200, 503, 200));
   }
 
   @Test

@@ -8,6 +8,7 @@ import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
@@ -185,6 +186,18 @@ final class WriteValidationScenarioTest {
                 createIndexRequest(INDEX, "c", "{'size':1,'value':7}")))
         .containsExactly(404, 409, 200, 404, 200, 200, 200);
     assertThat(findField("size").type()).isEqualTo(FieldType.TEXT);
+  }
+
+  @Test
+  void deleteCreatesItsIndexOnlyWithAnExternalVersion() {
+    WriteCondition version = new WriteCondition.ExternalVersion(5, /* allowEqual= */ false);
+
+    assertThat(
+            client.executeBulk(
+                createDeleteRequest("plain", "a"),
+                new WriteRequest("versioned", "b", new WriteAction.Delete(), version)))
+        .containsExactly(404, 200);
+    assertThat(client.getIndex("plain")).isNull();
   }
 
   private int indexDocument(String json) {

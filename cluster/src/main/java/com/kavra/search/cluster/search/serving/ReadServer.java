@@ -211,7 +211,8 @@ public final class ReadServer {
       return createFailedCover(target, String.valueOf(e.getMessage()));
     }
     long schemaEpoch = snapshot.schema().epoch();
-    if (snapshot.isIndexDeleted() || schemaEpoch > request.schemaEpoch()) {
+    if (snapshot.isIndexDeleted()
+        || snapshot.schema().getOldestServedEpoch() > request.schemaEpoch()) {
       snapshot.release();
       return null;
     }
@@ -225,7 +226,10 @@ public final class ReadServer {
     } else {
       read.addView(
           new ShardView(
-              target.shardId(), snapshot, resolution.readable(), resolution.wholeShard()));
+              target.shardId(),
+              snapshot.withSchemaOf(request.schemaEpoch()),
+              resolution.readable(),
+              resolution.wholeShard()));
     }
     return resolution.cover();
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endSequenceNumber exclusive
  * @param encodedStates a sequence of {@link DocumentState#CODEC} values
- * @param schema the source's schema, if the target has an older one
+ * @param schema the source's schema, if the target serves an older one
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 public record ChangeBatch(

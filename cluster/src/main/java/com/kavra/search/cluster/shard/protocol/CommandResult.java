@@ -51,7 +51,7 @@ public sealed interface CommandResult extends EntryResult {
    *
    * @param nextSequenceNumber while importing, the target holds every change below this
    */
-  record TargetState(ImportPhase phase, long nextSequenceNumber, long schemaEpoch)
+  record TargetState(ImportPhase phase, long nextSequenceNumber, long oldestSchemaEpoch)
       implements CommandResult {}
 
   /** The states of a move on its target. The last two are final. */

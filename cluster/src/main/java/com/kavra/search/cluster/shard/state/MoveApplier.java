@@ -81,7 +81,7 @@ final class MoveApplier {
     return new CommandResult.TargetState(
         getImportPhase(move),
         engine.getNextSequenceNumber(move.partition()),
-        metadata.getSchema().epoch());
+        metadata.getSchema().getOldestServedEpoch());
   }
 
   /** Adds staged files to the engine, or changes nothing and asks for a peer's checkpoint. */

@@ -109,11 +109,33 @@ public final class ShardMetadata {
     return sessions;
   }
 
-  /** Adopts {@code newSchema} here and in {@code engine}, if its epoch is higher. */
+  /**
+   * Adopts {@code newSchema} here and in {@code engine}, if its epoch is higher. With an equal
+   * epoch, it can still end the service of the previous one: the source of a move may have the new
+   * fields.
+   */
   void upgradeSchema(IndexSchema newSchema, ShardEngine engine) {
     if (newSchema.epoch() > schema.epoch()) {
       schema = newSchema;
       engine.setSchema(newSchema);
+    }
+    stopServingEpochsBefore(newSchema.getOldestServedEpoch());
+  }
+
+  /**
+   * Returns whether writes of {@code schemaEpoch} apply. Those of the current epoch prove that it
+   * is published, and may have its new fields, so the previous epoch is refused from then on.
+   */
+  boolean admitWrites(long schemaEpoch) {
+    stopServingEpochsBefore(schemaEpoch);
+    return !isIndexDeleted
+        && schemaEpoch >= schema.getOldestServedEpoch()
+        && schemaEpoch <= schema.epoch();
+  }
+
+  private void stopServingEpochsBefore(long epoch) {
+    if (epoch == schema.epoch() && schema.previousSize() != null) {
+      schema = schema.withPreviousSize(null);
     }
   }
 

@@ -18,6 +18,14 @@ public record ShardSnapshot(
     boolean isIndexDeleted,
     PartitionTable partitions,
     EngineSnapshot engine) {
+  /** Returns this snapshot with the schema of {@code schemaEpoch}, which the shard must serve. */
+  public ShardSnapshot withSchemaOf(long schemaEpoch) {
+    return schemaEpoch == schema.epoch()
+        ? this
+        : new ShardSnapshot(
+            appliedIndex, schema.toOldestServedSchema(), isIndexDeleted, partitions, engine);
+  }
+
   public void release() {
     engine.release();
   }

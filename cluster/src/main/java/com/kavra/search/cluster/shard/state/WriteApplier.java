@@ -78,7 +78,7 @@ final class WriteApplier {
   }
 
   private BatchResult applyBatch(WriteBatch batch, DecodedWrites writes, int firstIndex) {
-    if (metadata.isIndexDeleted() || batch.schemaEpoch() != metadata.getSchema().epoch()) {
+    if (!metadata.admitWrites(batch.schemaEpoch())) {
       return BatchResult.of(BatchResult.Status.SCHEMA_MISMATCH);
     }
 

@@ -25,6 +25,8 @@ final class SettingsRenderer {
   private static final Set<String> LIST_OPTIONS =
       Set.of("filter", "char_filter", "synonyms", "mappings");
 
+  private static final int MAX_DEPTH = 20;
+
   private SettingsRenderer() {}
 
   static ObjectNode render(IndexMetadata index, boolean isFlat) {
@@ -40,15 +42,17 @@ final class SettingsRenderer {
     return root;
   }
 
+  /** The rest of a key stays flat below another setting's value, and below {@link #MAX_DEPTH}. */
   private static void putSetting(ObjectNode root, String key, List<String> value, boolean isFlat) {
     List<String> names = Splitter.on('.').splitToList(key);
+    int maxDepth = isFlat ? 0 : Math.min(MAX_DEPTH, names.size() - 1);
     ObjectNode parent = root;
-    if (!isFlat) {
-      for (String name : names.subList(0, names.size() - 1)) {
-        parent = parent.withObjectProperty(name);
-      }
+    int depth = 0;
+    while (depth < maxDepth
+        && (!parent.has(names.get(depth)) || parent.get(names.get(depth)).isObject())) {
+      parent = parent.withObjectProperty(names.get(depth++));
     }
-    String name = isFlat ? key : names.getLast();
+    String name = String.join(".", names.subList(depth, names.size()));
     if (value.size() == 1 && !LIST_OPTIONS.contains(names.getLast())) {
       parent.put(name, value.getFirst());
     } else {

@@ -8,10 +8,8 @@ import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.server.rest.common.IndexSelector;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -63,15 +61,17 @@ final class SnapshotBodies {
         default -> indices = readCommonField(json, "restore snapshot", field, indices);
       }
     }
-    SortedMap<String, List<String>> settingChanges =
-        new TreeMap<>(IndexSettings.parse(resets).values());
-    settingChanges.putAll(overrides.values());
     return new RestoreOptions(
         indices::resolve,
         Renaming.parse("rename", renames),
         includeAliases,
         Renaming.parse("rename_alias", renames),
-        new IndexSettings(settingChanges));
+        new IndexSettings(
+            overrides.values(),
+            Stream.concat(
+                    IndexSettings.parse(resets).resetKeys().stream(),
+                    overrides.resetKeys().stream())
+                .toList()));
   }
 
   /**

@@ -1,0 +1,107 @@
+package com.kavra.search.cluster.controller;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.replication.ReplicatedGroup;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Bounds the size of index definitions (I12). Every node holds all of them on its heap, and a shard
+ * logs its own in one entry. Confined to the control executor.
+ */
+final class DefinitionLimits {
+  /** Leaves space in an entry for a batch of a move's changes. */
+  private static final int MAX_SCHEMA_BYTES = ReplicatedGroup.MAX_COMMAND_BYTES - (2 << 20);
+
+  private static final int HEAP_SHARE_DIVISOR = 4;
+
+  /** The decoded objects, and the encoded copies while a map is stored or sent. */
+  private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
+
+  private static final int HEAP_BYTES_PER_FIELD = 256;
+
+  /** So that a cluster at the limit can still block writes, add copies or swap an alias. */
+  private static final int MAX_EXEMPT_GROWTH_BYTES = 2048;
+
+  private final long maxMemoryBytes;
+  private final LoadingCache<IndexMetadata, Long> memoryBytesByDefinition =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .build(CacheLoader.from(DefinitionLimits::estimateMemoryBytes));
+
+  DefinitionLimits(long heapBytes) {
+    maxMemoryBytes = heapBytes / HEAP_SHARE_DIVISOR;
+  }
+
+  /** Throws a 400 if a definition grows from {@code current} to {@code planned} past a limit. */
+  void checkGrowth(ClusterMap current, ClusterMap planned) {
+    boolean hasGrown = false;
+    Map<IndexId, IndexMetadata> currentDefinitions = getNewestDefinitions(current);
+    Collection<IndexMetadata> plannedDefinitions = getNewestDefinitions(planned).values();
+    for (IndexMetadata next : plannedDefinitions) {
+      IndexMetadata previous = currentDefinitions.get(next.id());
+      if (previous == null || isLarger(next, previous)) {
+        checkSchemaSize(next);
+        hasGrown = true;
+      }
+    }
+    if (hasGrown) {
+      checkTotalMemory(plannedDefinitions);
+    }
+  }
+
+  private static Map<IndexId, IndexMetadata> getNewestDefinitions(ClusterMap map) {
+    Map<IndexId, IndexMetadata> definitions = new LinkedHashMap<>();
+    Stream.concat(
+            map.getIndices().stream(),
+            map.getSchemaChanges().stream().flatMap(change -> change.updatedIndices().stream()))
+        .forEach(index -> definitions.put(index.id(), index));
+    return definitions;
+  }
+
+  private boolean isLarger(IndexMetadata next, IndexMetadata previous) {
+    if (next.schema().epoch() <= previous.schema().epoch()) {
+      return false;
+    }
+    long growthBytes =
+        memoryBytesByDefinition.getUnchecked(next) - memoryBytesByDefinition.getUnchecked(previous);
+    return growthBytes > MAX_EXEMPT_GROWTH_BYTES
+        || !next.schema().mapping().getSize().equals(previous.schema().mapping().getSize());
+  }
+
+  private static void checkSchemaSize(IndexMetadata index) {
+    int schemaBytes = IndexSchema.CODEC.encode(index.schema()).length;
+    if (schemaBytes > MAX_SCHEMA_BYTES) {
+      throw ErrorType.VALIDATION.createException(
+          "the mapping and analysis settings of index [%s] may have at most %d bytes together, got %d",
+          index.name(), MAX_SCHEMA_BYTES, schemaBytes);
+    }
+  }
+
+  private void checkTotalMemory(Collection<IndexMetadata> definitions) {
+    long memoryBytes = definitions.stream().mapToLong(memoryBytesByDefinition::getUnchecked).sum();
+    if (memoryBytes > maxMemoryBytes) {
+      throw ErrorType.VALIDATION.createException(
+          "the definitions of all indices would take %d bytes of memory, but the limit is %d, a quarter of the controller's heap; delete an index or increase the heap of every node",
+          memoryBytes, maxMemoryBytes);
+    }
+  }
+
+  private static long estimateMemoryBytes(IndexMetadata index) {
+    Mapping.Size size = index.schema().mapping().getSize();
+    return (long) HEAP_BYTES_PER_ENCODED_BYTE
+            * Codec.ofRecord(IndexMetadata.class).encode(index).length
+        + (long) HEAP_BYTES_PER_FIELD * (size.fieldCount() + size.objectCount());
+  }
+}

@@ -1,0 +1,169 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
+import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.membership.MembershipMessages;
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/** Stalls each kind of change of an index at each of its steps, while clients run (I1). */
+final class SchemaStallScenarioTest {
+  private static final String INDEX = SimulatedCluster.INDEX_NAME;
+
+  enum Kind {
+    DYNAMIC_FIELD,
+    MAPPING,
+    SETTING,
+    ALIAS
+  }
+
+  enum Step {
+    RECORDING,
+    APPLYING_ON_THE_LAST_SHARD,
+    PUBLICATION,
+    DISTRIBUTION
+  }
+
+  private final Scenario scenario = new Scenario(1);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final Simulator simulator = scenario.simulator;
+  private final NodeClient controller = NodeClient.connectToController(cluster);
+  private final NodeClient client = NodeClient.connectOutsideMetadataGroup(cluster);
+
+  static Stream<Arguments> listKindsAndSteps() {
+    return Arrays.stream(Kind.values())
+        .flatMap(kind -> Arrays.stream(Step.values()).map(step -> Arguments.of(kind, step)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listKindsAndSteps")
+  void shortStallCausesNoErrorAndNoWrongAnswer(Kind kind, Step step) {
+    scenario.startClients();
+    Hold stall = stallChange(() -> startChange(kind), step);
+    simulator.runFor(Duration.ofSeconds(1));
+    stall.release();
+
+    simulator.waitUntil(() -> cluster.getIndex().schema().epoch() == 2);
+    scenario.assertInvariantsAndNoClientError();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void requestsSucceedForAsLongAsADynamicFieldIsStalled(Step step) {
+    Hold stall = stallChange(() -> startChange(Kind.DYNAMIC_FIELD), step);
+    scenario.workload.start(Duration.ofMillis(50));
+    simulator.runFor(Duration.ofSeconds(8));
+    scenario.workload.stop();
+
+    assertThat(scenario.workload.getFailures()).isEmpty();
+    stall.release();
+    scenario.assertInvariantsAndNoClientError();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noWritePassesABlockOnceItIsPublished(Step step) {
+    Hold stall =
+        stallChange(
+            () -> controller.getAdmin().updateSettings(INDEX, parseJson("{'blocks.write': true}")),
+            step);
+    simulator.runFor(Duration.ofSeconds(1));
+    client.holdPolls();
+    stall.release();
+    simulator.waitUntil(() -> cluster.getIndex().settings().isWriteBlocked());
+
+    assertThat(client.executeBulk(createIndexRequest(INDEX, "a", "{'value':1}")))
+        .containsExactly(403);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noSearchPassesADeletionOnceItIsPublished(Step step) {
+    Hold stall = stallChange(() -> controller.getAdmin().deleteIndices(INDEX), step);
+    simulator.runFor(Duration.ofSeconds(1));
+    client.holdPolls();
+    stall.release();
+    simulator.waitUntil(() -> cluster.getNewestMap().getIndices().isEmpty());
+
+    assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(404);
+  }
+
+  /** Starts {@code change}, and returns the hold that keeps it from finishing {@code step}. */
+  private Hold stallChange(Runnable change, Step step) {
+    Hold stall =
+        switch (step) {
+          case RECORDING -> holdMetadataLog();
+          case APPLYING_ON_THE_LAST_SHARD, PUBLICATION -> holdCommandsToRemoteShard();
+          case DISTRIBUTION ->
+              cluster
+                  .getNetwork()
+                  .holdMessages(
+                      message ->
+                          message.body() instanceof MembershipMessages.Poll poll
+                              && !poll.updates().isEmpty());
+        };
+    change.run();
+    scenario.waitUntilHeld(stall);
+    simulator.runFor(Duration.ofMillis(100));
+    if (step != Step.PUBLICATION) {
+      return stall;
+    }
+    Hold metadataLog = holdMetadataLog();
+    stall.release();
+    return metadataLog;
+  }
+
+  private Hold holdMetadataLog() {
+    return cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.typeName().equals("raft.message")
+                    && message.body().toString().contains(MetadataReplica.GROUP_ID.toString()));
+  }
+
+  private Hold holdCommandsToRemoteShard() {
+    return cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.body()
+                        instanceof
+                        ShardMessages.CommandRequest(ShardId shardId, ShardCommand command)
+                    && (command instanceof ShardCommand.ChangeSchema
+                        || command instanceof ShardCommand.DeleteIndex)
+                    && controller.node().findReplica(shardId) == null);
+  }
+
+  private void startChange(Kind kind) {
+    ClusterAdmin admin = controller.getAdmin();
+    JsonNode mapping = parseJson("{'properties': {'color': {'type': 'keyword'}}}");
+    switch (kind) {
+      case DYNAMIC_FIELD ->
+          admin.addDynamicFields(cluster.getIndex().id(), 1, MappingParser.parse(mapping));
+      case MAPPING -> admin.putMapping(INDEX, mapping);
+      case SETTING -> admin.updateSettings(INDEX, parseJson("{'max_result_window': 500}"));
+      case ALIAS ->
+          admin.updateAliases(List.of(new AliasAction(AliasAction.Type.ADD, INDEX, "live")));
+    }
+  }
+}
