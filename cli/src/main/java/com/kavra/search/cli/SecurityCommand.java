@@ -3,6 +3,7 @@ package com.kavra.search.cli;
 import com.kavra.search.cli.security.SecurityDirectory;
 import com.kavra.search.server.http.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
@@ -21,12 +22,20 @@ final class SecurityCommand {
           List<String> hosts)
       throws IOException, GeneralSecurityException {
     var secrets = new SecurityDirectory(directory);
+    List<Path> digestFiles = secrets.listDigestFiles();
     secrets.initialize(hosts);
+    if (!digestFiles.isEmpty()) {
+      System.err.printf(
+          "Note: a new host accepts the API keys of %s. If a key was replaced on the running hosts only, copy their api-keys.json to it.%n",
+          digestFiles.getFirst());
+    }
     for (String host : hosts) {
       System.out.println("security.directory for " + host + ": " + secrets.getHostDirectory(host));
     }
     for (Role role : Role.KEY_ROLES) {
-      System.out.println("API key for clients: " + secrets.getApiKeyFile(role));
+      if (Files.exists(secrets.getApiKeyFile(role))) {
+        System.out.println("API key for clients: " + secrets.getApiKeyFile(role));
+      }
     }
     System.out.println("Certificate for clients to trust: " + secrets.getCaCertificateFile());
   }

@@ -2,6 +2,7 @@ package com.kavra.search.cli.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import com.kavra.search.cli.security.CertificateAuthority.Credential;
@@ -17,6 +18,9 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 
 /**
@@ -30,6 +34,7 @@ import tools.jackson.databind.node.ArrayNode;
  * </pre>
  */
 public record SecurityDirectory(Path root) {
+  private static final String DIGEST_FILE_NAME = "api-keys.json";
   private static final int API_KEY_BYTES = 32;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -49,13 +54,15 @@ public record SecurityDirectory(Path root) {
     var authority =
         new CertificateAuthority(
             new Credential(authorityCertificate, Files.readString(authorityKeyFile)));
-    String apiKeyDigests = ensureApiKeys().toPrettyString();
+    List<Path> digestFiles = listDigestFiles();
+    String apiKeyDigests =
+        (digestFiles.isEmpty() ? ensureApiKeys() : readAgreedApiKeys(digestFiles)).toPrettyString();
     for (String host : hosts) {
       Path hostDirectory = getHostDirectory(host);
       if (!Files.exists(hostDirectory)) {
         writeCredential(authority.issueCredential(host), hostDirectory, "node");
         writePrivateFile(hostDirectory.resolve("ca.crt"), authorityCertificate);
-        writePrivateFile(hostDirectory.resolve("api-keys.json"), apiKeyDigests);
+        writePrivateFile(hostDirectory.resolve(DIGEST_FILE_NAME), apiKeyDigests);
       }
     }
   }
@@ -70,6 +77,51 @@ public record SecurityDirectory(Path root) {
 
   public Path getHostDirectory(String host) {
     return root.resolve("hosts", host);
+  }
+
+  /** Returns the {@code api-keys.json} of each existing host. */
+  public List<Path> listDigestFiles() throws IOException {
+    if (!Files.exists(root.resolve("hosts"))) {
+      return List.of();
+    }
+    try (Stream<Path> directories = Files.list(root.resolve("hosts"))) {
+      return directories
+          .map(directory -> directory.resolve(DIGEST_FILE_NAME))
+          .filter(Files::exists)
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Throws if any two files disagree, because either one may hold a key that was replaced. */
+  private JsonNode readAgreedApiKeys(List<Path> digestFiles) throws IOException {
+    Path firstFile = digestFiles.getFirst();
+    Set<JsonNode> expected = readDigests(firstFile);
+    for (Path file : digestFiles) {
+      checkArgument(
+          readDigests(file).equals(expected),
+          "%s and %s have different API keys; copy the current file over the other",
+          firstFile,
+          file);
+    }
+    JsonNode entries = Json.MAPPER.createArrayNode().addAll(expected);
+    for (Role role : Role.KEY_ROLES) {
+      Path keyFile = getApiKeyFile(role);
+      if (Files.exists(keyFile)) {
+        String digest = ApiKeys.computeDigest(Files.readString(keyFile).strip());
+        checkArgument(
+            entries.findValuesAsString("sha256").stream().anyMatch(digest::equalsIgnoreCase),
+            "%s lacks the SHA-256 of %s; update the one that has the replaced key, or delete the key file if it is the replaced one",
+            firstFile,
+            keyFile);
+      }
+    }
+    return entries;
+  }
+
+  private static Set<JsonNode> readDigests(Path file) throws IOException {
+    ApiKeys.load(file); // Names a malformed file.
+    return ImmutableSet.copyOf(Json.MAPPER.readTree(file));
   }
 
   /** Generates the keys that are missing, and returns the content of {@code api-keys.json}. */
