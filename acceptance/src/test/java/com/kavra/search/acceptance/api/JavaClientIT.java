@@ -137,6 +137,8 @@ class JavaClientIT {
       assertThat(client.cat().indices(c -> c.index("counted")).valueBody().getFirst().docsCount())
           .isEqualTo(Integer.toString(count));
     }
+    assertThat(client.indices().stats(s -> s.index("counted")).all().primaries().docs().count())
+        .isEqualTo(20);
     client.indices().delete(d -> d.index("counted"));
   }
 

@@ -2,8 +2,11 @@ package com.kavra.search.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.util.concurrent.RateLimiter;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import org.slf4j.Logger;
@@ -17,7 +20,38 @@ final class AuditLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
   private static final int MAX_BODY_BYTES = 4096;
 
+  /** A client without a key must not be able to fill the disk. */
+  private static final RateLimiter UNAUTHENTICATED_LINES = RateLimiter.create(10);
+
   private AuditLog() {}
+
+  /**
+   * Logs {@code request}, which was refused before it started, if it names an administrative route.
+   */
+  static void logRefusal(HttpRequest request, ServerContext server, Channel channel, int status) {
+    RequestTarget target;
+    try {
+      target = RequestTarget.parse(request.uri());
+      if (server.router().resolve(request.method().name(), target).route().role() != Role.ADMIN) {
+        return;
+      }
+    } catch (KavraException _) {
+      return;
+    }
+    Caller caller;
+    try {
+      caller = server.config().access().admit(request);
+    } catch (KavraException _) {
+      if (!UNAUTHENTICATED_LINES.tryAcquire()) {
+        return;
+      }
+      caller = Caller.UNAUTHENTICATED;
+    }
+    LOGGER.info(
+        "Refused {} status={}",
+        describeRequest(request.method().name(), target, caller, channel),
+        status);
+  }
 
   static void logRequest(RequestHead head, Channel channel, byte[] body) {
     String text = new String(body, 0, Math.min(body.length, MAX_BODY_BYTES), UTF_8);
@@ -29,11 +63,16 @@ final class AuditLog {
   }
 
   private static String describeRequest(RequestHead head, Channel channel) {
+    return describeRequest(head.method(), head.target(), head.caller(), channel);
+  }
+
+  private static String describeRequest(
+      String method, RequestTarget target, Caller caller, Channel channel) {
     return "%s %s caller=%s address=%s"
         .formatted(
-            head.method(),
-            quoteText(head.target().path()),
-            quoteText(head.caller().name()),
+            method,
+            quoteText(target.path()),
+            quoteText(caller.name()),
             NetUtil.toSocketAddressString((InetSocketAddress) channel.remoteAddress()));
   }
 

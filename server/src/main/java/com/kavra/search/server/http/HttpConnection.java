@@ -1,5 +1,7 @@
 package com.kavra.search.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.MemoryAccount;
@@ -42,6 +44,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The user event that closes a connection unless it has a request in progress. */
   static final Object CLOSE_IF_IDLE = new Object();
 
+  /** The user event that answers every unanswered request with an error, and closes. */
+  static final Object ABORT_REQUESTS = new Object();
+
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_PIPELINED_COUNT = 128;
 
@@ -53,6 +58,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean isHttp10;
     boolean expectsContinue;
     boolean isStarted;
+
+    /** Kept for the audit log while the request may be administrative. */
+    @Nullable HttpRequest message;
+
     @Nullable RequestHead head;
     @Nullable Exchange exchange;
     @Nullable FullHttpResponse response;
@@ -63,6 +72,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final RequestDecoder decoder;
   private final MemoryAccount decoderAccount;
   private final ArrayDeque<PendingRequest> unanswered = new ArrayDeque<>(2);
+
+  /** The complete writes that were unanswered at the disconnect. The first one is running. */
+  private final ArrayDeque<PendingRequest> disconnectedWrites = new ArrayDeque<>(0);
 
   /** The request whose body is arriving. If it was refused, the body is read and dropped. */
   private @Nullable PendingRequest receiving;
@@ -131,6 +143,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == CLOSE_IF_IDLE && unanswered.isEmpty() && receiving == null) {
       channel.writeAndFlush(channel.alloc().buffer(0)).addListener(ChannelFutureListener.CLOSE);
+    } else if (event == ABORT_REQUESTS) {
+      abortRequests();
     }
   }
 
@@ -138,6 +152,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     decoderAccount.close();
     isClosing = true;
+    PendingRequest incomplete = receiving;
     receiving = null;
     cancelReceiveTimer();
     for (PendingRequest request; (request = unanswered.poll()) != null; ) {
@@ -146,10 +161,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         request.memoryAccount.close();
       } else if (request.exchange != null && request.isStarted) {
         request.exchange.cancel();
+        if (!request.exchange.isReadOnly()) {
+          disconnectedWrites.add(request);
+        }
+      } else if (request.exchange != null
+          && !request.exchange.isReadOnly()
+          && request != incomplete) {
+        disconnectedWrites.add(request);
       } else {
         request.memoryAccount.close();
       }
     }
+    startDisconnectedWrite();
   }
 
   @Override
@@ -202,6 +225,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     PendingRequest request = new PendingRequest();
+    request.message = head;
     request.isHeadMethod = head.method().equals(HttpMethod.HEAD);
     request.keepAlive = HttpUtil.isKeepAlive(head);
     request.isHttp10 = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
@@ -212,6 +236,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       RequestHead checkedHead = RequestHead.check(head, server.router(), server.config());
       request.head = checkedHead;
+      request.message = checkedHead.isAdministrative() ? head : null;
       isAdmitted |= checkedHead.caller().role() != Role.PUBLIC;
       server
           .admission()
@@ -261,6 +286,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     request.exchange = null;
     request.memoryAccount.close();
     if (request.response == null) {
+      if (request.message != null) {
+        AuditLog.logRefusal(request.message, server, channel, error.getType().getHttpStatus());
+      }
       request.response = ResponseRenderer.renderError(RestResponse.ofError(error), channel.alloc());
     }
   }
@@ -319,11 +347,40 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void startDisconnectedWrite() {
+    PendingRequest request = disconnectedWrites.peek();
+    if (request != null && !request.isStarted) {
+      request.isStarted = true;
+      requireNonNull(request.exchange).start();
+    }
+  }
+
+  private void abortRequests() {
+    for (PendingRequest request : unanswered) {
+      Exchange exchange = request.exchange;
+      if (exchange != null) {
+        exchange.cancel();
+        refuse(
+            request,
+            request.isStarted && !exchange.isReadOnly()
+                ? ErrorType.WRITE_OUTCOME_UNKNOWN.createException(
+                    "the node stopped before the request finished; it may have been applied in part")
+                : ErrorType.UNAVAILABLE.createException("the node is stopping"));
+      }
+    }
+    receiving = null;
+    isClosing = true;
+    advance();
+  }
+
   private void completeRequest(PendingRequest request, FullHttpResponse response) {
+    boolean wasAborted = request.exchange == null;
     request.exchange = null;
-    if (!channel.isActive()) {
+    if (wasAborted || !channel.isActive()) {
       response.release();
       request.memoryAccount.close();
+      disconnectedWrites.remove(request);
+      startDisconnectedWrite();
       return;
     }
     request.memoryAccount.releaseAbove(response.content().readableBytes());

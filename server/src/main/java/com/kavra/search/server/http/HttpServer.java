@@ -89,7 +89,8 @@ public final class HttpServer implements AutoCloseable {
 
   /**
    * Stops accepting connections and waits up to {@code timeout} for the open ones to close. A busy
-   * client gets {@code Connection: close} with its next response, so none of its requests is cut.
+   * client gets {@code Connection: close} with its next response, so none of its requests is cut. A
+   * request that outlasts {@code timeout} is answered with an error.
    */
   public void drain(Duration timeout) {
     context.isDraining().set(true);
@@ -98,6 +99,9 @@ public final class HttpServer implements AutoCloseable {
     connections.forEach(
         connection -> connection.pipeline().fireUserEventTriggered(HttpConnection.CLOSE_IF_IDLE));
     connections.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+    connections.forEach(
+        connection -> connection.pipeline().fireUserEventTriggered(HttpConnection.ABORT_REQUESTS));
+    connections.newCloseFuture().awaitUninterruptibly(IDLE_CONNECTION_GRACE.toMillis());
   }
 
   /** Closes all connections at once. */

@@ -1,5 +1,7 @@
 package com.kavra.search.server.http;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import io.netty.buffer.ByteBuf;
@@ -8,7 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * Collects the body of one request. Memory is reserved as bytes arrive, never on the word of a
@@ -65,11 +67,16 @@ final class RequestBody {
     return bytes;
   }
 
+  /** The JDK's stream would end without an error at a later member with a damaged header. */
   private void inflate() {
     InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
     bytes = EMPTY;
     length = 0;
-    try (InputStream input = new GZIPInputStream(compressed, INFLATE_STEP_BYTES)) {
+    try (InputStream input =
+        GzipCompressorInputStream.builder()
+            .setInputStream(compressed)
+            .setDecompressConcatenated(true)
+            .get()) {
       byte[] step = new byte[INFLATE_STEP_BYTES];
       for (int count; (count = input.read(step)) >= 0; length += count) {
         ensureCapacity((long) length + count, maxBytes);
@@ -77,7 +84,8 @@ final class RequestBody {
       }
     } catch (IOException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "the request body is not valid gzip: %s", e.getMessage());
+          "the request body is not valid gzip: %s",
+          requireNonNullElse(e.getMessage(), "it is truncated"));
     }
   }
 

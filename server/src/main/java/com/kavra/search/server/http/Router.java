@@ -51,9 +51,10 @@ public final class Router {
     }
   }
 
-  /** Returns whether {@code uri} is exactly the path of a {@link Role#PUBLIC} route. */
+  /** Returns whether {@code uri} has exactly the path of a {@link Role#PUBLIC} route. */
   boolean isPublic(String uri) {
-    return publicPaths.contains(uri);
+    int queryIndex = uri.indexOf('?');
+    return publicPaths.contains(queryIndex < 0 ? uri : uri.substring(0, queryIndex));
   }
 
   /** Returns the endpoint for a request, or fails with 400 or 405. */

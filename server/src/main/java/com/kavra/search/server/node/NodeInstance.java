@@ -43,8 +43,9 @@ import org.slf4j.LoggerFactory;
 /** The sockets, threads and services of one node identity, from start to stop. */
 final class NodeInstance implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeInstance.class);
-  private static final Duration HTTP_DRAIN_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  // The drain outlasts the default timeout of a request, and both together end within 60 s.
+  private static final Duration HTTP_DRAIN_TIMEOUT = Duration.ofSeconds(31);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(22);
 
   private final Closer closer;
   private final ClusterNode clusterNode;

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.server.http.RawConnection.Response;
 import io.netty.pkitesting.CertificateBuilder;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 class HttpSecurityTest {
   private static final InetSocketAddress ADDRESS =
@@ -66,6 +70,38 @@ class HttpSecurityTest {
     assertStatus(formatHead("POST /write", header), writeStatus);
     assertThat(assertStatus(formatHead("POST /admin", header), adminStatus).body())
         .doesNotContain(key);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "write-key, /admin, write, 403",
+    "admin-key, /admin?unknown, admin, 400",
+    "old-key, /admin, anonymous, 401"
+  })
+  void refusedAdminRequestIsAudited(String key, String uri, String callerName, int status)
+      throws IOException {
+    startServer(HttpServerConfig.of(ADDRESS, WITH_KEYS));
+    Logger logger = (Logger) LoggerFactory.getLogger(AuditLog.class);
+    ListAppender<ILoggingEvent> appender = new ListAppender<>();
+    appender.start();
+    logger.addAppender(appender);
+
+    assertStatus(formatHead("POST " + uri, "Authorization: ApiKey " + key), status);
+
+    logger.detachAppender(appender);
+    assertThat(appender.list)
+        .map(ILoggingEvent::getFormattedMessage)
+        .singleElement()
+        .asString()
+        .contains("POST \"/admin\" caller=\"" + callerName, "status=" + status);
+  }
+
+  @Test
+  void publicRouteNeedsNoKeyWithParameters() throws IOException {
+    startServer(HttpServerConfig.of(ADDRESS, WITH_KEYS));
+
+    assertStatus(formatHead("GET /public?pretty"), 200);
+    assertStatus(formatHead("GET /search?/public"), 401);
   }
 
   @Test
@@ -194,6 +230,7 @@ class HttpSecurityTest {
   private void startServer(HttpServerConfig config) throws IOException {
     RestHandler handler = _ -> RestResponse.ofValue(handledCount.incrementAndGet()).toFuture();
     Router router = new Router();
+    router.register(Route.of(Role.PUBLIC, "GET", "/public"), handler);
     router.register(Route.of(Role.SEARCH, "GET", "/search"), handler);
     router.register(Route.of(Role.WRITE, "POST", "/write").withBody(), handler);
     router.register(Route.of(Role.ADMIN, "POST", "/admin"), handler);

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
 import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.server.http.RawConnection.Response;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -135,6 +137,47 @@ class HttpServerTest {
     connection.close();
 
     await().until(response::isCancelled);
+  }
+
+  @Test
+  void disconnectCancelsNoPipelinedWrite() throws Exception {
+    connection.send(
+        formatHead("GET /read")
+            + formatJsonRequest("POST /write", "{}").repeat(2)
+            + formatHead("GET /read"));
+    CompletableFuture<RestResponse> read = takeStarted();
+    connection.close();
+    await().until(read::isCancelled);
+
+    assertThat(takeStarted().complete(createText("first"))).isTrue();
+    assertThat(takeStarted().complete(createText("second"))).isTrue();
+    await().until(() -> budget.getUsedBytes() == 0);
+    assertThat(started).isEmpty();
+  }
+
+  @Test
+  void gzipBodyWithATruncatedSecondMemberIsRefused() throws IOException {
+    byte[] first = compress("[1");
+    byte[] second = compress(",2]");
+
+    assertThat(sendCompressed(Bytes.concat(first, second)).body()).isEqualTo("[1,2]");
+    for (int length = 1; length < second.length; length++) {
+      assertThat(sendCompressed(Bytes.concat(first, Arrays.copyOf(second, length))).status())
+          .isEqualTo(400);
+    }
+  }
+
+  @Test
+  void drainAnswersTheRequestsThatOutlastItsTimeout() throws Exception {
+    connection.send(formatJsonRequest("POST /write", "{}").repeat(2));
+    takeStarted();
+
+    server.drain(Duration.ZERO);
+
+    assertThat(connection.readResponse().body()).contains("write_outcome_unknown");
+    assertThat(connection.readResponse().status()).isEqualTo(503);
+    assertThat(connection.isClosedByServer()).isTrue();
+    assertThat(started).isEmpty();
   }
 
   @Test

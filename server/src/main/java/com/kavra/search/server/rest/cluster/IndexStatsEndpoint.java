@@ -96,6 +96,7 @@ public final class IndexStatsEndpoint {
                 .mapToLong(shard -> shard.documentCount() * copyCounter.applyAsInt(shard))
                 .sum());
     sums.putObject("store")
+        .put("reserved_in_bytes", 0)
         .put(
             "size_in_bytes",
             shards.stream()
