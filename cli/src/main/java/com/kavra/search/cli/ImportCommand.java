@@ -97,18 +97,18 @@ final class ImportCommand implements Callable<Integer> {
     var options = new ImportOptions(index, idField, format, encoding, csv);
     var importer = new Importer(connection.createClient(), options, this::printNote);
     try (ProgressBar progressBar = createProgressBar(totalBytes)) {
-      for (Path file : files) {
-        importer.importFile(
-            file,
-            byteCount ->
-                progressBar.stepTo(
-                    Math.min(progressBar.getMax(), progressBar.getCurrent() + byteCount)));
-      }
+      importer.importFiles(
+          files,
+          byteCount ->
+              progressBar.stepTo(
+                  Math.min(progressBar.getMax(), progressBar.getCurrent() + byteCount)));
       progressBar.stepTo(totalBytes);
     } finally {
       printSummary(importer);
     }
-    return importer.getRejectedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    return importer.getRejectedCount() + importer.getUnknownCount() == 0
+        ? ExitCode.OK
+        : ExitCode.SOFTWARE;
   }
 
   private void printSummary(Importer importer) {
@@ -116,6 +116,9 @@ final class ImportCommand implements Callable<Integer> {
     output.printf(
         "Stored %d rows in %s, rejected %d%n",
         importer.getStoredCount(), index, importer.getRejectedCount());
+    if (importer.getUnknownCount() > 0) {
+      output.printf("%d rows may or may not be stored%n", importer.getUnknownCount());
+    }
     if (importer.getReplacedCount() > 0) {
       output.printf(
           "%d of the stored rows replaced a document with the same id%n",

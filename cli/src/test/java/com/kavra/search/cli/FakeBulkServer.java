@@ -15,14 +15,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Serves {@code _mapping} and {@code _bulk} for the index "listings", with scripted failures. */
 final class FakeBulkServer implements AutoCloseable {
+  static final int MAX_LINE_LENGTH = 100_000;
+
   private final HttpServer server;
   private final List<String> mappingUpdates = new CopyOnWriteArrayList<>();
+  private final Queue<Integer> mappingStatuses = new ConcurrentLinkedQueue<>();
+  private final List<List<String>> bulkBodies = new CopyOnWriteArrayList<>();
   private final Map<String, String> documents = new HashMap<>();
   private final Queue<Integer> requestStatuses = new ArrayDeque<>();
   private final Map<String, Queue<Integer>> itemStatuses = new HashMap<>();
@@ -41,12 +47,18 @@ final class FakeBulkServer implements AutoCloseable {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
-  void setMapping(String mapping) {
+  void setMapping(String json) {
+    JsonNode mapping = Json.MAPPER.readTree(json);
     server.createContext(
         "/listings/_mapping",
         exchange -> {
+          if (!mappingStatuses.isEmpty()) {
+            respond(exchange, mappingStatuses.remove(), "{}");
+            return;
+          }
           if (exchange.getRequestMethod().equals("PUT")) {
             mappingUpdates.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            Json.MAPPER.readerForUpdating(mapping).readValue(mappingUpdates.getLast());
           }
           respond(exchange, 200, "{\"listings\":{\"mappings\":" + mapping + "}}");
         });
@@ -54,6 +66,15 @@ final class FakeBulkServer implements AutoCloseable {
 
   List<String> getMappingUpdates() {
     return List.copyOf(mappingUpdates);
+  }
+
+  void queueMappingStatuses(Integer... statuses) {
+    mappingStatuses.addAll(List.of(statuses));
+  }
+
+  /** Returns the lines of each bulk request, in order of arrival. */
+  List<List<String>> getBulkBodies() {
+    return List.copyOf(bulkBodies);
   }
 
   synchronized void queueRequestStatuses(Integer... statuses) {
@@ -76,6 +97,11 @@ final class FakeBulkServer implements AutoCloseable {
   private synchronized void handleBulk(HttpExchange exchange) throws IOException {
     List<String> lines =
         new String(exchange.getRequestBody().readAllBytes(), UTF_8).lines().toList();
+    bulkBodies.add(lines);
+    if (lines.stream().anyMatch(line -> line.length() > MAX_LINE_LENGTH)) {
+      respond(exchange, 413, "{\"error\":{\"reason\":\"too large\"}}");
+      return;
+    }
     if (!requestStatuses.isEmpty()) {
       respond(exchange, requestStatuses.remove(), "{}");
       return;

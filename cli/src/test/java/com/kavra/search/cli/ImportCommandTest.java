@@ -7,34 +7,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-final class ImportCommandTest {
+final class ImportCommandTest extends ImportTestCase {
   private static final String CSV = "id,title,price\n1,\"Café, red\",19.99\n2,Lamp,1250\n";
   private static final String FIRST_JSON = "{\"id\":\"1\",\"title\":\"Café, red\",\"price\":19.99}";
   private static final String SECOND_JSON = "{\"id\":\"2\",\"title\":\"Lamp\",\"price\":1250.0}";
   private static final String JSON_LINES = FIRST_JSON + "\n" + SECOND_JSON + "\n";
   private static final Map<String, String> EXPECTED = Map.of("1", FIRST_JSON, "2", SECOND_JSON);
-
-  @TempDir private Path directory;
-  @AutoClose private final FakeBulkServer server = new FakeBulkServer();
-  private final StringWriter messages = new StringWriter();
 
   static Stream<Arguments> listEquivalentFiles() {
     return Stream.of(
@@ -185,7 +176,8 @@ final class ImportCommandTest {
     assertThat(server.getMappingUpdates())
         .satisfiesExactly(
             update -> assertThat(update).contains("\"note\":{\"type\":\"text\""),
-            update -> assertThat(update).contains("\"a.b\":{\"type\":\"text\""));
+            update ->
+                assertThat(update).contains("\"a\":{\"properties\":{\"b\":{\"type\":\"text\""));
   }
 
   @Test
@@ -271,25 +263,5 @@ final class ImportCommandTest {
     server.queueItemStatuses("1", 429, 503);
     assertThat(runImport(writeFile("rows.jsonl", "{\"id\":\"1\"}\n" + JSON_LINES))).isZero();
     assertThat(server.getDocuments()).isEqualTo(EXPECTED);
-  }
-
-  private Path writeFile(String fileName, String content) throws IOException {
-    return Files.writeString(directory.resolve(fileName), content);
-  }
-
-  private int runImport(Path file, String... extraArguments) {
-    return runCommand(
-        Stream.concat(Stream.of("--id-field", "id", file.toString()), Stream.of(extraArguments))
-            .toList());
-  }
-
-  private int runCommand(List<String> extraArguments) {
-    List<String> arguments =
-        new ArrayList<>(List.of("import", "--url", server.getUrl(), "--index", "listings"));
-    arguments.addAll(extraArguments);
-    return KavraCommand.createCommandLine()
-        .setOut(new PrintWriter(messages))
-        .setErr(new PrintWriter(messages))
-        .execute(arguments.toArray(String[]::new));
   }
 }

@@ -32,7 +32,7 @@ public record RestResponse(int status, String body) {
   }
 
   /** Returns the reason in an error body, or the whole body if it has another form. */
-  private String getErrorReason() {
+  public String getErrorReason() {
     try {
       return parseJson().at("/error/reason").asString(body);
     } catch (JacksonException _) {

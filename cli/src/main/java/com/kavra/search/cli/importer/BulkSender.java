@@ -1,18 +1,20 @@
 package com.kavra.search.cli.importer;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.client.ErrorResponseException;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
 import com.kavra.search.model.codec.Json;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,18 +22,17 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Sends rows in bulk requests, one request at a time, and resends those that get 429 or 503. A
- * request holds an id at most once, so rows with the same id are stored in input order.
+ * Sends rows in bulk requests, one request at a time, and resends those that get 429 or 503, or
+ * that have an id and an unknown outcome. A request holds an id at most once, so rows with the same
+ * id are stored in input order.
  *
  * <p>Called from the reading thread. Each request runs on a virtual thread.
  */
 final class BulkSender {
   private static final int MAX_BATCH_ROW_COUNT = 1000;
   private static final int MAX_BATCH_BYTES = 2 << 20;
-  private static final int MAX_ATTEMPT_COUNT = 60;
-  private static final Duration BACKOFF_STEP = Duration.ofMillis(50);
 
-  private record Item(String location, byte[] lines) {}
+  private record Item(String location, @Nullable String id, byte[] lines) {}
 
   private final RestClient client;
   private final String path;
@@ -39,6 +40,10 @@ final class BulkSender {
 
   private final List<Item> batch = new ArrayList<>();
   private final Set<String> batchIds = new HashSet<>();
+
+  /** The rows that were sent with an unknown outcome. Such a write may still apply later. */
+  private final Map<String, Item> unconfirmedItemsById = new HashMap<>();
+
   private int batchBytes;
   private CompletableFuture<Void> requestInFlight = CompletableFuture.completedFuture(null);
 
@@ -55,68 +60,121 @@ final class BulkSender {
     if (id != null) {
       metadata.put("_id", id);
     }
-    byte[] lines = (action + "\n" + row.document() + "\n").getBytes(StandardCharsets.UTF_8);
+    byte[] lines = Bytes.concat(encodeLine(action), encodeLine(row.document()));
     if (batch.size() == MAX_BATCH_ROW_COUNT
         || batchBytes + lines.length > MAX_BATCH_BYTES
         || batchIds.contains(id)) {
+      requestInFlight.join();
       flush();
     }
-    batch.add(new Item(row.getLocation(), lines));
+    batch.add(new Item(row.getLocation(), id, lines));
     batchBytes += lines.length;
     if (id != null) {
       batchIds.add(id);
     }
   }
 
-  /** Waits for the request in flight, then starts the next. */
-  void flush() {
-    waitForRequest();
+  /** Sends the added rows after the request in flight. Fails if a request fails as a whole. */
+  CompletableFuture<Void> flush() {
     List<Item> items = List.copyOf(batch);
     batch.clear();
     batchIds.clear();
     batchBytes = 0;
-    requestInFlight =
-        CompletableFuture.runAsync(() -> sendUntilAnswered(items), Thread::startVirtualThread);
+    if (!items.isEmpty()) {
+      requestInFlight =
+          requestInFlight.thenRunAsync(() -> sendUntilAnswered(items), Thread::startVirtualThread);
+    }
+    return requestInFlight;
   }
 
-  /** Throws {@link java.util.concurrent.CompletionException} if the request as a whole failed. */
-  void waitForRequest() {
-    requestInFlight.join();
+  /** The generator escapes an unpaired surrogate, which {@link String#getBytes} would replace. */
+  private static byte[] encodeLine(JsonNode json) {
+    return Bytes.concat(Json.MAPPER.writeValueAsBytes(json), new byte[] {'\n'});
   }
 
   private void sendUntilAnswered(List<Item> items) {
-    List<Item> remaining = items;
-    for (int attempt = 0; !remaining.isEmpty(); attempt++) {
-      if (attempt == MAX_ATTEMPT_COUNT) {
-        throw new CommandException(
-            "%s: the cluster was still busy or unavailable after %d attempts"
-                .formatted(remaining.getFirst().location(), attempt));
-      }
-      Uninterruptibles.sleepUninterruptibly(BACKOFF_STEP.multipliedBy(attempt));
-      remaining = sendOnce(remaining);
+    List<Item> remaining = Retries.retryUntil(sendOnce(items), this::sendOnce, List::isEmpty);
+    if (!remaining.isEmpty()) {
+      String reason =
+          "the cluster was still busy or unavailable after %d s"
+              .formatted(Retries.TIMEOUT.toSeconds());
+      countUnconfirmedRows(remaining, reason);
+      throw new CommandException(remaining.getFirst().location() + ": " + reason);
     }
   }
 
   /** Returns the items to send again. */
   private List<Item> sendOnce(List<Item> items) {
-    ByteBuffer body = ByteBuffer.allocate(items.stream().mapToInt(i -> i.lines().length).sum());
-    items.forEach(item -> body.put(item.lines()));
-    RestResponse response = client.send("POST", path, BodyPublishers.ofByteArray(body.array()));
-    if (RestResponse.isRetryable(response.status())) {
-      return items;
+    JsonNode results;
+    try {
+      byte[] body = Bytes.concat(items.stream().map(Item::lines).toArray(byte[][]::new));
+      RestResponse response = client.send("POST", path, BodyPublishers.ofByteArray(body));
+      if (response.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE && items.size() > 1) {
+        return Lists.partition(items, Math.ceilDiv(items.size(), 2)).stream()
+            .flatMap(half -> sendOnce(half).stream())
+            .toList();
+      }
+      if (response.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE
+          || response.status() >= HttpURLConnection.HTTP_INTERNAL_ERROR
+          || RestResponse.isRetryable(response.status())) {
+        String reason = response.getErrorReason();
+        return items.stream()
+            .filter(item -> handleFailure(item, response.status(), reason))
+            .toList();
+      }
+      results = response.requireSuccess().required("items");
+    } catch (ErrorResponseException e) {
+      countUnconfirmedRows(items, e.toString());
+      throw e;
+    } catch (UncheckedIOException e) {
+      items.forEach(item -> sink.countUnknownRow(item.location(), String.valueOf(e.getMessage())));
+      throw e;
     }
-    JsonNode results = response.requireSuccess().required("items");
     List<Item> retries = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
       JsonNode result = results.required(i).required("index");
+      int status = result.path("status").asInt();
       if (!result.has("error")) {
-        sink.countStoredRow(result.path("status").asInt() == HttpURLConnection.HTTP_OK);
-      } else if (RestResponse.isRetryable(result.path("status").asInt())) {
+        countStoredRow(items.get(i), status == HttpURLConnection.HTTP_OK);
+      } else if (handleFailure(items.get(i), status, result.at("/error/reason").asString())) {
         retries.add(items.get(i));
-      } else {
-        sink.rejectRow(items.get(i).location(), result.at("/error/reason").asString());
       }
     }
     return retries;
+  }
+
+  /** Returns true if {@code item} is to be sent again, and otherwise counts it. */
+  private boolean handleFailure(Item item, int status, String reason) {
+    if (RestResponse.isRetryable(status)) {
+      return true;
+    }
+    boolean isOutcomeUnknown = status >= HttpURLConnection.HTTP_INTERNAL_ERROR;
+    if (isOutcomeUnknown && item.id() != null) {
+      unconfirmedItemsById.putIfAbsent(item.id(), item);
+      return true;
+    }
+    if (isOutcomeUnknown || unconfirmedItemsById.containsKey(item.id())) {
+      sink.countUnknownRow(item.location(), reason);
+    } else {
+      sink.rejectRow(item.location(), reason);
+    }
+    return false;
+  }
+
+  private void countStoredRow(Item item, boolean isReplacement) {
+    Item unconfirmed = unconfirmedItemsById.get(item.id());
+    if (unconfirmed == null || unconfirmed.equals(item)) {
+      // A row that was sent twice may have replaced only itself.
+      sink.countStoredRow(isReplacement && unconfirmed == null);
+    } else {
+      sink.countUnknownRow(
+          item.location(), "an unconfirmed write of " + unconfirmed.location() + " may replace it");
+    }
+  }
+
+  private void countUnconfirmedRows(List<Item> items, String reason) {
+    items.stream()
+        .filter(item -> unconfirmedItemsById.containsKey(item.id()))
+        .forEach(item -> sink.countUnknownRow(item.location(), reason));
   }
 }

@@ -1,17 +1,22 @@
 package com.kavra.search.cli.importer;
 
 import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.model.document.DynamicMapper;
 import com.kavra.search.model.mapping.DateFormat;
+import com.kavra.search.model.mapping.FieldMapping;
 import java.math.BigDecimal;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BigIntegerNode;
 import tools.jackson.databind.node.BooleanNode;
-import tools.jackson.databind.node.DecimalNode;
 import tools.jackson.databind.node.StringNode;
 
 /**
@@ -23,11 +28,16 @@ final class CsvColumn {
   enum Declaration {
     STRING,
     NUMBER,
+    BOOLEAN,
     NONE
   }
 
+  /** Cells of one kind have the same effect on the type of their field. */
+  private record CellKind(
+      FieldMapping asString, Set<DecimalSeparator> separators, boolean fitsFloat) {}
+
   /** Matches what a reader would take for a number or a date, such as $5, 12% or 31/01/2026. */
-  private static final Pattern FORMATTED_VALUE =
+  static final Pattern FORMATTED_VALUE =
       Pattern.compile("\\p{Sc}?[-+ ]?\\p{Nd}[\\p{Nd}\\p{P} ]*\\p{Sc}?");
 
   private static final DateFormat ISO_DATE = DateFormat.forPattern(DateFormat.DEFAULT_PATTERN);
@@ -36,16 +46,21 @@ final class CsvColumn {
   private final Declaration declaration;
   private final Set<DecimalSeparator> possibleSeparators;
   private final Map<DecimalSeparator, Boolean> hasFraction = new EnumMap<>(DecimalSeparator.class);
+  private final Map<CellKind, String> sampleCells = new LinkedHashMap<>();
+  private final boolean isSeparatorDeclared;
   private boolean isBoolean = true;
   private long cellCount;
   private long numberLikeCount;
   private @Nullable String firstText;
   private @Nullable String firstAmbiguity;
   private @Nullable String firstDecimalComma;
+  private @Nullable String firstGroupingComma;
+  private @Nullable String firstContradiction;
 
   CsvColumn(String name, Declaration declaration, @Nullable DecimalSeparator separator) {
     this.name = name;
     this.declaration = declaration;
+    this.isSeparatorDeclared = separator != null;
     this.possibleSeparators =
         separator == null ? EnumSet.allOf(DecimalSeparator.class) : EnumSet.of(separator);
   }
@@ -57,10 +72,11 @@ final class CsvColumn {
   /** Narrows the column's type with a cell that is not empty. */
   void observeCell(String cell, String inputName, long lineNumber) {
     if (declaration == Declaration.STRING) {
+      recordSample(cell, Map.of());
       return;
     }
     cellCount++;
-    isBoolean &= cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false");
+    isBoolean &= isBooleanCell(cell);
     Map<DecimalSeparator, BigDecimal> readings = new EnumMap<>(DecimalSeparator.class);
     for (DecimalSeparator separator : possibleSeparators) {
       BigDecimal number = separator.parseNumber(cell);
@@ -69,7 +85,15 @@ final class CsvColumn {
         hasFraction.merge(separator, number.scale() > 0, Boolean::logicalOr);
       }
     }
+    recordSample(cell, readings);
     if (readings.isEmpty()) {
+      if (declaration == Declaration.NUMBER
+          && !isSeparatorDeclared
+          && firstContradiction == null
+          && Stream.of(DecimalSeparator.values())
+              .anyMatch(other -> other.parseNumber(cell) != null)) {
+        firstContradiction = describeCell(cell, inputName, lineNumber);
+      }
       if (FORMATTED_VALUE.matcher(cell).matches() && !ISO_DATE.matches(cell)) {
         numberLikeCount++;
       }
@@ -81,13 +105,24 @@ final class CsvColumn {
         && readings.containsKey(DecimalSeparator.COMMA)) {
       firstDecimalComma = describeCell(cell, inputName, lineNumber);
     }
+    if (!isSeparatorDeclared
+        && firstGroupingComma == null
+        && readings.containsKey(DecimalSeparator.POINT)
+        && cell.contains(",")) {
+      firstGroupingComma = describeCell(cell, inputName, lineNumber);
+    }
     if (firstAmbiguity == null && Set.copyOf(readings.values()).size() > 1) {
       firstAmbiguity = describeCell(cell, inputName, lineNumber);
     }
   }
 
-  /** Throws if the numbers have two readings. Tells the user if apparent numbers become text. */
-  void checkType(CsvDialect dialect, RowSink sink) {
+  /** Throws if the numbers have two readings. */
+  void checkType(CsvDialect dialect) {
+    if (firstContradiction != null) {
+      throw new CommandException(
+          firstContradiction
+              + " has another decimal separator than an earlier cell; correct it, or pass --decimal-separator");
+    }
     // Programs that write decimal commas separate cells with semicolons.
     if (declaration == Declaration.NONE
         && isNumeric()
@@ -101,6 +136,23 @@ final class CsvColumn {
       throw new CommandException(
           firstAmbiguity + " has two readings; pass --decimal-separator point or comma");
     }
+    if (declaration == Declaration.NONE
+        && isNumeric()
+        && firstGroupingComma != null
+        && !hasFractions()) {
+      throw new CommandException(
+          firstGroupingComma
+              + " is a number or a list; pass --decimal-separator point for a number, or map the column as keyword");
+    }
+  }
+
+  /** Returns the values of the first cell of each kind, in order. */
+  List<JsonNode> listSampleValues() {
+    return sampleCells.values().stream().map(this::convertCell).toList();
+  }
+
+  /** Tells the user if apparent numbers become text. */
+  void printNotes(RowSink sink) {
     if (!isNumeric() && 2 * numberLikeCount > cellCount) {
       sink.printNote(
           firstText + " is not a plain number or an ISO date, so the column is imported as text");
@@ -109,7 +161,9 @@ final class CsvColumn {
 
   /** Converts a cell that is not empty. The server rejects one that does not fit the mapping. */
   JsonNode convertCell(String cell) {
-    if (declaration != Declaration.STRING && isBoolean) {
+    if (declaration == Declaration.BOOLEAN
+        ? isBooleanCell(cell)
+        : declaration != Declaration.STRING && isBoolean) {
       return BooleanNode.valueOf(Boolean.parseBoolean(cell));
     }
     DecimalSeparator separator = possibleSeparators.iterator().next();
@@ -118,12 +172,28 @@ final class CsvColumn {
       return StringNode.valueOf(cell);
     }
     int minScale = hasFractions() ? 1 : 0;
-    return DecimalNode.valueOf(number.setScale(Math.max(minScale, number.scale())));
+    BigDecimal scaled = number.setScale(Math.max(minScale, number.scale()));
+    return scaled.scale() == 0
+        ? BigIntegerNode.valueOf(scaled.toBigInteger())
+        : Scalar.createFractionNode(scaled.toPlainString());
   }
 
   /** Returns whether the column is numeric and some cell has decimal places. */
   boolean hasFractions() {
     return isNumeric() && hasFraction.getOrDefault(possibleSeparators.iterator().next(), false);
+  }
+
+  private void recordSample(String cell, Map<DecimalSeparator, BigDecimal> readings) {
+    sampleCells.putIfAbsent(
+        new CellKind(
+            DynamicMapper.inferStringFields(name, cell).getFirst(),
+            readings.keySet(),
+            readings.values().stream().allMatch(ObservedField::fitsFloat)),
+        cell);
+  }
+
+  private static boolean isBooleanCell(String cell) {
+    return cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false");
   }
 
   private boolean isNumeric() {

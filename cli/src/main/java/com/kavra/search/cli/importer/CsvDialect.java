@@ -20,9 +20,13 @@ record CsvDialect(char delimiter, boolean hasQuoting) {
   /**
    * A record that is not blank, with its cells trimmed and trailing empty cells removed.
    *
-   * @param hasDelimiter whether the record has two cells or more, empty ones included
+   * @param cellCount the number of cells, trailing empty ones included
    */
-  record Line(long number, List<String> cells, boolean hasDelimiter) {
+  record Line(long number, List<String> cells, int cellCount, boolean followsBlankLine) {
+    boolean hasDelimiter() {
+      return cellCount > 1;
+    }
+
     long countValues() {
       return cells.stream().filter(cell -> !cell.isEmpty()).count();
     }
@@ -39,19 +43,35 @@ record CsvDialect(char delimiter, boolean hasQuoting) {
             .get();
     try (CSVParser parser = format.parse(input.openReader(progress))) {
       long lineNumber = 1;
+      boolean followsBlankLine = false;
       for (CSVRecord csvRecord : parser) {
-        List<String> cells =
-            new ArrayList<>(csvRecord.stream().map(CharMatcher.whitespace()::trimFrom).toList());
+        List<String> cells = new ArrayList<>(csvRecord.stream().map(this::trimCell).toList());
         while (!cells.isEmpty() && cells.getLast().isEmpty()) {
           cells.removeLast();
         }
-        if (!cells.isEmpty() && !visitor.test(new Line(lineNumber, cells, csvRecord.size() > 1))) {
+        if (!cells.isEmpty()
+            && !visitor.test(new Line(lineNumber, cells, csvRecord.size(), followsBlankLine))) {
           return;
         }
+        followsBlankLine = cells.isEmpty();
         lineNumber = parser.getCurrentLineNumber() + 1;
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  /** In concatenated files a byte order mark precedes a later header, and hides its first quote. */
+  private String trimCell(String cell) {
+    if (!cell.startsWith("\ufeff")) {
+      return CharMatcher.whitespace().trimFrom(cell);
+    }
+    String text = cell.substring(1);
+    return CharMatcher.whitespace()
+        .trimFrom(hasQuoting && isQuoted(text) ? text.substring(1, text.length() - 1) : text);
+  }
+
+  static boolean isQuoted(String text) {
+    return text.length() > 1 && text.startsWith("\"") && text.endsWith("\"");
   }
 }

@@ -4,26 +4,32 @@ import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvColumn.Declaration;
 import com.kavra.search.cli.importer.CsvDialect.Line;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.ObjectMapping;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.IntNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /** Reads a CSV input twice: to find the type of each column, then to convert the rows. */
 final class CsvRowReader {
 
   private final CsvTable table;
   private final String inputName;
-  private final IndexMapping mapping;
   private final RowSink sink;
   private final List<CsvColumn> columns = new ArrayList<>();
-  private final StringFields stringFields = new StringFields();
+  private int minCellCount = Integer.MAX_VALUE;
 
   private CsvRowReader(CsvTable table, ImportOptions options, IndexMapping mapping, RowSink sink) {
     this.table = table;
     this.inputName = table.input().name();
-    this.mapping = mapping;
+
     this.sink = sink;
     List<String> names = table.header().cells();
     if (options.idField() != null && !names.contains(options.idField())) {
@@ -43,25 +49,33 @@ final class CsvRowReader {
   }
 
   /** Makes the first pass over {@code input}. */
-  static CsvRowReader scanInput(
-      Input input, ImportOptions options, IndexMapping mapping, RowSink sink) throws IOException {
-    return new CsvTableLocator(input, options)
-        .scanTable(
-            table -> new CsvRowReader(table, options, mapping, sink), CsvRowReader::observeLine);
+  static RowReader scanInput(
+      Input input,
+      ImportOptions options,
+      IndexMapping mapping,
+      BiConsumer<String, JsonNode> valueObserver,
+      RowSink sink)
+      throws IOException {
+    CsvRowReader reader =
+        new CsvTableLocator(input, options)
+            .scanTable(
+                table -> new CsvRowReader(table, options, mapping, sink),
+                CsvRowReader::observeLine);
+    for (CsvColumn column : reader.columns) {
+      column.checkType(reader.table.dialect());
+      column
+          .listSampleValues()
+          .forEach(value -> valueObserver.accept(ObjectMapping.trimName(column.getName()), value));
+    }
+    return reader::readRows;
   }
 
-  void readRows(LongConsumer progress) throws IOException {
+  private void readRows(LongConsumer progress) throws IOException {
     if (table.header().number() > 1) {
       sink.printNote(getLocation(table.header()) + " is the header; earlier lines are skipped");
     }
 
-    for (CsvColumn column : columns) {
-      column.checkType(table.dialect(), sink);
-      if (column.hasFractions()) {
-        mapping.checkAcceptsFractions(inputName, column.getName(), sink);
-      }
-    }
-    stringFields.mapMixedFields(mapping, inputName, sink);
+    columns.forEach(column -> column.printNotes(sink));
     table.forEachLine(progress, this::convertLine);
   }
 
@@ -69,10 +83,10 @@ final class CsvRowReader {
     if (lacksDelimiter(line)) {
       return;
     }
+    minCellCount = Math.min(minCellCount, line.cellCount());
     for (int i = 0; i < Math.min(columns.size(), line.cells().size()); i++) {
       if (!line.cells().get(i).isEmpty()) {
         columns.get(i).observeCell(line.cells().get(i), inputName, line.number());
-        stringFields.observeString(columns.get(i).getName(), line.cells().get(i));
       }
     }
   }
@@ -98,6 +112,14 @@ final class CsvRowReader {
       }
       document.set(columns.get(i).getName(), columns.get(i).convertCell(cell));
     }
+    // Some programs end every row with a delimiter. In a few rows only, it shows shifted cells.
+    if (line.cellCount() > Math.max(table.header().cellCount(), minCellCount)) {
+      sink.rejectRow(
+          getLocation(line),
+          "%s has %d cells, but the header has %d"
+              .formatted(line.cells(), line.cellCount(), table.header().cellCount()));
+      return;
+    }
     sink.acceptRow(new Row(inputName, line.number(), document));
   }
 
@@ -110,10 +132,20 @@ final class CsvRowReader {
   }
 
   private static Declaration findDeclaration(IndexMapping mapping, String columnName) {
-    return switch (mapping.getType(columnName)) {
-      case "", "boolean" -> Declaration.NONE;
-      case "text", "keyword", "date" -> Declaration.STRING;
-      default -> Declaration.NUMBER;
-    };
+    // A template for strings only, or for numbers only, leaves the choice to the cells.
+    FieldMapping forNumber = mapping.predictField(columnName, IntNode.valueOf(1));
+    if (forNumber == null) {
+      return Declaration.NONE;
+    }
+    if (forNumber.type() == FieldType.BOOLEAN) {
+      return Declaration.BOOLEAN;
+    }
+    if (!ObservedField.isNumber(forNumber)) {
+      return Declaration.STRING;
+    }
+    FieldMapping forString = mapping.predictField(columnName, StringNode.valueOf(""));
+    return forString != null && ObservedField.isNumber(forString)
+        ? Declaration.NUMBER
+        : Declaration.NONE;
   }
 }

@@ -13,7 +13,15 @@ import org.apache.commons.csv.CSVException;
 record CsvTable(Input input, CsvDialect dialect, Line header) {
   /** A repeated header is no data line. */
   boolean isDataLine(Line line) {
-    return line.number() > header.number() && !line.cells().equals(header.cells());
+    if (line.number() <= header.number() || line.cells().equals(header.cells())) {
+      return false;
+    }
+    if (line.cells().size() == header.cells().size() && line.cells().containsAll(header.cells())) {
+      throw new CommandException(
+          "%s: %s is the header in another order; import each table from its own file"
+              .formatted(Row.formatLocation(input.name(), line.number()), line.cells()));
+    }
+    return true;
   }
 
   /** Passes each data line to {@code action}. */
@@ -29,10 +37,14 @@ record CsvTable(Input input, CsvDialect dialect, Line header) {
             return true;
           });
     } catch (CSVException e) {
-      throw new CommandException(
-          "%s: invalid CSV: %s; if its double quotes are ordinary characters, pass --no-quotes"
-              .formatted(input.name(), e.getMessage()),
-          e);
+      throw createQuotingException(e);
     }
+  }
+
+  CommandException createQuotingException(CSVException cause) {
+    return new CommandException(
+        "%s: invalid CSV: %s; if its double quotes are ordinary characters, pass --no-quotes"
+            .formatted(input.name(), cause.getMessage()),
+        cause);
   }
 }

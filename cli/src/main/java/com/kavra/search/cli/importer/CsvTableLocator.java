@@ -1,5 +1,8 @@
 package com.kavra.search.cli.importer;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.CharMatcher;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvDialect.Line;
 import java.io.IOException;
@@ -15,6 +18,7 @@ import org.apache.commons.csv.CSVException;
 /** Finds the dialect and the header of a CSV input, and throws where there are two readings. */
 final class CsvTableLocator {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
   private static final int SAMPLE_LINE_COUNT = 50;
 
   private final Input input;
@@ -39,14 +43,68 @@ final class CsvTableLocator {
     }
     if (csv.hasQuoting() == null && table.dialect().delimiter() == '\t') {
       T observer = createObserver.apply(table);
-      if (tryScanWithQuoting(table, line -> observeLine.accept(observer, line))) {
+      try {
+        scanWithQuoting(table, line -> observeLine.accept(observer, line));
         return observer;
+      } catch (CSVException e) {
+        return scanWithoutQuoting(table, e, createObserver, observeLine);
       }
-      table = new CsvTable(input, new CsvDialect('\t', false), table.header());
     }
     T observer = createObserver.apply(table);
-    table.forEachLine(_ -> {}, line -> observeLine.accept(observer, line));
+    table.forEachLine(
+        _ -> {},
+        line -> {
+          checkJoinedRows(table, line);
+          observeLine.accept(observer, line);
+        });
     return observer;
+  }
+
+  /** Throws if quotes enclose any cell, which shows a quoted file with a malformed cell. */
+  private <T> T scanWithoutQuoting(
+      CsvTable quoted,
+      CSVException quotingError,
+      Function<CsvTable, T> createObserver,
+      BiConsumer<T, Line> observeLine)
+      throws IOException {
+    CsvTable table = new CsvTable(input, new CsvDialect('\t', false), quoted.header());
+    T observer = createObserver.apply(table);
+    table
+        .dialect()
+        .readLines(
+            input,
+            _ -> {},
+            line -> {
+              if (line.cells().stream().anyMatch(CsvDialect::isQuoted)) {
+                throw quoted.createQuotingException(quotingError);
+              }
+              if (table.isDataLine(line)) {
+                observeLine.accept(observer, line);
+              }
+              return true;
+            });
+    return observer;
+  }
+
+  /** Two stray quotes are valid CSV, and make one cell of the complete rows between them. */
+  private void checkJoinedRows(CsvTable table, Line line) {
+    if (csv.hasQuoting() != null
+        || !line.hasDelimiter()
+        || line.cells().stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
+      return;
+    }
+    CharMatcher delimiter = CharMatcher.is(table.dialect().delimiter());
+    String unquoted =
+        line.cells().stream()
+            .map(cell -> LINE_BREAK.matchesAnyOf(cell) ? cell : "")
+            .collect(joining(String.valueOf(table.dialect().delimiter())));
+    if (unquoted
+        .lines()
+        .allMatch(text -> delimiter.countIn(text) + 1 == table.header().cellCount())) {
+      throw new CommandException(
+          getLocation(line)
+              + ": a pair of double quotes joins lines that are complete rows; pass --quotes if that is one cell, or --no-quotes if they are ordinary characters");
+    }
   }
 
   /** The header is the first line with two values or more, and only its delimiter divides it. */
@@ -101,48 +159,56 @@ final class CsvTableLocator {
     List<Line> sample = readSample(table.dialect());
     int index = sample.indexOf(header);
     // A spreadsheet pads a title to the width of the table, and a report leaves a blank line.
-    if (index > 0
-        && !sample.get(index - 1).hasDelimiter()
-        && sample.get(index - 1).number() + 1 == header.number()) {
+    long unpaddedLineCount =
+        sample.subList(0, index).stream().filter(line -> !line.hasDelimiter()).count();
+    if (unpaddedLineCount > 1
+        || (index > 0 && !sample.get(index - 1).hasDelimiter() && !header.followsBlankLine())) {
       throw createHeaderException(sample.getFirst(), header);
     }
     Line next = sample.get(Math.min(index + 1, sample.size() - 1));
-    if (next.cells().size() > header.cells().size() || !next.hasDelimiter()) {
+    boolean isSeparated =
+        next.followsBlankLine()
+            && index + 2 < sample.size()
+            && !sample.get(index + 2).followsBlankLine();
+    if (next.cells().size() > header.cells().size()
+        || !next.hasDelimiter()
+        || ((isSeparated || hasFormattedValue(header)) && !hasFormattedValue(next))) {
       throw createHeaderException(header, next);
     }
   }
 
+  private static boolean hasFormattedValue(Line line) {
+    return line.cells().stream().anyMatch(CsvColumn.FORMATTED_VALUE.asMatchPredicate());
+  }
+
   /**
-   * Spreadsheets quote tab-separated cells, and most other programs do not. Returns whether the
-   * input is valid with quoting, and throws if it is but quoting would join cells.
+   * Spreadsheets quote tab-separated cells, and most other programs do not. Throws {@link
+   * CSVException} if the input is not valid with quoting, and asks the user if quoting would join
+   * cells.
    */
-  private boolean tryScanWithQuoting(CsvTable table, Consumer<Line> action) throws IOException {
+  private void scanWithQuoting(CsvTable table, Consumer<Line> action) throws IOException {
     List<Line> joinedLines = new ArrayList<>();
-    try {
-      table
-          .dialect()
-          .readLines(
-              input,
-              _ -> {},
-              line -> {
-                if (joinedLines.isEmpty()
-                    && line.cells().stream().anyMatch(cell -> cell.contains("\t"))) {
-                  joinedLines.add(line);
-                }
-                if (table.isDataLine(line)) {
-                  action.accept(line);
-                }
-                return true;
-              });
-    } catch (CSVException _) {
-      return false;
-    }
+    table
+        .dialect()
+        .readLines(
+            input,
+            _ -> {},
+            line -> {
+              if (joinedLines.isEmpty()
+                  && line.cells().stream().anyMatch(cell -> cell.contains("\t"))) {
+                joinedLines.add(line);
+              }
+              if (table.isDataLine(line)) {
+                action.accept(line);
+              }
+              return true;
+            });
+
     if (!joinedLines.isEmpty()) {
       throw new CommandException(
           getLocation(joinedLines.getFirst())
               + ": a pair of double quotes encloses a tab; pass --quotes if that is one cell, or --no-quotes if they are ordinary characters");
     }
-    return true;
   }
 
   private List<Line> readSample(CsvDialect dialect) throws IOException {

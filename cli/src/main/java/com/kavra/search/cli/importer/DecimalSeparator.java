@@ -26,7 +26,8 @@ public enum DecimalSeparator {
     String fraction = "([%s]\\d{1,30})".formatted(symbol);
     this.syntax =
         Pattern.compile(
-            "(?!\\+\\d+$)[-+]?(%1$s%2$s?|%2$s)([eE][-+]\\d{1,2})?".formatted(integer, fraction));
+            "(?!\\+[\\d%3$s]+$)[-+]?(%1$s%2$s?|%2$s)([eE][-+]\\d{1,2})?"
+                .formatted(integer, fraction, NEUTRAL_GROUP_SEPARATORS));
   }
 
   /** Returns the number that {@code text} is under this convention, or null. */

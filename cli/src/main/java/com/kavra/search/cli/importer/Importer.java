@@ -10,12 +10,15 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Writes the rows of files to an index, and accounts for every row that it reads. */
@@ -30,13 +33,16 @@ public final class Importer {
   private final LongAdder storedCount = new LongAdder();
   private final LongAdder replacedCount = new LongAdder();
   private final AtomicLong rejectedCount = new AtomicLong();
+  private final AtomicLong unknownCount = new AtomicLong();
   private final List<BulkSender> senders;
+  private final NewFields newFields;
 
   /** {@code messages} receives notes and the reasons for rejected rows. */
   public Importer(RestClient client, ImportOptions options, Consumer<String> messages) {
     this.client = client;
     this.options = options;
     this.messages = messages;
+    this.newFields = new NewFields(options.idField());
     this.senders =
         Stream.generate(() -> new BulkSender(client, options.index(), sink))
             .limit(SENDER_COUNT)
@@ -44,18 +50,18 @@ public final class Importer {
   }
 
   /**
-   * Imports {@code file}. If it cannot be read to its end, stores the rows before the fault and
+   * Imports {@code files}. If one cannot be read to its end, stores the rows before the fault and
    * throws.
    *
-   * @param progress receives the number of bytes of the file that each read used
+   * @param progress receives the number of bytes of a file that each read used
    */
-  public void importFile(Path file, LongConsumer progress) throws IOException {
+  public void importFiles(List<Path> files, LongConsumer progress) throws IOException {
+    if (files.size() > 1 || Input.isArchive(files.getFirst())) {
+      observeFiles(files);
+    }
     try {
-      try {
+      for (Path file : files) {
         Input.forEachIn(file, options.encoding(), input -> readInput(input, progress));
-      } finally {
-        senders.forEach(BulkSender::flush);
-        senders.forEach(BulkSender::waitForRequest);
       }
     } catch (CompletionException e) {
       Throwables.throwIfUnchecked(KavraException.unwrap(e));
@@ -75,14 +81,46 @@ public final class Importer {
     return rejectedCount.get();
   }
 
-  private void readInput(Input input, LongConsumer progress) throws IOException {
-    Format format = options.format() != null ? options.format() : input.inferFormat();
+  public long getUnknownCount() {
+    return unknownCount.get();
+  }
+
+  /** The type of a new field must also hold the values of later inputs. */
+  private void observeFiles(List<Path> files) {
     IndexMapping mapping = IndexMapping.fetchMapping(client, options.index());
     try {
-      switch (format) {
-        case JSON -> new JsonRowReader(input, mapping, sink).readRows(progress);
-        case CSV -> CsvRowReader.scanInput(input, options, mapping, sink).readRows(progress);
+      for (Path file : files) {
+        Input.forEachIn(file, options.encoding(), input -> scanInput(input, mapping));
       }
+    } catch (CommandException | IOException _) {
+      // The import stores the inputs before this error, and then reports it.
+    }
+  }
+
+  private RowReader scanInput(Input input, IndexMapping mapping) throws IOException {
+    Format format = options.format() != null ? options.format() : input.inferFormat();
+    input.verifyChecksums();
+    BiConsumer<String, JsonNode> observer =
+        (path, value) -> newFields.observeValue(mapping, path, value);
+    return switch (format) {
+      case JSON -> JsonRowReader.scanInput(input, observer, sink);
+      case CSV -> CsvRowReader.scanInput(input, options, mapping, observer, sink);
+    };
+  }
+
+  /** Waits for every sender, also after one has failed, so that the counts are final. */
+  private void storePendingRows() {
+    CompletableFuture.allOf(
+            senders.stream().map(BulkSender::flush).toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  private void readInput(Input input, LongConsumer progress) throws IOException {
+    IndexMapping mapping = IndexMapping.fetchMapping(client, options.index());
+    try {
+      RowReader reader = scanInput(input, mapping);
+      newFields.applyMapping(mapping, input.name(), sink);
+      reader.readRows(progress);
     } catch (CharacterCodingException e) {
       throw new CommandException(
           "%s: the text is not valid %s; pass --encoding, for example --encoding windows-1252"
@@ -91,6 +129,8 @@ public final class Importer {
           e);
     } catch (IOException e) {
       throw new CommandException(input.name() + " cannot be read: " + e, e);
+    } finally {
+      storePendingRows();
     }
   }
 
@@ -102,7 +142,7 @@ public final class Importer {
     public void acceptRow(Row row) {
       String idField = options.idField();
       if (idField == null) {
-        senders.get((int) (rowCount++ % SENDER_COUNT)).addRow(row, null);
+        sendRow(row, null);
         return;
       }
       // A document may not contain _id, so a field of that name serves only as the id.
@@ -118,7 +158,17 @@ public final class Importer {
             "--id-field [%s] must be a string or an integer, got [%s]".formatted(idField, id));
         return;
       }
-      senders.get(Math.floorMod(id.asString().hashCode(), SENDER_COUNT)).addRow(row, id.asString());
+      sendRow(row, id.asString());
+    }
+
+    private void sendRow(Row row, @Nullable String id) {
+      boolean decidesType = newFields.convertDocument(row.document());
+      senders
+          .get(Math.floorMod(id == null ? rowCount++ : id.hashCode(), SENDER_COUNT))
+          .addRow(row, id);
+      if (decidesType) {
+        storePendingRows();
+      }
     }
 
     @Override
@@ -129,11 +179,23 @@ public final class Importer {
 
     @Override
     public void rejectRow(String location, String reason) {
-      long count = rejectedCount.incrementAndGet();
+      printFailedRow(rejectedCount.incrementAndGet(), "rejected", location, reason);
+    }
+
+    @Override
+    public void countUnknownRow(String location, String reason) {
+      printFailedRow(
+          unknownCount.incrementAndGet(),
+          "unconfirmed",
+          location,
+          "may or may not be stored: " + reason);
+    }
+
+    private void printFailedRow(long count, String kind, String location, String reason) {
       if (count <= MAX_PRINTED_REJECTIONS) {
         printNote(location + ": " + reason);
       } else if (count == MAX_PRINTED_REJECTIONS + 1) {
-        printNote("further rejected rows are only counted");
+        printNote("further " + kind + " rows are only counted");
       }
     }
 

@@ -1,65 +1,127 @@
 package com.kavra.search.cli.importer;
 
+import com.google.common.base.Splitter;
+import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.client.ErrorResponseException;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.util.Set;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.InferenceContext;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingBuilder;
+import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.model.mapping.MappingRenderer;
+import com.kavra.search.model.mapping.ObjectMapping;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
 
-/** The mapping of the target index as JSON, or a missing node if the index does not exist. */
-record IndexMapping(RestClient client, String indexPath, JsonNode json) {
-  /** Far more than an index maps. It bounds the memory for inputs whose keys are data. */
-  static final int MAX_OBSERVED_PATH_COUNT = 100_000;
+/** The mapping of the target index, which is empty if the index does not exist. */
+record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
+  private static final JsonNode TEXT_SAMPLE = StringNode.valueOf("text");
 
-  /** What dynamic mapping chooses for a string that is not a date. */
-  private static final String TEXT_FIELD =
-      """
-      {"type":"text","fields":{"keyword":{"type":"keyword","ignore_above":256}}}""";
-
-  private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
+  /** A float cannot hold this fraction. */
+  private static final JsonNode DOUBLE_SAMPLE = Scalar.createFractionNode("16777216.5");
 
   static IndexMapping fetchMapping(RestClient client, String index) {
     String indexPath = "/" + RestClient.escapePathSegment(index);
-    RestResponse response = client.get(indexPath + "/_mapping");
-    return new IndexMapping(
-        client,
-        indexPath,
-        response.status() == 404
-            ? MissingNode.getInstance()
-            : response.requireSuccess().findPath("mappings"));
-  }
-
-  /** Maps the dotted {@code path} as text, and creates the index if that is missing. */
-  void addTextField(String path) {
-    if (client.get(indexPath + "/_mapping").status() == 404) {
-      client.send("PUT", indexPath, BodyPublishers.noBody()).requireSuccess();
+    RestResponse response = sendWithRetries(() -> client.get(indexPath + "/_mapping"));
+    if (response.status() == 404) {
+      return new IndexMapping(client, indexPath, Mapping.EMPTY);
     }
-    String body = "{\"properties\":{%s:%s}}".formatted(StringNode.valueOf(path), TEXT_FIELD);
-    client.send("PUT", indexPath + "/_mapping", BodyPublishers.ofString(body)).requireSuccess();
+    JsonNode json = response.requireSuccess().iterator().next().required("mappings");
+    // Only types matter here, and an index may have a date pattern that a new mapping must not.
+    removeDateFormats(json);
+    return new IndexMapping(client, indexPath, MappingParser.parse(json));
   }
 
-  /** Returns the type of the field at the dotted {@code path}, or "" if it is not mapped. */
-  String getType(String path) {
-    JsonNode field = json;
-    for (String name : path.split("\\.", -1)) {
-      field = field.path("properties").path(name);
+  /**
+   * Returns the field at the dotted {@code path} once {@code value} is stored, or null for none.
+   */
+  @Nullable FieldMapping predictField(String path, JsonNode value) {
+    return predictMapping(path, value).findField(path);
+  }
+
+  /**
+   * Maps {@code path} as the index's dynamic rules map a value of {@code type}, text or double, and
+   * creates the index if that is missing. Returns false if they refuse or ignore such a value.
+   */
+  boolean tryAddField(String path, FieldType type) {
+    Mapping extended = predictMapping(path, type == FieldType.TEXT ? TEXT_SAMPLE : DOUBLE_SAMPLE);
+    if (extended.findField(path) == null) {
+      return false;
     }
-    return field.path("type").asString("");
-  }
-
-  /** Returns whether the first value that arrives for {@code path} will decide its type. */
-  boolean isMappedDynamically(String path) {
-    return getType(path).isEmpty() && json.path("dynamic").asString("true").equals("true");
+    MappingBuilder update = new MappingBuilder(Mapping.EMPTY);
+    extended.getObjects().stream()
+        .filter(
+            object ->
+                mapping.findObject(object.path()) == null || path.startsWith(object.path() + "."))
+        .forEach(update::addObject);
+    extended.getVisibleFields().stream()
+        .filter(field -> mapping.findField(field.name()) == null)
+        .forEach(update::addField);
+    String body = MappingRenderer.render(update.build()).toString();
+    RestResponse response =
+        sendWithRetries(
+            () -> {
+              RestResponse updated = client.put(indexPath + "/_mapping", body);
+              return updated.status() == 404
+                  ? client.put(indexPath, "{\"mappings\":" + body + "}")
+                  : updated;
+            });
+    try {
+      response.requireSuccess();
+    } catch (ErrorResponseException e) {
+      throw new CommandException(
+          "[%s] must be mapped as %s to hold all its values, but %s"
+              .formatted(path, type, e.getMessage()),
+          e);
+    }
+    return true;
   }
 
   /** Tells the user if the field at {@code path}, which receives fractions, holds only integers. */
   void checkAcceptsFractions(String inputName, String path, RowSink sink) {
-    if (INTEGER_TYPES.contains(getType(path))) {
+    FieldMapping field = mapping.findField(path);
+    if (field != null && ObservedField.isNumber(field) && field.type().isIntegral()) {
       sink.printNote(
           "%s: [%s] has fractions, but is mapped as %s, so searches and sorts ignore them; map it as double in a new index"
-              .formatted(inputName, path, getType(path)));
+              .formatted(inputName, path, field.type()));
     }
+  }
+
+  private Mapping predictMapping(String path, JsonNode value) {
+    JsonNode document = value;
+    for (String name : Splitter.on('.').splitToList(ObjectMapping.trimName(path)).reversed()) {
+      document = Json.MAPPER.createObjectNode().set(name, document);
+    }
+    try {
+      MappingBuilder.validatePath(ObjectMapping.trimName(path));
+      return new InferenceContext(Integer.MAX_VALUE)
+          .extendMapping(mapping, Json.MAPPER.writeValueAsBytes(document));
+    } catch (KavraException _) {
+      // The server refuses the row, and names the cause.
+      return mapping;
+    }
+  }
+
+  private static void removeDateFormats(JsonNode json) {
+    if (json instanceof ObjectNode field && field.path("format").isString()) {
+      field.remove(List.of("format", "null_value"));
+    }
+    json.forEach(IndexMapping::removeDateFormats);
+  }
+
+  private static RestResponse sendWithRetries(Supplier<RestResponse> request) {
+    return Retries.retryUntil(
+        request.get(),
+        _ -> request.get(),
+        response -> !RestResponse.isRetryable(response.status()));
   }
 }

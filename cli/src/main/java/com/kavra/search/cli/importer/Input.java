@@ -1,7 +1,6 @@
 package com.kavra.search.cli.importer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import com.google.common.base.Throwables;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.ImportOptions.Format;
 import java.io.IOException;
@@ -13,19 +12,22 @@ import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.function.LongConsumer;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipException;
-import java.util.zip.ZipFile;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.FilenameUtils;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.commons.io.input.ChecksumInputStream;
 
 /**
  * A file or zip entry, which can be read more than once.
@@ -33,6 +35,8 @@ import org.apache.commons.io.input.BoundedInputStream;
  * @param opener opens the uncompressed bytes, reporting how many bytes of the file each read used
  */
 record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream> opener) {
+  private static final Pattern HIDDEN_NAME = Pattern.compile("(^|[/\\\\])\\.+[^./\\\\]");
+
   /** Passes each input that {@code file} holds to {@code action}. */
   static void forEachIn(Path file, Charset encoding, IOConsumer<Input> action) throws IOException {
     String name = file.toString();
@@ -44,13 +48,27 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
                   name,
                   encoding,
                   progress ->
-                      new GZIPInputStream(trackProgress(Files.newInputStream(file), 1, progress))));
+                      GzipCompressorInputStream.builder()
+                          .setInputStream(trackProgress(Files.newInputStream(file), 1, progress))
+                          .setDecompressConcatenated(true)
+                          .get()));
       default ->
           action.accept(
               new Input(
                   name,
                   encoding,
                   progress -> trackProgress(Files.newInputStream(file), 1, progress)));
+    }
+  }
+
+  static boolean isArchive(Path file) {
+    return getExtension(file.toString()).equals("zip");
+  }
+
+  /** Reads all bytes, because a compressed input has its checksums after its rows. */
+  void verifyChecksums() throws IOException {
+    try (InputStream bytes = opener.apply(_ -> {})) {
+      IOUtils.consume(bytes);
     }
   }
 
@@ -96,24 +114,40 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
 
   private static void forEachInZip(Path file, Charset encoding, IOConsumer<Input> action)
       throws IOException {
-    try (var zip = new ZipFile(file.toFile(), ISO_8859_1)) {
-      List<? extends ZipEntry> entries = zip.stream().filter(Input::isContentEntry).toList();
-      for (ZipEntry entry : entries) {
-        double compressionRatio = (double) entry.getCompressedSize() / entry.getSize();
-        action.accept(
-            new Input(
-                file + ":" + entry.getName(),
-                encoding,
-                progress -> trackProgress(zip.getInputStream(entry), compressionRatio, progress)));
+    try (ZipFile zip = openZip(file)) {
+      for (ZipArchiveEntry entry : Collections.list(zip.getEntries())) {
+        if (isContentEntry(entry)) {
+          double compressionRatio = (double) entry.getCompressedSize() / entry.getSize();
+          action.accept(
+              new Input(
+                  file + ":" + entry.getName(),
+                  encoding,
+                  progress -> trackProgress(openEntry(zip, entry), compressionRatio, progress)));
+        }
       }
-    } catch (ZipException e) {
-      throw new CommandException(file + " is not a valid zip file: " + e.getMessage(), e);
     }
   }
 
-  /** Excludes directories and the hidden files that archivers add, such as .DS_Store. */
-  private static boolean isContentEntry(ZipEntry entry) {
-    return !entry.isDirectory() && !FilenameUtils.getName(entry.getName()).startsWith(".");
+  private static ZipFile openZip(Path file) {
+    try {
+      return ZipFile.builder().setPath(file).get();
+    } catch (IOException e) {
+      throw new CommandException(
+          file + " is not a valid zip file: " + Throwables.getRootCause(e).getMessage(), e);
+    }
+  }
+
+  private static InputStream openEntry(ZipFile zip, ZipArchiveEntry entry) throws IOException {
+    return ChecksumInputStream.builder()
+        .setInputStream(zip.getInputStream(entry))
+        .setChecksum(new CRC32())
+        .setExpectedChecksumValue(entry.getCrc())
+        .get();
+  }
+
+  /** Excludes directories, hidden files such as .DS_Store, and the files of hidden directories. */
+  private static boolean isContentEntry(ZipArchiveEntry entry) {
+    return !entry.isDirectory() && !HIDDEN_NAME.matcher(entry.getName()).find();
   }
 
   private static InputStream trackProgress(InputStream bytes, double scale, LongConsumer progress)

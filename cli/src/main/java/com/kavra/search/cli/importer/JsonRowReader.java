@@ -4,6 +4,7 @@ import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
@@ -11,23 +12,16 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Reads a sequence of JSON objects, or of arrays of them, keeping every digit of each number. It
- * reads the input twice: to find its {@link FractionFields}, then to convert the rows.
+ * reads the input twice: to observe its values, then to convert the rows.
  */
 final class JsonRowReader {
-  private static final ObjectReader READER =
-      Json.MAPPER
-          .readerFor(JsonNode.class)
-          .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
   private static final Set<String> BULK_ACTIONS = Set.of("index", "create", "update", "delete");
 
@@ -36,43 +30,36 @@ final class JsonRowReader {
       Pattern.compile("(: enable `| \\(not recognized as one since).*");
 
   private final Input input;
-  private final IndexMapping mapping;
   private final RowSink sink;
-  private final FractionFields fractionFields = new FractionFields();
-  private final StringFields stringFields = new StringFields();
   private long valueCount;
 
-  JsonRowReader(Input input, IndexMapping mapping, RowSink sink) {
+  private JsonRowReader(Input input, RowSink sink) {
     this.input = input;
-    this.mapping = mapping;
     this.sink = sink;
   }
 
-  void readRows(LongConsumer progress) throws IOException {
+  /** Makes the first pass over {@code input}. */
+  static RowReader scanInput(
+      Input input, BiConsumer<String, JsonNode> valueObserver, RowSink sink) {
+    JsonRowReader reader = new JsonRowReader(input, sink);
     try {
-      forEachValue(_ -> {}, this::observeValue);
+      reader.forEachValue(_ -> {}, (value, _) -> reader.observeValue(value, valueObserver));
     } catch (CommandException | IOException _) {
       // The second pass stores the rows before this error, and then reports it.
     }
-    fractionFields.applyMapping(mapping, input.name(), sink);
-    stringFields.mapMixedFields(mapping, input.name(), sink);
-    forEachValue(progress, this::convertValue);
+    return progress -> reader.forEachValue(progress, reader::convertValue);
   }
 
-  private void observeValue(JsonNode value, long lineNumber) {
+  private void observeValue(JsonNode value, BiConsumer<String, JsonNode> valueObserver) {
     valueCount++;
     if (value instanceof ObjectNode document) {
-      ScalarVisitor.visitDocument(document, this::observeScalar);
+      ScalarVisitor.visitDocument(
+          document,
+          (path, scalar) -> {
+            valueObserver.accept(path, scalar);
+            return scalar;
+          });
     }
-  }
-
-  private JsonNode observeScalar(String path, JsonNode scalar) {
-    if (scalar.isString()) {
-      stringFields.observeString(path, scalar.stringValue());
-    } else if (scalar.isFloatingPointNumber()) {
-      fractionFields.observeFraction(path);
-    }
-    return scalar;
   }
 
   private void convertValue(JsonNode value, long lineNumber) {
@@ -89,7 +76,7 @@ final class JsonRowReader {
     if (valueCount == 1) {
       recordWrappedRows(document);
     }
-    fractionFields.convertDocument(document);
+
     sink.acceptRow(new Row(input.name(), lineNumber, document));
   }
 
@@ -118,7 +105,7 @@ final class JsonRowReader {
   /** Passes each value, or each element of a value that is an array, with its line number. */
   private void forEachValue(LongConsumer progress, ObjLongConsumer<JsonNode> action)
       throws IOException {
-    try (JsonParser parser = READER.createParser(input.openReader(progress))) {
+    try (JsonParser parser = Json.MAPPER.createParser(input.openReader(progress))) {
       try {
         while (parser.nextToken() != null) {
           if (!parser.isExpectedStartArrayToken()) {
@@ -141,6 +128,32 @@ final class JsonRowReader {
 
   private static void readValue(JsonParser parser, ObjLongConsumer<JsonNode> action) {
     int lineNumber = parser.currentTokenLocation().getLineNr();
-    action.accept(READER.readValue(parser), lineNumber);
+    action.accept(readTree(parser), lineNumber);
+  }
+
+  private static JsonNode readTree(JsonParser parser) {
+    JsonNodeFactory nodes = Json.MAPPER.getNodeFactory();
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        ObjectNode object = nodes.objectNode();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+          parser.nextToken();
+          object.set(name, readTree(parser));
+        }
+        yield object;
+      }
+      case START_ARRAY -> {
+        ArrayNode array = nodes.arrayNode();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          array.add(readTree(parser));
+        }
+        yield array;
+      }
+      case VALUE_NUMBER_FLOAT -> Scalar.createFractionNode(parser.getString());
+      case VALUE_NUMBER_INT -> nodes.numberNode(parser.getBigIntegerValue());
+      case VALUE_STRING -> nodes.stringNode(parser.getString());
+      case VALUE_NULL -> nodes.nullNode();
+      default -> nodes.booleanNode(parser.getBooleanValue());
+    };
   }
 }

@@ -10,6 +10,9 @@ interface RowSink {
   /** Reports a row that cannot be stored. The import continues, and fails at the end. */
   void rejectRow(String location, String reason);
 
+  /** Reports a row that may or may not be stored. The import fails at the end. */
+  void countUnknownRow(String location, String reason);
+
   /** Tells the user how the input was interpreted. */
   void printNote(String note);
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.cli.importer;
 
+import com.kavra.search.model.mapping.ObjectMapping;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -20,7 +21,10 @@ interface ScalarVisitor {
         object
             .properties()
             .forEach(
-                member -> member.setValue(visitValue(prefix + member.getKey(), member.getValue())));
+                member ->
+                    member.setValue(
+                        visitValue(
+                            prefix + ObjectMapping.trimName(member.getKey()), member.getValue())));
       }
       case ArrayNode array -> {
         for (int i = 0; i < array.size(); i++) {

@@ -1,0 +1,115 @@
+package com.kavra.search.cli.importer;
+
+import com.kavra.search.model.document.DynamicMapper;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldOptions;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.MappingOptions;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
+
+/** What the values of one field have in common. Dynamic mapping goes by the first of them. */
+final class ObservedField {
+  private static final FieldMapping DOUBLE_FIELD =
+      new FieldMapping(0, "", FieldType.DOUBLE, FieldOptions.DEFAULTS, null);
+
+  private final MappingOptions options;
+  private final JsonNode firstValue;
+  private final FieldMapping firstField;
+  private boolean isMixed;
+  private boolean hasFractions;
+  private boolean fitsFirstField = true;
+  private boolean fitsFloat = true;
+  private boolean fitsDouble = true;
+
+  ObservedField(MappingOptions options, JsonNode firstValue) {
+    this.options = options;
+    this.firstField = inferField(Scalar.fromNode(firstValue));
+    // Any text infers the same field, and the first one may be large.
+    this.firstValue = firstField.type() == FieldType.TEXT ? StringNode.valueOf("") : firstValue;
+  }
+
+  /** Returns whether a float keeps the integer part of {@code number} and its having a fraction. */
+  static boolean fitsFloat(BigDecimal number) {
+    float rounded = number.floatValue();
+    return Float.isFinite(rounded)
+        && (Math.ulp(rounded) < 1 || new BigDecimal(rounded).compareTo(number) == 0);
+  }
+
+  void observeValue(JsonNode value) {
+    Scalar scalar = Scalar.fromNode(value);
+    isMixed |= !inferField(scalar).equals(firstField);
+    hasFractions |= scalar.token() == JsonToken.VALUE_NUMBER_FLOAT;
+    fitsFirstField = fitsFirstField && canEncode(firstField, scalar);
+    if (isNumber(firstField)) {
+      fitsDouble = fitsDouble && canEncode(DOUBLE_FIELD, scalar);
+      fitsFloat =
+          fitsFloat
+              && fitsDouble
+              && (scalar.text().isEmpty()
+                  || fitsFloat(new BigDecimal(Double.parseDouble(scalar.text()))));
+      isMixed |= firstField.type() == FieldType.FLOAT && !fitsFloat;
+    }
+  }
+
+  FieldType getInferredType() {
+    return firstField.type();
+  }
+
+  JsonNode getFirstValue() {
+    return firstValue;
+  }
+
+  /** Returns whether the field's type depends on which value arrives first. */
+  boolean isMixed() {
+    return isMixed;
+  }
+
+  boolean hasFractions() {
+    return hasFractions;
+  }
+
+  /** Returns a type that holds every value, or null if the inferred one does. */
+  @Nullable FieldType findRequiredType() {
+    if (!isMixed) {
+      return null;
+    }
+    if (!isNumber(firstField) || !fitsDouble) {
+      return fitsFirstField ? null : FieldType.TEXT;
+    }
+    boolean infersFloat =
+        firstField.type() == FieldType.FLOAT
+            || (firstField.type() == FieldType.LONG && hasFractions && firstValue.isNumber());
+    return (infersFloat ? fitsFloat : fitsFirstField) ? null : FieldType.DOUBLE;
+  }
+
+  private FieldMapping inferField(Scalar scalar) {
+    return DynamicMapper.inferFields(
+            options, "", scalar.token(), scalar.text(), /* hasFractions= */ false)
+        .getFirst();
+  }
+
+  static boolean isNumber(FieldMapping field) {
+    return field.type().isNumeric()
+        && field.type() != FieldType.DATE
+        && field.type() != FieldType.BOOLEAN;
+  }
+
+  /** A numeric field would accept a code such as "00952", but index another value. */
+  private static boolean canEncode(FieldMapping field, Scalar scalar) {
+    if (field.type() == FieldType.TEXT || (isNumber(field) && scalar.text().isEmpty())) {
+      return true;
+    }
+    try {
+      field.encodeValue(scalar.text());
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    return !isNumber(field)
+        || scalar.token().isNumeric()
+        || DecimalSeparator.POINT.parseNumber(scalar.text()) != null;
+  }
+}

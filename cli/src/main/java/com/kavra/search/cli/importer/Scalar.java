@@ -1,0 +1,21 @@
+package com.kavra.search.cli.importer;
+
+import com.kavra.search.model.codec.Json;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.POJONode;
+import tools.jackson.databind.util.RawValue;
+
+/** A JSON scalar as the server receives it. The text of a string has no quotes. */
+record Scalar(JsonToken token, String text) {
+  /** Returns a node that is written as {@code text}. A decimal node turns 0.0000001 into 1E-7. */
+  static JsonNode createFractionNode(String text) {
+    return Json.MAPPER.getNodeFactory().rawValueNode(new RawValue(text));
+  }
+
+  static Scalar fromNode(JsonNode node) {
+    return node instanceof POJONode holder && holder.getPojo() instanceof RawValue fraction
+        ? new Scalar(JsonToken.VALUE_NUMBER_FLOAT, fraction.rawValue().toString())
+        : new Scalar(node.asToken(), node.asString());
+  }
+}

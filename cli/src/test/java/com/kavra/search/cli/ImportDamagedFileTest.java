@@ -1,0 +1,134 @@
+package com.kavra.search.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A damaged or ambiguous file gives its right rows or an error, never other rows. */
+final class ImportDamagedFileTest extends ImportTestCase {
+  private static final String PRICES = "id,price\n1,19.99\n2,29.99\n";
+  private static final String FIRST_ROW = "{\"id\":\"1\",\"price\":19.99}";
+
+  static Stream<Arguments> listRefusedFiles() {
+    return Stream.of(
+        Arguments.of("a.tsv", "\"n\"\t\"v\"\n\"a\"\t\"12\\\" vinyl\"\n", "--no-quotes"),
+        Arguments.of("a.tsv", "n\tv\n\"a\"\t\"hat\"\n\"b\"\t\"Desk la", "--no-quotes"),
+        Arguments.of(
+            "a.csv",
+            "n,v,w\n1,\"Luna lamp,5\n2,Desk,6\n3,27\",7\n",
+            "line 2: a pair of double quotes"),
+        Arguments.of("a.csv", "n,sizes\n1,\"104,110,116\"\n2,134\n", "line 2: [104,110,116]"),
+        Arguments.of("a.csv", "n,weight\n1,1.250\n2,\"2,5\"\n3,12.5\n", "line 4: [12.5]"),
+        Arguments.of("a.csv", "title\nRed shoes\n\nLamp; brass\nDesk; oak\n", "--header-line"),
+        Arguments.of("a.csv", "Exported:,Monday\n\n" + PRICES, "--header-line"),
+        Arguments.of("a.csv", "Exported:,2026-01-01\n" + PRICES, "--header-line"),
+        Arguments.of("a.csv", PRICES + "price,id\n5,3\n", "line 4"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRefusedFiles")
+  void storesNothingAndNamesTheCause(String fileName, String content, String expectedMessage)
+      throws IOException {
+    server.setMapping("{\"properties\":{\"weight\":{\"type\":\"double\"}}}");
+
+    assertThat(runCommand(List.of(writeFile(fileName, content).toString()))).isOne();
+    assertThat(messages.toString()).contains(expectedMessage);
+    assertThat(server.getDocuments()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,price", "\"id\",\"price\""})
+  void skipsTheHeaderOfAConcatenatedFile(String header) throws IOException {
+    assertThat(
+            runImport(
+                writeFile("a.csv", "\ufeff%1$s\n1,19.99\n\ufeff%1$s\n2,29.99\n".formatted(header))))
+        .isZero();
+    assertThat(server.getDocuments()).hasSize(2).containsEntry("1", FIRST_ROW);
+  }
+
+  @Test
+  void rejectsARowThatIsWiderThanTheHeaderAndTheOtherRows() throws IOException {
+    assertThat(runImport(writeFile("a.csv", "id,price,stock\n1,19.99,\n2,29,99,\n"))).isOne();
+    assertThat(server.getDocuments()).isEqualTo(Map.of("1", FIRST_ROW));
+    assertThat(runImport(writeFile("b.csv", "id,price\n1,19.99,\n2,29.99,\n"))).isZero();
+  }
+
+  @Test
+  void keepsATelephoneNumberAndAnUnpairedSurrogate() throws IOException {
+    Path json = writeFile("a.jsonl", "{\"id\":2,\"v\":\"\\ud83d \\ud83d\"}");
+
+    assertThat(runImport(writeFile("a.csv", "id,v\n1,+48 601 234 567\n"), json.toString()))
+        .isZero();
+    assertThat(server.getDocuments().get("1")).contains("\"+48 601 234 567\"");
+    assertThat(server.getDocuments().get("2")).containsIgnoringCase("\"\\ud83d \\ud83d\"");
+  }
+
+  @Test
+  void refusesAGzipFileWhoseSecondMemberIsTruncated() throws IOException {
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(buffer)) {
+      output.write(FIRST_ROW.getBytes(UTF_8));
+    }
+    byte[] member = buffer.toByteArray();
+    for (int length = 1; length <= member.length; length++) {
+      assertThat(server.getDocuments()).isEmpty();
+      Path file =
+          Files.write(
+              directory.resolve("a.jsonl.gz"), Bytes.concat(member, Arrays.copyOf(member, length)));
+      assertThat(runImport(file)).isEqualTo(length < member.length ? 1 : 0);
+    }
+    assertThat(messages.toString()).contains("Stored 2 rows");
+  }
+
+  @Test
+  void refusesAZipEntryWithAWrongChecksum() throws IOException {
+    assertThat(runImport(writeZip(Map.of("a.jsonl", FIRST_ROW), "19.99", "11.99"))).isOne();
+    assertThat(server.getDocuments()).isEmpty();
+  }
+
+  @Test
+  void readsZipEntriesWithOneNameAndSkipsHiddenDirectories() throws IOException {
+    Map<String, String> entries =
+        Map.of("./a.csv", PRICES, "./b.csv", "id,price\n3,1\n", ".old/c.csv", "id,price\n4,1\n");
+
+    assertThat(runImport(writeZip(entries, "b.csv", "a.csv"))).isZero();
+    assertThat(server.getDocuments()).containsOnlyKeys("1", "2", "3");
+  }
+
+  /** Writes an uncompressed archive, with {@code original} replaced in its bytes. */
+  private Path writeZip(Map<String, String> entries, String original, String replacement)
+      throws IOException {
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    try (var output = new ZipOutputStream(buffer)) {
+      output.setLevel(Deflater.NO_COMPRESSION);
+      for (Map.Entry<String, String> entry : entries.entrySet()) {
+        output.putNextEntry(new ZipEntry(entry.getKey()));
+        output.write(entry.getValue().getBytes(UTF_8));
+      }
+    }
+    return Files.writeString(
+        directory.resolve("a.zip"),
+        buffer.toString(ISO_8859_1).replace(original, replacement),
+        ISO_8859_1);
+  }
+}

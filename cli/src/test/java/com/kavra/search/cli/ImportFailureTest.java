@@ -1,0 +1,58 @@
+package com.kavra.search.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The importer's counts agree with the index when requests fail. */
+final class ImportFailureTest extends ImportTestCase {
+  @Test
+  void resendsARowWithAnIdAfterAnUnknownOutcome() throws IOException {
+    server.queueItemStatuses("1", 500);
+
+    assertThat(runImport(writeFile("a.jsonl", "{\"id\":1}"))).isZero();
+    assertThat(server.getDocuments()).containsOnlyKeys("1");
+  }
+
+  @Test
+  void countsARowWithoutAnIdAsUnknown() throws IOException {
+    server.queueItemStatuses("{\"n\":1}", 500);
+
+    assertThat(runCommand(List.of(writeFile("a.jsonl", "{\"n\":1}\n{\"n\":2}").toString())))
+        .isOne();
+    assertThat(messages.toString())
+        .contains(
+            "Stored 1 rows in listings, rejected 0", "1 rows may or may not be stored", "line 1");
+  }
+
+  @Test
+  void countsARowAsUnknownIfAnUnconfirmedEarlierOneMayReplaceIt() throws IOException {
+    server.queueItemStatuses("1", 500);
+
+    assertThat(runImport(writeFile("a.jsonl", "{\"id\":1,\"n\":1}\n{\"id\":1,\"n\":2}"))).isOne();
+    assertThat(messages.toString()).contains("1 rows may or may not be stored", "line 2");
+  }
+
+  @Test
+  void retriesTheMappingRequest() throws IOException {
+    server.setMapping("{}");
+    server.queueMappingStatuses(503, 429);
+
+    assertThat(runImport(writeFile("a.jsonl", "{\"id\":1}"))).isZero();
+    assertThat(server.getDocuments()).containsOnlyKeys("1");
+  }
+
+  @Test
+  void rejectsOnlyTheRowThatMakesARequestTooLarge() throws IOException {
+    String largeRow = "{\"v\":\"" + "x".repeat(FakeBulkServer.MAX_LINE_LENGTH) + "\"}\n";
+
+    assertThat(
+            runCommand(
+                List.of(writeFile("a.jsonl", largeRow + "{\"v\":\"x\"}\n".repeat(20)).toString())))
+        .isOne();
+    assertThat(messages.toString())
+        .contains("Stored 20 rows in listings, rejected 1", "line 1: too large");
+  }
+}

@@ -1,0 +1,128 @@
+package com.kavra.search.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** New fields get types that hold every row, within the index's dynamic rules. */
+final class ImportMappingTest extends ImportTestCase {
+  private static final String MIXED_ROWS =
+      """
+      {"id":1,"offer":{"day":"2026-01-01","size":9}}
+      {"id":2,"offer":{"day":"soon","size":9.5}}
+      """;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"dynamic_templates\":[{\"t\":{\"path_match\":\"offer.*\",\"mapping\":{\"type\":\"keyword\"}}}]}",
+        "{\"dynamic_templates\":[{\"t\":{\"match\":\"offer\",\"mapping\":{\"enabled\":false}}}]}",
+        "{\"properties\":{\"offer\":{\"dynamic\":\"strict\"}}}"
+      })
+  void leavesFieldsToTheRulesOfTheMapping(String mapping) throws IOException {
+    server.setMapping(mapping);
+
+    assertThat(runImport(writeFile("a.jsonl", MIXED_ROWS))).isZero();
+    assertThat(server.getMappingUpdates()).isEmpty();
+    assertThat(server.getDocuments().values()).hasSameElementsAs(MIXED_ROWS.lines().toList());
+  }
+
+  @Test
+  void mapsTheParentOfATextFieldByItsTemplate() throws IOException {
+    server.setMapping(
+        "{\"dynamic_templates\":[{\"t\":{\"match\":\"offer\",\"mapping\":{\"type\":\"nested\"}}}]}");
+
+    assertThat(runImport(writeFile("a.jsonl", MIXED_ROWS))).isZero();
+    assertThat(server.getMappingUpdates())
+        .singleElement()
+        .asString()
+        .contains("\"type\":\"nested\"", "\"day\":{\"type\":\"text\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"properties\":{\"Part No\":{\"type\":\"keyword\"},\"old\":{\"type\":\"date\",\"format\":\"YYYY-MM-dd\"}}}",
+        "{\"dynamic_templates\":[{\"t\":{\"match\":\"Part*\",\"mapping\":{\"type\":\"keyword\"}}}]}"
+      })
+  void sendsTheCellsOfAKeywordAsWritten(String mapping) throws IOException {
+    server.setMapping(mapping);
+
+    assertThat(runImport(writeFile("a.csv", "id,Part No.\n1,7\n2,1.10\n"))).isZero();
+    assertThat(server.getDocuments()).containsEntry("1", "{\"id\":\"1\",\"Part No.\":\"7\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.csv   | id,v/1,5.99/2,12345678.90                    | double
+          a.csv   | id,v/1,5.99/2,16777217                       | double
+          a.jsonl | {"id":1,"v":5}/{"id":2,"v":12345678.90}      | double
+          a.jsonl | {"id":1,"v":38}/{"id":2,"v":"XL"}            | text
+          a.jsonl | {"id":1,"v":true}/{"id":2,"v":"on request"}  | text
+          """)
+  void mapsAFieldWhoseFirstValueWouldExcludeALaterOne(
+      String fileName, String lines, String expectedType) throws IOException {
+    server.setMapping("{}");
+
+    assertThat(runImport(writeFile(fileName, lines.replace('/', '\n')))).isZero();
+    assertThat(server.getMappingUpdates())
+        .singleElement()
+        .asString()
+        .contains("\"v\":{\"type\":\"" + expectedType);
+  }
+
+  @Test
+  void sendsTheFirstValueOfAMixedFieldBeforeAnyOther() throws IOException {
+    Path file = writeFile("a.jsonl", "{\"size\":\"XL\"}\n" + "{\"size\":38}\n".repeat(20));
+
+    assertThat(runCommand(List.of(file.toString()))).isZero();
+    assertThat(server.getBulkBodies().getFirst())
+        .containsExactly("{\"index\":{}}", "{\"size\":\"XL\"}");
+  }
+
+  @Test
+  void typeHoldsTheValuesOfALaterFile() throws IOException {
+    server.setMapping("{}");
+    Path second = writeFile("b.csv", "id,code,price\n2,00952,5.99\n");
+
+    assertThat(runImport(writeFile("a.csv", "id,code,price\n1,952,5\n"), second.toString()))
+        .isZero();
+    assertThat(server.getMappingUpdates())
+        .first()
+        .asString()
+        .contains("\"code\":{\"type\":\"text\"");
+    assertThat(server.getDocuments().get("1")).contains("\"price\":5.0");
+  }
+
+  @Test
+  void keepsTheTextOfJsonNumbers() throws IOException {
+    String row = "{\"id\":1,\"a\":0.0000001,\"b\":1e2,\"c\":-0.0}";
+
+    assertThat(runImport(writeFile("a.jsonl", row))).isZero();
+    assertThat(server.getDocuments()).containsEntry("1", row);
+  }
+
+  @Test
+  void convertsEachCellOfABooleanFieldAlone() throws IOException {
+    server.setMapping("{\"properties\":{\"used\":{\"type\":\"boolean\"}}}");
+
+    runImport(writeFile("a.csv", "id,used\n1,TRUE\n2,#N/A\n"));
+
+    assertThat(server.getDocuments()).containsEntry("1", "{\"id\":\"1\",\"used\":true}");
+  }
+
+  @Test
+  void fractionalIdRejectsOnlyItsRow() throws IOException {
+    assertThat(runImport(writeFile("a.jsonl", "{\"id\":1}\n{\"id\":2}\n{\"id\":3.5}\n"))).isOne();
+    assertThat(server.getDocuments()).containsOnlyKeys("1", "2");
+  }
+}
