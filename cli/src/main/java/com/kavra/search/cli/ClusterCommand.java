@@ -1,5 +1,6 @@
 package com.kavra.search.cli;
 
+import com.google.common.collect.ImmutableMap;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.local.LocalCluster;
 import com.kavra.search.cli.local.LocalClusterSettings;
@@ -62,7 +63,10 @@ final class ClusterCommand {
           Objects.requireNonNullElse(basePort, settings.basePort()),
           heap != null ? heap : settings.heap(),
           cores != null ? LocalClusterSettings.parseCores(cores) : settings.cores(),
-          nodeProperties.isEmpty() ? settings.nodeProperties() : nodeProperties);
+          ImmutableMap.<String, String>builder()
+              .putAll(settings.nodeProperties())
+              .putAll(nodeProperties)
+              .buildKeepingLast());
     }
   }
 

@@ -74,7 +74,7 @@ final class TrainingCommand implements Callable<Integer> {
       properties.put("cluster.rebalance_delay", "200ms");
       KavraNode started = KavraNode.start(NodeConfig.parse(properties, node.equals(founder)));
       closer.register(started::close);
-      node.waitUntilServing(START_TIMEOUT, () -> true);
+      node.waitUntilServing(START_TIMEOUT, ProcessHandle.current());
     }
   }
 }

@@ -113,7 +113,7 @@ final class SafeDefaultsIT {
     DurableFiles.deleteRecursively(emptied.getDataDirectory());
 
     Process process = cluster.getLocalCluster().launchNode(emptied, List.of("--bootstrap"));
-    emptied.waitUntilServing(Duration.ofMinutes(1), process::isAlive);
+    emptied.waitUntilServing(Duration.ofMinutes(1), process.toHandle());
     assertThat(
             List.of(
                 emptied.getClient().put("/kept", "{}"), emptied.getClient().get("/kept/_search")))

@@ -127,8 +127,24 @@ public final class LocalCluster {
             .filter(node -> !nodes.contains(node) && node.isRunning())
             .findFirst()
             .orElseThrow(() -> new CommandException("no running node would remain"));
-    String drainPath = "/_kavra/nodes/" + String.join(",", names) + "/drain";
-    remainingNode.getClient().post(drainPath, "").requireSuccess();
+    // A dead node leaves the cluster map once its replicas have been replaced.
+    String memberNames =
+        remainingNode
+            .getClient()
+            .get("/_kavra/cluster")
+            .requireSuccess()
+            .required("nodes")
+            .valueStream()
+            .map(node -> node.path("name").asString())
+            .filter(names::contains)
+            .distinct()
+            .collect(joining(","));
+    if (!memberNames.isEmpty()) {
+      remainingNode
+          .getClient()
+          .post("/_kavra/nodes/" + memberNames + "/drain", "")
+          .requireSuccess();
+    }
     waitForCluster(
         DRAIN_TIMEOUT,
         "drain " + names,
@@ -221,7 +237,7 @@ public final class LocalCluster {
             running.isPresent() ? running.get() : launchNode(node, extraArguments).toHandle());
       }
       for (int i = 0; i < batch.size(); i++) {
-        batch.get(i).waitUntilServing(START_TIMEOUT, processes.get(i)::isAlive);
+        batch.get(i).waitUntilServing(START_TIMEOUT, processes.get(i));
       }
     }
   }

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.function.BooleanSupplier;
 import tools.jackson.databind.JsonNode;
 
 /** One node of a local cluster: its files and, while it runs, its process. */
@@ -24,7 +23,7 @@ public record LocalNode(int index, Path directory, int httpPort) {
   static final String NAME_PREFIX = "node-";
 
   private static final String HOST = "127.0.0.1";
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int LOG_TAIL_LINE_COUNT = 10;
 
@@ -99,16 +98,22 @@ public record LocalNode(int index, Path directory, int httpPort) {
   }
 
   /** Waits until the node answers a health request. Throws if it exits or times out first. */
-  public void waitUntilServing(Duration timeout, BooleanSupplier isAlive) {
-    boolean isSettled =
-        Polling.waitUntil(
-            timeout, () -> !isAlive.getAsBoolean() || fetchJson("/_cluster/health").isPresent());
-    if (!isAlive.getAsBoolean()) {
+  public void waitUntilServing(Duration timeout, ProcessHandle process) {
+    boolean isSettled = Polling.waitUntil(timeout, () -> !process.isAlive() || isServedBy(process));
+    if (!process.isAlive()) {
       throw createError("exited");
     }
     if (!isSettled) {
       throw createError("did not join within " + timeout.toSeconds() + " s");
     }
+  }
+
+  /** Another cluster's node may have taken the port before {@code process} could bind it. */
+  private boolean isServedBy(ProcessHandle process) {
+    return fetchJson("/")
+            .filter(info -> info.path("process_id").asLong(0) == process.pid())
+            .isPresent()
+        && fetchJson("/_cluster/health").isPresent();
   }
 
   /** Returns the body of a successful answer to a GET of {@code path}, if there is one. */

@@ -29,7 +29,7 @@ public final class DynamicMapper {
    *
    * @param hasFractions whether the writes that add the field have a fraction among its values
    */
-  static List<FieldMapping> inferFields(
+  public static List<FieldMapping> inferFields(
       MappingOptions options, String path, JsonToken token, String text, boolean hasFractions) {
     return switch (detectToken(options, token, text)) {
       case VALUE_NUMBER_INT ->

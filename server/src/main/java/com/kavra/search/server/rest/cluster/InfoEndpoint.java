@@ -40,6 +40,7 @@ public final class InfoEndpoint {
         .writeStringProperty("cluster_name", CLUSTER_NAME)
         .writeStringProperty(
             "cluster_uuid", HexFormat.of().toHexDigits(mapSource.getMap().getClusterId()))
+        .writeNumberProperty("process_id", ProcessHandle.current().pid())
         .writeObjectPropertyStart("version")
         .writeStringProperty("distribution", "opensearch")
         .writeStringProperty("number", API_VERSION)
