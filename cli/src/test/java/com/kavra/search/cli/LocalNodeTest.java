@@ -8,6 +8,7 @@ import com.kavra.search.cli.local.LocalClusterSettings;
 import com.kavra.search.cli.local.LocalNode;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +22,7 @@ final class LocalNodeTest {
   void answersOfAnotherProcessDoNotMakeANodeReady(@TempDir Path directory) throws IOException {
     HttpServer otherNode =
         HttpServer.create(
-            new InetSocketAddress("127.0.0.1", 0),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             0,
             "/",
             exchange -> {

@@ -22,8 +22,6 @@ record ChainDefinition(
     List<ComponentParameters> charFilters,
     ComponentParameters tokenizer,
     List<ComponentParameters> filters) {
-  /** Each filter calls the previous one, so this bounds the depth of the stack. */
-  private static final int MAX_FILTER_COUNT = 100;
 
   /**
    * Resolves components, each of which is a definition or has only a {@code type} that names one.
@@ -40,6 +38,7 @@ record ChainDefinition(
         resolveComponent("tokenizer", tokenizer, settings.tokenizers()),
         filters.stream()
             .map(filter -> resolveComponent("filter", filter, settings.filters()))
+            .map(filter -> settings.hasVersion3Rules() ? WordLists.expandLists(filter) : filter)
             .toList());
   }
 
@@ -63,11 +62,7 @@ record ChainDefinition(
   }
 
   private TextAnalyzer buildChain(boolean isNormalizer) {
-    if (charFilters.size() + filters.size() > MAX_FILTER_COUNT) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "an analyzer may have at most %d filters, got %d",
-          MAX_FILTER_COUNT, charFilters.size() + filters.size());
-    }
+
     List<UnaryOperator<Reader>> readers =
         charFilters.stream().map(CharFilters::createCharFilter).toList();
     Supplier<Tokenizer> tokenizerFactory = Tokenizers.createTokenizer(tokenizer);

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.analysis;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
@@ -61,13 +63,19 @@ public final class IndexAnalyzers {
         .analyzers()
         .forEach(
             (name, definition) -> analyzers.put(name, createAnalyzer(settings, name, definition)));
-    analyzers.putIfAbsent(AnalysisSettings.DEFAULT_ANALYZER_NAME, getAnalyzer("standard"));
-    for (Map<String, Definition> definitions :
-        List.of(BUILT_IN_NORMALIZERS, settings.normalizers())) {
-      definitions.forEach(
-          (name, definition) ->
-              normalizers.put(name, createNormalizer(settings, name, definition)));
-    }
+    TextAnalyzer standard =
+        settings.hasVersion3Rules()
+            ? requireNonNull(BuiltInAnalyzers.findAnalyzer("standard"))
+            : getAnalyzer("standard");
+    analyzers.putIfAbsent(AnalysisSettings.DEFAULT_ANALYZER_NAME, standard);
+    BUILT_IN_NORMALIZERS.forEach(
+        (name, _) ->
+            normalizers.put(name, createNormalizer(settings, name, Definition.ofType(name))));
+    settings
+        .normalizers()
+        .forEach(
+            (name, definition) ->
+                normalizers.put(name, createNormalizer(settings, name, definition)));
   }
 
   /** Returns the analyzers that {@code settings} defines, or throws a 400 if it is invalid. */
@@ -199,9 +207,15 @@ public final class IndexAnalyzers {
       boolean isImplicit =
           name.equals(AnalysisSettings.DEFAULT_ANALYZER_NAME)
               && !settings.analyzers().containsKey(name);
-      definition = settings.analyzers().get(isImplicit ? "standard" : name);
+      definition =
+          isImplicit
+              ? getBuiltInScope(settings).analyzers().get("standard")
+              : settings.analyzers().get(name);
     } else if (field.options().getNormalizer() != null) {
-      definition = settings.normalizers().get(field.options().getNormalizer());
+      String name = field.options().getNormalizer();
+      return List.of(
+          resolveNormalizer(
+              settings, settings.normalizers().getOrDefault(name, Definition.ofType(name))));
     }
     return definition == null
         ? List.of()
@@ -219,14 +233,24 @@ public final class IndexAnalyzers {
     return ChainDefinition.resolve(settings, definition).createAnalyzer();
   }
 
+  /** Returns the settings in which the names within a built-in component are resolved. */
+  private static AnalysisSettings getBuiltInScope(AnalysisSettings settings) {
+    return settings.hasVersion3Rules() ? AnalysisSettings.EMPTY : settings;
+  }
+
+  private static ChainDefinition resolveNormalizer(
+      AnalysisSettings settings, Definition definition) {
+    Definition builtIn = BUILT_IN_NORMALIZERS.get(definition.getValue("type", ""));
+    return builtIn == null
+        ? ChainDefinition.resolve(settings, definition)
+        : ChainDefinition.resolve(getBuiltInScope(settings), builtIn);
+  }
+
   private static TextAnalyzer createNormalizer(
       AnalysisSettings settings, String name, Definition definition) {
     new ComponentParameters("normalizer [" + name + "]", definition)
         .checkSupported("char_filter", "filter");
-    ChainDefinition chain =
-        ChainDefinition.resolve(
-            settings,
-            BUILT_IN_NORMALIZERS.getOrDefault(definition.getValue("type", ""), definition));
+    ChainDefinition chain = resolveNormalizer(settings, definition);
     for (ComponentParameters filter : chain.filters()) {
       if (!TokenFilters.isNormalizing(filter.getType())) {
         throw filter.createError("normalizer [" + name + "] may not use it");

@@ -106,11 +106,17 @@ record Language(
 
   /** Returns parameter {@code stopwords}, which has words and lists such as {@code _english_}. */
   static CharArraySet parseStopWords(ComponentParameters parameters, String defaultLanguage) {
-    CharArraySet words = new CharArraySet(16, parameters.getBoolean("ignore_case", false));
-    for (String word :
+    return parseWords(
+        parameters,
         parameters.hasParameter("stopwords")
             ? parameters.getStrings("stopwords")
-            : List.of("_" + defaultLanguage + "_")) {
+            : List.of("_" + defaultLanguage + "_"));
+  }
+
+  /** Returns {@code entries}, with the stop words of each language that they name. */
+  static CharArraySet parseWords(ComponentParameters parameters, List<String> entries) {
+    CharArraySet words = new CharArraySet(16, parameters.getBoolean("ignore_case", false));
+    for (String word : entries) {
       if (word.length() <= 2 || !word.startsWith("_") || !word.endsWith("_")) {
         words.add(word);
       } else if (!word.equals("_none_")) {

@@ -1,7 +1,5 @@
 package com.kavra.search.engine.analysis;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.kavra.search.scheduler.CurrentTask;
 import java.io.IOException;
 import java.io.StringReader;
@@ -19,8 +17,6 @@ import org.apache.lucene.util.CharsRefBuilder;
 
 /** Builds the {@code synonym} and {@code synonym_graph} filters. */
 final class SynonymFilters {
-  /** A rule of n equivalent words has n * (n - 1) pairs. */
-  private static final int MAX_PAIR_COUNT = 5_000_000;
 
   /** An {@code _analyze} request builds a filter of its own. */
   private static final long PAIR_BYTES = 8;
@@ -55,7 +51,6 @@ final class SynonymFilters {
     SolrSynonymParser parser =
         new SolrSynonymParser(
             /* dedup= */ true, parameters.getBoolean("expand", true), ruleAnalyzer) {
-          private int pairCount;
 
           // Leniency skips a phrase that the earlier filters reject, and keeps the rest of its
           // rule.
@@ -73,10 +68,7 @@ final class SynonymFilters {
 
           @Override
           public void add(CharsRef input, CharsRef output, boolean includesOriginal) {
-            checkArgument(
-                ++pairCount <= MAX_PAIR_COUNT,
-                "the rules expand to more than %s pairs",
-                MAX_PAIR_COUNT);
+
             if (input.length > 0 && output.length > 0) {
               CurrentTask.reserveMemory(PAIR_BYTES);
               super.add(input, output, includesOriginal);

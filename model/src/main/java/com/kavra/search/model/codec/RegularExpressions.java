@@ -1,5 +1,6 @@
 package com.kavra.search.model.codec;
 
+import com.google.common.base.Ascii;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
@@ -20,7 +21,26 @@ public final class RegularExpressions {
 
   private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(?:\\d+,)?(\\d{1,9}),?}");
 
+  private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\Q.*?(?:\\\\E|$)|\\\\.");
+  private static final Pattern POSIX_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
+  private static final Pattern CHARACTER_CLASS = Pattern.compile("\\[(\\^?]?[^]]*)");
+
   private RegularExpressions() {}
+
+  /** Throws a 400 for Java's union or intersection of classes, which RE2 reads as characters. */
+  public static void checkCharacterClasses(String expression) {
+    String operators =
+        POSIX_CLASS
+            .matcher(ESCAPE.matcher(Ascii.truncate(expression, MAX_LENGTH, "")).replaceAll("x"))
+            .replaceAll("x");
+    for (Matcher matcher = CHARACTER_CLASS.matcher(operators); matcher.find(); ) {
+      if (matcher.group(1).contains("[") || matcher.group(1).contains("&&")) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "a character class may not contain && or an unescaped [, got [%.100s]; list its characters in one class",
+            expression);
+      }
+    }
+  }
 
   /** Returns the compiled form of {@code expression}, or throws a 400. */
   public static Pattern compile(String expression) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@code index.analysis} and {@code index.similarity} settings: the custom components of each
  * kind by name. The engine validates the definitions when it builds the analyzers.
+ *
+ * @param rulesVersion the stored format version that created the index, or 0 for one before 3.
+ *     Postings outlive log entries, so the meaning of a definition follows the index.
  */
 public record AnalysisSettings(
     SortedMap<String, Definition> analyzers,
@@ -20,7 +23,10 @@ public record AnalysisSettings(
     @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> tokenizers,
     @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> charFilters,
     @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> normalizers,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> similarities) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> similarities,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int rulesVersion) {
+  private static final int CURRENT_RULES_VERSION = 3;
+
   /** The analyzer of a text field that names none. It is {@code standard} unless defined. */
   public static final String DEFAULT_ANALYZER_NAME = "default";
 
@@ -31,7 +37,8 @@ public record AnalysisSettings(
           new TreeMap<>(),
           new TreeMap<>(),
           new TreeMap<>(),
-          new TreeMap<>());
+          new TreeMap<>(),
+          CURRENT_RULES_VERSION);
 
   private static final String KEY_PREFIX = "index.analysis.";
   private static final String SIMILARITY_PREFIX = "index.similarity.";
@@ -71,6 +78,14 @@ public record AnalysisSettings(
     return definition == null ? Similarity.DEFAULT : Similarity.parse(name, definition);
   }
 
+  /**
+   * Returns whether built-in components ignore custom ones of the same name, and a rule or a list
+   * may stand for several words.
+   */
+  public boolean hasVersion3Rules() {
+    return rulesVersion >= 3;
+  }
+
   /** Returns whether no component of an analyzer is defined. */
   public boolean isEmpty() {
     return analyzers.isEmpty()
@@ -89,7 +104,8 @@ public record AnalysisSettings(
             new TreeMap<>(tokenizers),
             new TreeMap<>(charFilters),
             new TreeMap<>(normalizers),
-            new TreeMap<>(similarities));
+            new TreeMap<>(similarities),
+            rulesVersion);
     update.resetKeys().stream()
         .filter(AnalysisSettings::hasKey)
         .forEach(key -> merged.setParameter(key, null));

@@ -57,7 +57,7 @@ public record IndexSettings(
     parsed.flatten("", settings);
     parsed.values.forEach(IndexSettings::validateSetting);
     parsed.resetKeys.forEach(key -> validateSetting(key, List.of()));
-    parsed.getAnalysis();
+    AnalysisRequests.checkDefinitions(parsed.getAnalysis());
     return parsed;
   }
 
@@ -148,7 +148,7 @@ public record IndexSettings(
     } else if (node.isArray()) {
       values.put(key, node.valueStream().map(JsonNode::asString).toList());
     } else {
-      values.put(key, List.of(node.asString()));
+      values.put(key, AnalysisRequests.splitScalar(key, node.asString()));
     }
   }
 

@@ -7,10 +7,12 @@ import com.kavra.search.engine.analysis.Token;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.server.http.RestRequest;
@@ -20,11 +22,10 @@ import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code _analyze}: shows the tokens that an analyzer, a field or an ad hoc chain produces. */
 public final class AnalyzeEndpoint {
@@ -161,15 +162,17 @@ public final class AnalyzeEndpoint {
 
   /** Reads the name or the definition of a tokenizer or filter. */
   private static Definition readComponent(JsonCursor cursor) {
-    SortedMap<String, List<String>> parameters = new TreeMap<>();
-    if (cursor.isObject()) {
-      for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-        parameters.put(key, cursor.readList(cursor::readString));
-      }
-    } else {
-      parameters.put("type", List.of(cursor.readString()));
+    if (!cursor.isObject()) {
+      return Definition.ofType(cursor.readString());
     }
-    return new Definition(parameters);
+    ObjectNode settings =
+        Json.MAPPER
+            .createObjectNode()
+            .set("analysis.filter.inline", Json.MAPPER.readTree(cursor.readRawObject()));
+    return IndexSettings.parse(settings)
+        .getAnalysis()
+        .filters()
+        .getOrDefault("inline", Definition.ofType(""));
   }
 
   private static void writeTokens(JsonGenerator json, List<Token> tokens) {

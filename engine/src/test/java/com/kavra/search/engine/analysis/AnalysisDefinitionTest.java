@@ -1,0 +1,150 @@
+package com.kavra.search.engine.analysis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingParser;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A new definition means what it does in OpenSearch. A stored one opens and keeps its terms. */
+final class AnalysisDefinitionTest {
+  private static final Mapping KEYWORD_MAPPING =
+      MappingParser.parse(
+          Json.MAPPER.readTree(
+              "{\"properties\":{\"brand\":{\"type\":\"keyword\",\"normalizer\":\"lowercase\"}}}"));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "stemmer_override","rules":["mice, mouses => mouse"] | mice mouses    | mouse mouse
+          "stemmer_override","rules":"mice => mouse"           | mice           | mouse
+          "stop","stopwords":"buy, cheap"                      | buy cheap sofa | sofa
+          "stop","stopwords":["a,b"]                           | a,b a          | a
+          "keep","keep_words":"red,blue"                       | red sofa       | red
+          "common_grams","common_words":"_english_"            | the sofa       | the the_sofa sofa
+          "synonym","synonyms":"couch, divan => sofa"          | couch          | sofa
+          """)
+  void everyWordOfAListCounts(String filter, String text, String expectedTerms) {
+    assertThat(analyzeText(createFilterSettings(filter), text)).isEqualTo(expectedTerms);
+  }
+
+  @Test
+  void storedOverrideRuleKeepsItsTerms() {
+    AnalysisSettings settings =
+        createFilterSettings("\"stemmer_override\",\"rules\":[\"mice, mouses => mouse\"]");
+
+    assertThat(analyzeText(removeVersion(settings), "mice")).isEqualTo("mice");
+  }
+
+  @Test
+  void analyzerNamedStandardIsTheDefaultOnlyInAStoredIndex() {
+    AnalysisSettings settings =
+        parseSettings("{\"analyzer\":{\"standard\":{\"type\":\"english\"}}}").getAnalysis();
+
+    assertThat(analyzeText(settings, "running")).isEqualTo("running");
+    assertThat(analyzeText(removeVersion(settings), "running")).isEqualTo("run");
+  }
+
+  @Test
+  void filterNamedLowercaseNeverChangesTheBuiltInNormalizerOfAField() {
+    IndexSettings update =
+        parseSettings(
+            "{\"filter\":{\"lowercase\":{\"type\":\"lowercase\",\"language\":\"turkish\"}}}");
+    AnalysisSettings stored = removeVersion(AnalysisSettings.EMPTY);
+
+    assertThat(
+            IndexAnalyzers.forSettings(update.getAnalysis())
+                .normalizeValue(KEYWORD_MAPPING.findField("brand"), "IRIS"))
+        .isEqualTo("iris");
+    assertThatThrownBy(
+            () -> IndexAnalyzers.validateChange(KEYWORD_MAPPING, stored, stored.merge(update)))
+        .hasMessageContaining("[brand]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[\\W&&[^-]]+", "[\\w&&\\D]", "[\\s[,;]]+", "[]a[b]]"})
+  void classOperatorOfJavaIsRefusedOnlyInARequest(String pattern) {
+    Map<String, List<String>> values =
+        Map.of(
+            "index.analysis.analyzer.default.type",
+            List.of("pattern"),
+            "index.analysis.analyzer.default.pattern",
+            List.of(pattern));
+
+    assertRefusedOnlyInARequest(values, "character class");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[\\[\\]&]", "&&", "\\[a&&[b]", "[[:digit:]]", "\\Q[[\\E"})
+  void literalBracketsAndAmpersandsAreAccepted(String pattern) {
+    String analysis =
+        "{\"analyzer\":{\"default\":{\"type\":\"pattern\",\"pattern\":%s}}}"
+            .formatted(Json.MAPPER.writeValueAsString(pattern));
+
+    assertThat(analyzeText(parseSettings(analysis).getAnalysis(), "sofa")).isEqualTo("sofa");
+  }
+
+  @Test
+  void filterCountIsLimitedOnlyInARequest() {
+    Map<String, List<String>> values =
+        Map.of(
+            "index.analysis.analyzer.default.tokenizer",
+            List.of("standard"),
+            "index.analysis.analyzer.default.filter",
+            Collections.nCopies(101, "lowercase"));
+
+    assertRefusedOnlyInARequest(values, "at most 100 filters");
+  }
+
+  private static void assertRefusedOnlyInARequest(
+      Map<String, List<String>> values, String expectedMessage) {
+    assertThat(
+            analyzeText(removeVersion(new IndexSettings(new TreeMap<>(values)).getAnalysis()), ""))
+        .isEmpty();
+    assertThatThrownBy(() -> IndexSettings.parse(Json.MAPPER.valueToTree(values)))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  /** Returns {@code settings} as an earlier release stored them. */
+  private static AnalysisSettings removeVersion(AnalysisSettings settings) {
+    ObjectNode json = Json.MAPPER.valueToTree(settings);
+    json.remove("rulesVersion");
+    return Json.MAPPER.treeToValue(json, AnalysisSettings.class);
+  }
+
+  private static AnalysisSettings createFilterSettings(String filter) {
+    return parseSettings(
+            "{\"filter\":{\"f\":{\"type\":%s}},\"analyzer\":{\"default\":{\"tokenizer\":\"whitespace\",\"filter\":\"f\"}}}"
+                .formatted(filter))
+        .getAnalysis();
+  }
+
+  private static IndexSettings parseSettings(String analysis) {
+    return IndexSettings.parse(Json.MAPPER.readTree("{\"analysis\":" + analysis + "}"));
+  }
+
+  private static String analyzeText(AnalysisSettings settings, String text) {
+    return String.join(
+        " ",
+        IndexAnalyzers.forSettings(settings)
+            .getAnalyzer("default")
+            .listTokens(List.of(text))
+            .stream()
+            .map(Token::term)
+            .toList());
+  }
+}

@@ -1,0 +1,94 @@
+package com.kavra.search.model.mapping;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.RegularExpressions;
+import com.kavra.search.model.mapping.AnalysisSettings.Definition;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Reads and limits the analysis settings of a request. Stored settings never pass through here,
+ * because an index must open with whatever an earlier release accepted.
+ */
+final class AnalysisRequests {
+  /** Each filter calls the previous one, so this bounds the depth of the stack. */
+  private static final int MAX_FILTER_COUNT = 100;
+
+  private static final int MAX_SYNONYM_PAIR_COUNT = 5_000_000;
+
+  /** The lists of names or words. In rules and expressions a comma has a meaning of its own. */
+  private static final Set<String> LIST_PARAMETERS =
+      Set.of(
+          "articles",
+          "char_filter",
+          "common_words",
+          "escaped_tags",
+          "filter",
+          "keep_words",
+          "keywords",
+          "protected_words",
+          "stem_exclusion",
+          "stopwords",
+          "token_chars",
+          "word_list");
+
+  private AnalysisRequests() {}
+
+  /** Returns the values of the setting {@code key}, which was given as the scalar {@code text}. */
+  static List<String> splitScalar(String key, String text) {
+    return AnalysisSettings.hasKey(key)
+            && LIST_PARAMETERS.contains(key.substring(key.lastIndexOf('.') + 1))
+        ? Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text)
+        : List.of(text);
+  }
+
+  /** Throws a 400 if a definition exceeds a limit, or would not mean what it does in Java. */
+  static void checkDefinitions(AnalysisSettings settings) {
+    Stream.of(
+            settings.analyzers(),
+            settings.normalizers(),
+            settings.filters(),
+            settings.tokenizers(),
+            settings.charFilters())
+        .forEach(definitions -> definitions.forEach(AnalysisRequests::checkDefinition));
+  }
+
+  private static void checkDefinition(String name, Definition definition) {
+    int filterCount =
+        definition.getValues("char_filter").size() + definition.getValues("filter").size();
+    if (filterCount > MAX_FILTER_COUNT) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "an analyzer may have at most %d filters, got %d in [%s]",
+          MAX_FILTER_COUNT, filterCount, name);
+    }
+    boolean expands = !definition.getValue("expand", "true").equals("false");
+    if (definition.getValues("synonyms").stream()
+            .flatMap(String::lines)
+            .mapToLong(rule -> countPairs(rule, expands))
+            .sum()
+        > MAX_SYNONYM_PAIR_COUNT) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "filter [%s]: the rules expand to more than %d pairs", name, MAX_SYNONYM_PAIR_COUNT);
+    }
+    Stream.of("pattern", "patterns", "keywords_pattern")
+        .flatMap(parameter -> definition.getValues(parameter).stream())
+        .forEach(RegularExpressions::checkCharacterClasses);
+  }
+
+  private static long countPairs(String rule, boolean expands) {
+    List<Long> phraseCounts =
+        Splitter.on("=>")
+            .limit(2)
+            .splitToStream(rule.replaceAll("\\\\.", "x"))
+            .map(side -> CharMatcher.is(',').countIn(side) + 1L)
+            .toList();
+    long inputCount = phraseCounts.getFirst();
+    if (phraseCounts.size() > 1) {
+      return inputCount * phraseCounts.getLast();
+    }
+    return expands ? inputCount * (inputCount - 1) : inputCount;
+  }
+}
