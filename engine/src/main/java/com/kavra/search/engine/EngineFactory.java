@@ -42,6 +42,7 @@ public interface EngineFactory {
    *     should replace the published snapshot, so that the old leaves are freed.
    * @throws IOException if a file is missing or fails its checksum
    * @throws IllegalStateException if an intact file has a format that this release cannot read
+   * @throws com.kavra.search.model.KavraException a 413, if the columns do not fit the heap
    */
   ShardEngine open(
       Path workingDirectory,

@@ -64,6 +64,34 @@ public interface ShardEngine extends AutoCloseable {
    */
   boolean isBufferFull();
 
+  /** Returns whether the write buffer is full while flushes fail or hang. Thread-safe. */
+  default boolean isFlushStalled() {
+    return false;
+  }
+
+  /** Returns whether the write buffer is further past its limit than refusals let it grow. */
+  default boolean isBufferOverrun() {
+    return false;
+  }
+
+  /**
+   * Returns the node's limit on the heap of columns if that is reached, or else 0. It is for the
+   * leader to refuse new documents, with {@link WriteBudget.HeapState}.
+   */
+  default long getReachedColumnLimitBytes() {
+    return 0;
+  }
+
+  /** Returns the heap that the node's engines leave for requests and log entries. */
+  default long getFreeHeapBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns whether the columns are further past their limit than refusals let them grow. */
+  default boolean isColumnLimitOverrun() {
+    return false;
+  }
+
   /**
    * Captures the current content, and writes it with {@code state} to {@code directory}, which is
    * created and must be empty. When the future completes, the directory holds only regular files,
@@ -94,6 +122,14 @@ public interface ShardEngine extends AutoCloseable {
    * intact.
    */
   CompletableFuture<PreparedImport> prepareImport(Path directory);
+
+  /**
+   * Like {@link #prepareImport} for an import that no log needs yet, which fails unless it leaves
+   * room for writes.
+   */
+  default CompletableFuture<PreparedImport> prepareNewImport(Path directory) {
+    return prepareImport(directory);
+  }
 
   /** Adds an import that this engine prepared, replacing any content of its partitions. */
   void attachPartition(PreparedImport preparedImport);

@@ -12,7 +12,20 @@ import com.kavra.search.model.EntryVersion;
  *     buffer is full, and every write that would add a document to it gets 429.
  * @param entryVersion selects the rules by which the entry's writes are parsed and counted
  */
-public record WriteBudget(long indexingBytes, long documentMemoryBytes, EntryVersion entryVersion) {
+public record WriteBudget(
+    long indexingBytes, long documentMemoryBytes, HeapState heapState, EntryVersion entryVersion) {
+  /**
+   * The heaps of the fullest replicas, as the leader knew them.
+   *
+   * @param reachedColumnLimitBytes if not 0, a node's columns have reached this limit, and every
+   *     write that would add a document gets 429
+   * @param freeBytes a large document whose analysis needs more gets 429
+   */
+  public record HeapState(long reachedColumnLimitBytes, long freeBytes) {
+    /** The state of every entry before version 3. */
+    public static final HeapState UNLIMITED = new HeapState(0, Long.MAX_VALUE);
+  }
+
   /** The budget of an entry of format version 1, any write of which may have been acknowledged. */
   public static final WriteBudget UNLIMITED =
       new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE, EntryVersion.V1);
@@ -22,6 +35,10 @@ public record WriteBudget(long indexingBytes, long documentMemoryBytes, EntryVer
 
   /** About 8,000 documents of 1 KB. */
   private static final long MAX_INDEXING_BYTES = 16 << 20;
+
+  public WriteBudget(long indexingBytes, long documentMemoryBytes, EntryVersion entryVersion) {
+    this(indexingBytes, documentMemoryBytes, HeapState.UNLIMITED, entryVersion);
+  }
 
   /** Creates the budget of a new entry. */
   public WriteBudget(long indexingBytes, long documentMemoryBytes) {
@@ -34,7 +51,11 @@ public record WriteBudget(long indexingBytes, long documentMemoryBytes, EntryVer
   }
 
   public WriteBudget withFullBuffer() {
-    return new WriteBudget(indexingBytes, 0, entryVersion);
+    return new WriteBudget(indexingBytes, 0, heapState, entryVersion);
+  }
+
+  public WriteBudget withHeapState(HeapState state) {
+    return new WriteBudget(indexingBytes, documentMemoryBytes, state, entryVersion);
   }
 
   public boolean isBufferFull() {

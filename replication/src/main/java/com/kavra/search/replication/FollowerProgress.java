@@ -7,6 +7,7 @@ import com.kavra.search.model.NodeId;
  *
  * @param isBacklogStalled see {@link StateMachine#isBacklogStalled}
  * @param reachedMemoryLimitBytes see {@link StateMachine#getReachedMemoryLimitBytes}
+ * @param freeHeapBytes see {@link StateMachine#getFreeHeapBytes}
  */
 public record FollowerProgress(
     NodeId node,
@@ -14,4 +15,5 @@ public record FollowerProgress(
     long backlogBytes,
     boolean isBacklogStalled,
     long reachedMemoryLimitBytes,
+    long freeHeapBytes,
     long maxHeapBytes) {}

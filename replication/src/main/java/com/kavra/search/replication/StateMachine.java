@@ -108,4 +108,12 @@ public interface StateMachine<R> {
   default boolean isMemoryOverrun() {
     return false;
   }
+
+  /**
+   * Returns the heap that stored data leaves for applying commands. Followers report it to the
+   * leader.
+   */
+  default long getFreeHeapBytes() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -23,7 +23,7 @@ final class HeapPressure {
 
   /** The partial collections of G1 leave garbage, so they do not tell what is live. */
   private static final Set<String> FULL_COLLECTOR_NAMES =
-      Set.of("G1 Old Generation", "MarkSweepCompact");
+      Set.of("G1 Old Generation", "MarkSweepCompact", "PS MarkSweep", "ZGC Major Cycles");
 
   /** The old generation. Only pools that are not emptied by each collection have thresholds. */
   private final List<MemoryPoolMXBean> pools =

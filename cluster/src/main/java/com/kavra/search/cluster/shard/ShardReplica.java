@@ -80,7 +80,7 @@ public final class ShardReplica implements ReadableReplica {
     writeBatcher =
         new WriteBatcher(
             group,
-            () -> stateMachine.getEngine().isBufferFull(),
+            stateMachine::getEngine,
             () -> stateMachine.getMetadata().isIndexDeleted(),
             writerExecutor,
             settings);

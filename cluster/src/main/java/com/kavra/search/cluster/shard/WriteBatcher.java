@@ -7,7 +7,9 @@ import com.kavra.search.cluster.shard.protocol.EntryResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
+import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -21,6 +23,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,10 +47,18 @@ final class WriteBatcher {
 
   private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
 
+  /**
+   * A replica holds a batch in its log, in two decoded forms, in a source record and in its buffer.
+   */
+  private static final int REPLICA_COPY_COUNT = 6;
+
+  /** A batch of ordinary documents is smaller, and needs no check of the replicas' heaps. */
+  private static final int MIN_LARGE_BATCH_BYTES = 2 << 20;
+
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   private final ReplicatedGroup<EntryResult> group;
-  private final BooleanSupplier isLocalBufferFull;
+  private final Supplier<ShardEngine> engineSupplier;
   private final BooleanSupplier isIndexDeleted;
   private final SerialExecutor writerExecutor;
   private final ShardSettings settings;
@@ -65,12 +76,12 @@ final class WriteBatcher {
 
   WriteBatcher(
       ReplicatedGroup<EntryResult> group,
-      BooleanSupplier isLocalBufferFull,
+      Supplier<ShardEngine> engineSupplier,
       BooleanSupplier isIndexDeleted,
       SerialExecutor writerExecutor,
       ShardSettings settings) {
     this.group = group;
-    this.isLocalBufferFull = isLocalBufferFull;
+    this.engineSupplier = engineSupplier;
     this.isIndexDeleted = isIndexDeleted;
     this.writerExecutor = writerExecutor;
     this.settings = settings;
@@ -129,6 +140,15 @@ final class WriteBatcher {
     } else if (!batch.hasColumnUpdate() && isBufferFull()) {
       reply.complete(
           new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, ShardEntry.Writes.BUFFER_FULL_MESSAGE));
+    } else if (batch.getSizeBytes() >= MIN_LARGE_BATCH_BYTES
+        && batch.getSizeBytes() > computeMaxBatchBytes()) {
+      reply.complete(
+          new LeaderReply.Failed<>(
+              LeaderReply.Reason.BUSY,
+              "the free heap on a node of the shard limits a write to %d bytes, got %d"
+                  .formatted(
+                      Math.max(MIN_LARGE_BATCH_BYTES, computeMaxBatchBytes()),
+                      batch.getSizeBytes())));
     } else {
       queue.add(arrival);
       queuedBytes += batch.getSizeBytes();
@@ -224,25 +244,52 @@ final class WriteBatcher {
     }
   }
 
-  /** A follower never blocks on its buffer, so the leader stops for the fullest replica. */
+  /**
+   * A follower never blocks on its buffer, so the leader stops for the fullest replica. It
+   * continues without a minority whose flushes fail or hang.
+   */
   private boolean isBufferFull() {
-    if (isLocalBufferFull.getAsBoolean()) {
+    if (engineSupplier.get().isBufferFull()) {
       return true;
     }
+    List<NodeId> voters = group.getStatus().voters();
+    int intactVoterCount = 1;
+    boolean hasStalledFollower = false;
     for (FollowerProgress follower : group.getFollowerProgress()) {
-      if (follower.backlogBytes() > 0) {
+      if (follower.isBacklogStalled()) {
+        hasStalledFollower = true;
+      } else if (follower.backlogBytes() > 0) {
         return true;
+      } else if (voters.contains(follower.node())) {
+        intactVoterCount++;
       }
     }
-    return false;
+    return hasStalledFollower && intactVoterCount <= voters.size() / 2;
   }
 
-  /** Returns a budget that fits the replica with the smallest heap. */
+  /**
+   * Returns a budget that fits the replica with the smallest heap, and the one with the fullest.
+   */
   private WriteBudget createBudget() {
     long heapBytes = MAX_HEAP_BYTES;
+    long columnLimitBytes = engineSupplier.get().getReachedColumnLimitBytes();
     for (FollowerProgress follower : group.getFollowerProgress()) {
       heapBytes = Math.min(heapBytes, follower.maxHeapBytes());
+      columnLimitBytes = Math.max(columnLimitBytes, follower.reachedMemoryLimitBytes());
     }
-    return WriteBudget.createForHeap(heapBytes);
+    return WriteBudget.createForHeap(heapBytes)
+        .withHeapState(new WriteBudget.HeapState(columnLimitBytes, computeFreeHeapBytes()));
+  }
+
+  private long computeMaxBatchBytes() {
+    return computeFreeHeapBytes() / REPLICA_COPY_COUNT;
+  }
+
+  private long computeFreeHeapBytes() {
+    long freeBytes = engineSupplier.get().getFreeHeapBytes();
+    for (FollowerProgress follower : group.getFollowerProgress()) {
+      freeBytes = Math.min(freeBytes, follower.freeHeapBytes());
+    }
+    return freeBytes;
   }
 }

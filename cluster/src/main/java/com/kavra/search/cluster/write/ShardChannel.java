@@ -283,12 +283,14 @@ final class ShardChannel {
     int attemptNumber = ++batch.lastAttemptNumber;
     batch.awaitedRoute = route;
     batch.lastAttemptNanos = executor.getMonotonicNanos() + delay.toNanos();
+    // The task must not keep a finished batch and its documents on the heap.
+    long sequenceNumber = batch.batch.sequenceNumber();
     executor.schedule(
         delay,
         () -> {
-          if (attemptNumber == batch.lastAttemptNumber
-              && outstanding.containsKey(batch.batch.sequenceNumber())) {
-            sendAttempt(batch, route);
+          OutstandingBatch current = outstanding.get(sequenceNumber);
+          if (current != null && attemptNumber == current.lastAttemptNumber) {
+            sendAttempt(current, route);
           }
         });
   }

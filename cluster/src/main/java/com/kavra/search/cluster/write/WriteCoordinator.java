@@ -8,6 +8,7 @@ import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.scheduler.HeapReservation;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.Collections;
@@ -26,6 +27,15 @@ import java.util.random.RandomGenerator;
 public final class WriteCoordinator {
   /** How long a write is retried unless the client says otherwise. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A pending write exists as its source and in encoded form. */
+  private static final int PENDING_COPY_COUNT = 2;
+
+  /**
+   * The chunk in flight also exists in a batch, a log entry, their decoded forms and the write
+   * buffer.
+   */
+  private static final int IN_FLIGHT_COPY_COUNT = 7;
 
   private final ClusterMapSource mapSource;
   private final SerialExecutor executor;
@@ -71,14 +81,25 @@ public final class WriteCoordinator {
       return completedFuture(List.of());
     }
     long sizeBytes = 0;
+    long maxWriteBytes = 0;
     for (WriteRequest request : requests) {
-      sizeBytes += PendingWrite.estimateSizeBytes(request);
+      long writeBytes = PendingWrite.estimateSizeBytes(request);
+      sizeBytes += writeBytes;
+      maxWriteBytes = Math.max(maxWriteBytes, writeBytes);
     }
     long startNanos = executor.getMonotonicNanos();
     KavraException error = admission.tryAdmit(sizeBytes, startNanos);
     if (error != null) {
-      rejectedWriteCount.add(requests.size());
-      return completedFuture(Collections.nCopies(requests.size(), new WriteOutcome.Failure(error)));
+      return rejectWrites(requests.size(), error);
+    }
+    HeapReservation reservation;
+    try {
+      reservation =
+          HeapReservation.reserveBytes(
+              PENDING_COPY_COUNT * sizeBytes + IN_FLIGHT_COPY_COUNT * maxWriteBytes);
+    } catch (KavraException e) {
+      admission.releaseRequest(sizeBytes, 0);
+      return rejectWrites(requests.size(), e);
     }
     long admittedBytes = sizeBytes;
     List<PendingWrite> writes;
@@ -86,12 +107,14 @@ public final class WriteCoordinator {
       writes = requests.stream().map(PendingWrite::new).toList();
       validator.validateUntilSchemaChange(writes, mapSource.getMap());
     } catch (RuntimeException | Error e) {
+      reservation.close();
       admission.releaseRequest(admittedBytes, 0);
       throw e;
     }
     PendingBulk bulk = new PendingBulk(writes, startNanos + timeout.toNanos(), bulkContext);
     CompletableFuture<List<WriteOutcome>> outcomes =
         bulk.getResult()
+            .whenComplete((_, _) -> reservation.close())
             .whenComplete(
                 (_, _) ->
                     admission.releaseRequest(
@@ -120,5 +143,10 @@ public final class WriteCoordinator {
   /** Returns how many writes got 429 at admission. An unparsed bulk request counts once. */
   public long getRejectedWriteCount() {
     return rejectedWriteCount.sum();
+  }
+
+  private CompletableFuture<List<WriteOutcome>> rejectWrites(int writeCount, KavraException error) {
+    rejectedWriteCount.add(writeCount);
+    return completedFuture(Collections.nCopies(writeCount, new WriteOutcome.Failure(error)));
   }
 }

@@ -12,9 +12,12 @@ import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.ParsedDocument;
+import com.kavra.search.model.document.ParsedSize;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.IndexSetting;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.scheduler.HeapReservation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -145,7 +148,11 @@ final class WriteValidator {
   }
 
   private static ParsedDocument parseDocument(IndexMetadata index, byte[] json) {
-    ParsedDocument parsed = DocumentParser.parse(index.schema().mapping(), json);
+    Mapping mapping = index.schema().mapping();
+    ParsedDocument parsed;
+    try (var _ = HeapReservation.reserveBytes(ParsedSize.forMapping(mapping).estimateBytes(json))) {
+      parsed = DocumentParser.parse(mapping, json);
+    }
     int elementCount = parsed.nestedElementCount();
     if (elementCount > 0
         && elementCount > index.settings().getValue(IndexSetting.NESTED_OBJECTS_LIMIT)) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * read.
  */
 public final class BufferField implements FieldLengths {
+  /** The objects of an empty field. */
+  private static final int OVERHEAD_BYTES = 512;
+
   private final boolean hasPositions;
   private final int maxTailTokenCount;
   private final ByteStringTable terms;
@@ -144,7 +147,8 @@ public final class BufferField implements FieldLengths {
   }
 
   long getMemoryBytes() {
-    return terms.getMemoryBytes()
+    return OVERHEAD_BYTES
+        + terms.getMemoryBytes()
         + lists.getMemoryBytes()
         + tail.getMemoryBytes()
         + keywordIds.getMemoryBytes()

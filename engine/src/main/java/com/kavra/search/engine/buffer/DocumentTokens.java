@@ -84,6 +84,10 @@ public final class DocumentTokens implements FieldTokenSink {
     return fields.size();
   }
 
+  public int getFieldOrdinal(int fieldIndex) {
+    return fields.get(fieldIndex).ordinal();
+  }
+
   /**
    * Returns a measure of the work of indexing these tokens: 8 bytes each, and the text of long
    * ones.

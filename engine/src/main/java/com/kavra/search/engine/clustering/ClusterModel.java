@@ -4,6 +4,7 @@ import static com.kavra.search.engine.clustering.Classifier.CLUSTER_BITS;
 import static com.kavra.search.engine.clustering.Classifier.NO_CLUSTER;
 import static com.kavra.search.engine.clustering.Classifier.TERM_STRIDE;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -32,7 +33,16 @@ final class ClusterModel {
   /** The rank of a document that lacks the field. */
   static final int LAST_RANK = 3 << SECTION_SHIFT;
 
-  private static final int MAX_SAMPLE_COUNT = 250_000;
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** Training takes up to 1 KB for each sampled document, so at most an eighth of the heap. */
+  private static final int MAX_SAMPLE_COUNT = Math.clamp(HEAP_BYTES >> 13, 1, 250_000);
+
+  private static final int MAX_TERM_COUNT = Math.clamp(HEAP_BYTES >> 11, 1, (1 << 23) - 1);
+
+  /** A term of a document in a {@link SparseMatrixBuilder} and in its result. */
+  private static final int BYTES_PER_ENTRY = 10;
+
   private static final double SHORT_SHARE = 0.1;
   private static final double TAIL_SHARE = 0.08;
 
@@ -44,6 +54,10 @@ final class ClusterModel {
   private final Int2IntMap termIdsByHash = new Int2IntOpenHashMap();
   private final int[] termTable;
   private final int maxShortLength;
+
+  /** The documents whose terms take a sixth of the heap. */
+  private final int maxRangeSize;
+
   private final int maxMisplacementCost;
 
   /** Trains a model on an even sample of {@code fields}. */
@@ -55,8 +69,13 @@ final class ClusterModel {
     SparseMatrix sample =
         SparseMatrix.concatenate(
             fields.stream()
-                .map(field -> field.readSample(strideShift, sampleTermIds, cancellationCheck))
+                .map(
+                    field ->
+                        field.readSample(
+                            strideShift, sampleTermIds, MAX_TERM_COUNT, cancellationCheck))
                 .toList());
+    int meanRowLength = 1 + sample.columns().length / Math.max(1, sample.getRowCount());
+    maxRangeSize = Ints.saturatedCast(HEAP_BYTES / 6 / BYTES_PER_ENTRY / meanRowLength);
     int[] sampleTable =
         new ClusterTrainer(sample, sampleTermIds.size()).trainTermTable(cancellationCheck);
     Classifier classifier = new Classifier(sampleTable);
@@ -80,7 +99,10 @@ final class ClusterModel {
   /** Sets {@code ranks[offset + document]} for every document of {@code field}. */
   void computeRanks(TextField field, int[] ranks, int offset, Runnable cancellationCheck) {
     Classifier classifier = new Classifier(termTable);
-    int rangeSize = Math.max(MIN_RANGE_SIZE, Math.ceilDiv(field.documentCount(), MAX_RANGE_COUNT));
+    int rangeSize =
+        Math.min(
+            maxRangeSize,
+            Math.max(MIN_RANGE_SIZE, Math.ceilDiv(field.documentCount(), MAX_RANGE_COUNT)));
     for (int from = 0; from < field.documentCount(); from += rangeSize) {
       int to = Math.min(field.documentCount(), from + rangeSize);
       SparseMatrix terms = field.readRange(from, to, termIdsByHash, cancellationCheck);

@@ -31,7 +31,8 @@ public final class ClusteredOrder implements DocumentOrder {
         sortByRankAndTieKey(
             addresses,
             count,
-            model.computeRanks(leaves, ranges, cancellationCheck),
+            ClusteringPermits.callWithPermit(
+                () -> model.computeRanks(leaves, ranges, cancellationCheck)),
             address -> {
               int index = ranges.findInputIndex(address);
               return leaves.get(index).getIdHash(address - ranges.getStart(index));

@@ -51,7 +51,11 @@ public final class DocumentClusterer {
             .map(leaf -> MainTextField.findField(leaf, ordinal))
             .filter(Objects::nonNull)
             .toList();
-    model = new TrainedModel(new ClusterModel(fields, cancellationCheck), ordinal, documentCount);
+    model =
+        new TrainedModel(
+            ClusteringPermits.callWithPermit(() -> new ClusterModel(fields, cancellationCheck)),
+            ordinal,
+            documentCount);
     synchronized (this) {
       current = model;
       orderedCount = 0;

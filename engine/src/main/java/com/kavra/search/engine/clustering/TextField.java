@@ -14,14 +14,21 @@ import org.apache.lucene.util.StringHelper;
  */
 record TextField(FieldTerms terms, FieldLengths lengths, int documentCount) {
 
-  /** Returns the terms of one in {@code 1 << strideShift} documents, and numbers the new terms. */
-  SparseMatrix readSample(int strideShift, Int2IntMap termIdsByHash, Runnable cancellationCheck) {
+  /**
+   * Returns the terms of one in {@code 1 << strideShift} documents, and numbers new terms up to
+   * {@code maxTermCount}.
+   */
+  SparseMatrix readSample(
+      int strideShift, Int2IntMap termIdsByHash, int maxTermCount, Runnable cancellationCheck) {
     SparseMatrixBuilder builder =
         new SparseMatrixBuilder(Math.ceilDiv(documentCount, 1 << strideShift));
     TermDocuments documents = new TermDocuments();
     TermIterator iterator = terms.openIterator();
     for (BytesRef term = iterator.nextTerm(); term != null; term = iterator.nextTerm()) {
       cancellationCheck.run();
+      if (termIdsByHash.size() >= maxTermCount && !termIdsByHash.containsKey(computeHash(term))) {
+        continue;
+      }
       documents.read(iterator);
       int termId = -1;
       for (int i = 0; i < documents.getCount(); i++) {

@@ -63,8 +63,13 @@ final class ColumnIndexSlot<T extends ColumnIndex> {
     State<T> observed = requireNonNull(state.get());
     if ((observed.current != null && !observed.current.recordUpdate(document, value))
         || (observed.next != null && !observed.next.recordUpdate(document, value))) {
-      state.set(new State<>(null, null));
+      discardIndex();
     }
+  }
+
+  /** Frees the index, which a later search builds again. Writer thread only. */
+  void discardIndex() {
+    state.set(new State<>(null, null));
   }
 
   long getMemoryBytes() {

@@ -17,11 +17,19 @@ public final class ColumnMerger {
   /** A column is sparse if fewer than one document in this many has a value. */
   private static final int SPARSE_DIVISOR = 8;
 
+  private static final int MIN_EXPANSION_ENTRY_COUNT = 1 << 18;
+
   private final LeafColumns[] inputs;
   private final DocumentPermutation permutation;
   private final OutputRange output;
   private final long version;
   private final UndoLog undoLog;
+
+  /**
+   * The entries that dense columns may still have beyond those of their inputs. Without this limit,
+   * the fields of a small input would grow up to {@link #SPARSE_DIVISOR} times.
+   */
+  private long remainingExpansionCount;
 
   /**
    * Creates a merger of one {@code output} of {@code inputs}, as of log position {@code version}.
@@ -37,6 +45,8 @@ public final class ColumnMerger {
     this.output = output;
     this.version = version;
     this.undoLog = undoLog;
+    long inputBytes = inputs.stream().mapToLong(LeafColumns::getMemoryBytes).sum();
+    remainingExpansionCount = Math.max(MIN_EXPANSION_ENTRY_COUNT, inputBytes / 4 / Long.BYTES);
   }
 
   public LeafColumns mergeColumns() {
@@ -71,7 +81,15 @@ public final class ColumnMerger {
 
   /** Returns null if no document of the output has the field. */
   private @Nullable MutableColumn mergeColumn(@Nullable Source[] sources) {
-    int minDenseCount = Math.ceilDiv(output.liveDocumentLimit(), SPARSE_DIVISOR);
+    long inputEntryCount = 0;
+    for (Source source : sources) {
+      inputEntryCount += source == null ? 0 : source.column.getEntryCount();
+    }
+    long expansionCount = Math.max(0, output.liveDocumentLimit() - inputEntryCount);
+    int minDenseCount =
+        expansionCount > Math.max(remainingExpansionCount, inputEntryCount / 2)
+            ? Integer.MAX_VALUE
+            : Math.ceilDiv(output.liveDocumentLimit(), SPARSE_DIVISOR);
     int[] documents = findDocumentsWithValue(sources, minDenseCount);
     if (documents.length == 0) {
       return null;
@@ -84,6 +102,7 @@ public final class ColumnMerger {
       }
       return column;
     }
+    remainingExpansionCount -= expansionCount;
     MutableColumn column = MutableColumn.createDense(undoLog, output.liveDocumentLimit());
     for (int document = 0; document < output.liveDocumentLimit(); document++) {
       copyValues(sources, document, column);

@@ -198,6 +198,15 @@ public final class LeafColumns {
     }
   }
 
+  /** Frees the column indexes that searches have built. Writer thread only. */
+  public void discardIndexes() {
+    for (MutableColumn column : columnsByOrdinal) {
+      if (column != null) {
+        column.discardIndexes();
+      }
+    }
+  }
+
   /** Copies the latest state of a document that {@link ColumnMerger} copied earlier. */
   public void refreshDocument(LeafColumns source, int sourceDocument, int document) {
     copyStatusAndRevision(source, LATEST, sourceDocument, document);
@@ -251,6 +260,20 @@ public final class LeafColumns {
       columns.addColumn(ordinal, MutableColumn.readFrom(input, undoLog, documentCount));
     }
     return columns;
+  }
+
+  /** Returns about the heap that {@link #readFrom} would take, without allocating it. */
+  public static long measureStored(DataInput input) throws IOException {
+    int _ = input.readVInt();
+    // The live documents, the tombstones and the revisions.
+    long totalBytes =
+        VersionedArrayCodec.measureStored(input)
+            + VersionedArrayCodec.measureStored(input)
+            + VersionedArrayCodec.measureStored(input);
+    while (input.readZInt() != END_OF_COLUMNS) {
+      totalBytes += MutableColumn.measureStored(input);
+    }
+    return totalBytes;
   }
 
   /** Sets the status of a document in columns that no snapshot reads yet. */

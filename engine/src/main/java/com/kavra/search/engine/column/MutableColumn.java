@@ -30,6 +30,9 @@ public final class MutableColumn {
   /** The literal format of a value that was not updated, so that the stored source is current. */
   public static final int UNCHANGED = 0;
 
+  /** The objects of an empty column. */
+  private static final int OVERHEAD_BYTES = 384;
+
   private static final int FORMAT_BITS = 4;
   private static final int FORMAT_MASK = (1 << FORMAT_BITS) - 1;
   private static final int FORMATS_PER_WORD = Long.SIZE / FORMAT_BITS;
@@ -196,7 +199,7 @@ public final class MutableColumn {
    * column.
    */
   void buildIndexesOf(List<MutableColumn> sources, int documentCount) {
-    if (sparseDocuments != null || overflow.count() > 0) {
+    if (sparseDocuments != null || overflow.documentCount() > 0) {
       return;
     }
     if (sources.stream().anyMatch(source -> source.valueIndex.isInUse())) {
@@ -205,6 +208,18 @@ public final class MutableColumn {
     if (sources.stream().anyMatch(source -> source.rangeIndex.isInUse())) {
       rangeIndex.buildIndex(documentCount);
     }
+  }
+
+  void discardIndexes() {
+    valueIndex.discardIndex();
+    rangeIndex.discardIndex();
+  }
+
+  /**
+   * Returns an upper bound of the documents that have a value, which follows the allocated size.
+   */
+  int getEntryCount() {
+    return flatValues.openReader(VersionedArray.LATEST).getCapacity() + overflow.documentCount();
   }
 
   long getMinimum() {
@@ -224,7 +239,8 @@ public final class MutableColumn {
   }
 
   public long getMemoryBytes() {
-    return valueIndex.getMemoryBytes()
+    return OVERHEAD_BYTES
+        + valueIndex.getMemoryBytes()
         + rangeIndex.getMemoryBytes()
         + flatValues.getMemoryBytes()
         + literalFormats.getMemoryBytes()
@@ -257,6 +273,20 @@ public final class MutableColumn {
     return column;
   }
 
+  /**
+   * Skips the output of {@link #writeTo}, and returns about the heap that reading it would take.
+   */
+  static long measureStored(DataInput input) throws IOException {
+    long sparseCount =
+        input.readByte() == 0 ? 0 : SparseDocuments.readFrom(input).documents().length;
+    int _ = input.readVInt();
+    return OVERHEAD_BYTES
+        + sparseCount * Integer.BYTES
+        + VersionedArrayCodec.measureStored(input)
+        + VersionedArrayCodec.measureStored(input)
+        + OverflowValues.measureStored(input);
+  }
+
   private void readValues(DataInput input, int documentCount) throws IOException {
     densePrefixLength = input.readVInt();
     VersionedArrayCodec.read(input, flatValues);
@@ -271,8 +301,10 @@ public final class MutableColumn {
         widenBounds(document, value);
       }
     }
-    for (int i = 0; i < storedOverflow.count(); i++) {
-      widenBounds(storedOverflow.documents()[i], storedOverflow.values()[i]);
+    for (int entry = 0; entry < storedOverflow.documentCount(); entry++) {
+      for (int i = storedOverflow.getStart(entry); i < storedOverflow.getStart(entry + 1); i++) {
+        widenBounds(storedOverflow.documents()[entry], storedOverflow.getValue(i));
+      }
     }
   }
 

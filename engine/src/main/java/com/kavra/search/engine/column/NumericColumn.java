@@ -57,7 +57,7 @@ public final class NumericColumn {
 
   /** Returns whether a document may have values that {@link #get} does not return. */
   public boolean isMultiValued() {
-    return overflow.count() > 0;
+    return overflow.documentCount() > 0;
   }
 
   /** Returns the only value of {@code document}, or {@link #ABSENT}. */
@@ -123,7 +123,7 @@ public final class NumericColumn {
       return value;
     }
     locateOverflow(document);
-    return overflow.values()[overflowStart + valueIndex];
+    return overflow.getValue(overflowStart + valueIndex);
   }
 
   /** Returns all values of {@code document} in ascending order. */
@@ -193,11 +193,11 @@ public final class NumericColumn {
   private void locateOverflow(int document) {
     if (document != locatedDocument) {
       locatedDocument = document;
-      overflowStart = overflow.findStart(document);
-      overflowEnd = overflowStart;
-      while (overflowEnd < overflow.count() && overflow.documents()[overflowEnd] == document) {
-        overflowEnd++;
-      }
+      int entry = overflow.findEntry(document);
+      boolean hasEntry =
+          entry < overflow.documentCount() && overflow.documents()[entry] == document;
+      overflowStart = overflow.getStart(entry);
+      overflowEnd = hasEntry ? overflow.getStart(entry + 1) : overflowStart;
     }
   }
 }

@@ -12,6 +12,9 @@ import org.apache.lucene.util.BitUtil;
 final class VersionedArrayCodec {
   private static final int GROUP_SIZE = Long.SIZE;
 
+  /** The undo log position of a block on the heap, and its two bounds. */
+  private static final int BLOCK_OVERHEAD_BYTES = 3 * Long.BYTES;
+
   private VersionedArrayCodec() {}
 
   /** Writes the first {@code count} entries as of log position {@code version}. */
@@ -53,6 +56,21 @@ final class VersionedArrayCodec {
         array.initialize(start + i, value);
       }
     }
+  }
+
+  /** Skips the output of {@link #write}, and returns about the heap that reading it would take. */
+  static long measureStored(DataInput input) throws IOException {
+    int count = input.readVInt();
+    boolean isWide = false;
+    for (int start = 0; start < count; start += GROUP_SIZE) {
+      int presentCount = Long.bitCount(input.readLong());
+      long minimum = input.readLong();
+      int width = input.readByte();
+      input.skipBytes((long) presentCount * width);
+      isWide |= presentCount > 0 && (minimum != (int) minimum || width > Integer.BYTES);
+    }
+    return (long) count * (isWide ? Long.BYTES : Integer.BYTES)
+        + (long) (count / GROUP_SIZE) * BLOCK_OVERHEAD_BYTES;
   }
 
   private static void writeGroup(DataOutput output, long[] values, int size, byte[] packed)

@@ -47,7 +47,7 @@ final class LargeWriteDirectory extends MMapDirectory {
   @Override
   public void syncMetaData() throws IOException {
     try (FileChannel channel = FileChannel.open(getDirectory(), StandardOpenOption.READ)) {
-      channel.force(/* metaData= */ true);
+      FileWriteMonitor.runWrite(() -> channel.force(/* metaData= */ true));
     }
   }
 
@@ -105,12 +105,12 @@ final class LargeWriteDirectory extends MMapDirectory {
       try (channel;
           arena) {
         writeBlock();
-        channel.force(/* metaData= */ true);
+        FileWriteMonitor.runWrite(() -> channel.force(/* metaData= */ true));
       }
     }
 
     private void syncInterval() throws IOException {
-      channel.force(/* metaData= */ false);
+      FileWriteMonitor.runWrite(() -> channel.force(/* metaData= */ false));
       if (!isSearched) {
         PageCache.releaseInterval(path, channel.position());
       }
@@ -119,7 +119,7 @@ final class LargeWriteDirectory extends MMapDirectory {
     private void writeBlock() throws IOException {
       block.flip();
       while (block.hasRemaining()) {
-        channel.write(block);
+        FileWriteMonitor.runWrite(() -> channel.write(block));
       }
       block.clear();
     }

@@ -1,13 +1,17 @@
 package com.kavra.search.engine.leaf;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A count that starts at 1, and runs an action when it reaches 0. Thread-safe. */
 public final class ReferenceCount {
   private final AtomicInteger count = new AtomicInteger(1);
-  private final Runnable closeAction;
+
+  /** Null once it has run, so that a closed count keeps nothing reachable. */
+  private volatile @Nullable Runnable closeAction;
 
   public ReferenceCount(Runnable closeAction) {
     this.closeAction = closeAction;
@@ -27,7 +31,9 @@ public final class ReferenceCount {
     int previousCount = count.getAndUpdate(current -> Math.max(0, current - 1));
     checkState(previousCount > 0, "released more often than retained");
     if (previousCount == 1) {
-      closeAction.run();
+      Runnable action = requireNonNull(closeAction);
+      closeAction = null;
+      action.run();
     }
   }
 

@@ -36,6 +36,7 @@ public final class SegmentPostings implements Closeable {
   private final List<MemorySegment> files;
   private final int[] fieldOrdinals;
   private final int maxLaterPositionCount;
+  private final long memoryBytes;
   private final @Nullable StoredField[] fieldsByOrdinal;
 
   private SegmentPostings(Arena arena, CheckedFile termsFile, CheckedFile postingsFile) {
@@ -64,6 +65,10 @@ public final class SegmentPostings implements Closeable {
       fieldsByOrdinal[description.ordinal()] =
           new StoredField(termsFile, postingsFile, description);
     }
+    memoryBytes =
+        Arrays.stream(fieldsByOrdinal)
+            .mapToLong(field -> field == null ? 0 : field.getMemoryBytes())
+            .sum();
   }
 
   /** Maps the files under {@code baseName}, after rewriting them if they have an old version. */
@@ -97,6 +102,10 @@ public final class SegmentPostings implements Closeable {
   /** Returns the most occurrences of any term, apart from its first in each document. */
   public int getMaxLaterPositionCount() {
     return maxLaterPositionCount;
+  }
+
+  public long getMemoryBytes() {
+    return memoryBytes;
   }
 
   /** Returns the field with {@code ordinal}, or null if no document has it. */

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The terms, postings and lengths of one field of a segment, read in place. Thread-safe. */
 public final class StoredField implements FieldTerms, FieldLengths {
+  /** The objects that describe a field. */
+  private static final int OVERHEAD_BYTES = 320;
+
   private final CheckedFile postingsFile;
   private final FieldLayout layout;
   private final TermDictionary dictionary;
@@ -75,6 +78,13 @@ public final class StoredField implements FieldTerms, FieldLengths {
     this.norms = isFrequent && layout.hasPositions() ? FieldNorms.load(this, maxDocument) : null;
     this.missingDocuments =
         isFrequent ? listMissingDocuments(maxDocument - description.documentCount) : null;
+  }
+
+  long getMemoryBytes() {
+    long maxDocument = layout.sets().maxDocument();
+    return OVERHEAD_BYTES
+        + (norms == null ? 0 : maxDocument)
+        + (missingDocuments == null ? 0 : maxDocument / Byte.SIZE);
   }
 
   @Override

@@ -3,7 +3,6 @@ package com.kavra.search.engine.segment;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.source.SourceDecompressor;
 import com.kavra.search.engine.source.SourceDictionary;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 
@@ -50,9 +49,7 @@ final class DocumentRows {
     if (row.getStoredIdLength() == 0) {
       return row.inlineId();
     }
-    byte[] bytes = new byte[row.stored().length()];
-    sourceFiles[row.stored().fileNumber()].readRecord(row.stored(), bytes);
-    return Arrays.copyOf(bytes, row.idLength());
+    return sourceFiles[row.stored().fileNumber()].readRecordPrefix(row.stored(), row.idLength());
   }
 
   /** Returns the source record, which is valid until the calling thread reads another. */

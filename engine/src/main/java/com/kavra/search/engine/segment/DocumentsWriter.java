@@ -7,7 +7,6 @@ import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import com.kavra.search.engine.source.SourceCompressor;
-import com.kavra.search.model.codec.Crc32c;
 import java.io.Closeable;
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;
@@ -22,6 +21,12 @@ import org.apache.lucene.util.BytesRefBuilder;
  * Confined to one background thread.
  */
 final class DocumentsWriter implements Closeable {
+  /**
+   * Decompressing takes twice a record's size, so the merges of a node do it for one large record
+   * at a time.
+   */
+  private static final Object LARGE_RECORD_LOCK = new Object();
+
   private final Directory directory;
   private final String baseName;
   private final SelectedSegment selected;
@@ -29,7 +34,7 @@ final class DocumentsWriter implements Closeable {
   private final LinkedSourceFiles linkedFiles;
   private final IndexOutput source;
   private final long sourceStart;
-  private final SourceCompressor compressor;
+
   private final BytesRefBuilder storedBytes = new BytesRefBuilder();
 
   /** By document, the offset of the record that {@link #copyRecord} wrote. Empty until then. */
@@ -41,7 +46,7 @@ final class DocumentsWriter implements Closeable {
     selected = plan.selected();
     metadata = plan.metadata();
     linkedFiles = plan.linkedFiles();
-    compressor = metadata.dictionary().createCompressor();
+
     source =
         SegmentMetadata.SOURCE_FORMAT.createOutput(
             directory, baseName + "." + SegmentMetadata.getSourceExtension(WRITTEN_FILE_NUMBER));
@@ -55,11 +60,13 @@ final class DocumentsWriter implements Closeable {
   }
 
   /** Writes the stored record of this segment's {@code document}. Any order is allowed. */
-  void copyRecord(int document, byte[] bytes, int length) throws IOException {
+  void copyRecord(int document, MappedFile file, StoredRecord stored, byte[] buffer)
+      throws IOException {
     if (copiedOffsets.length == 0) {
       copiedOffsets = new long[selected.getDocumentCount()];
     }
-    copiedOffsets[document] = appendRecord(bytes, length);
+    copiedOffsets[document] = getSourceOffset();
+    file.copyRecord(stored, new RecordOutput(source), buffer);
   }
 
   /** Writes everything else, after the last {@link #copyRecord}. */
@@ -85,20 +92,21 @@ final class DocumentsWriter implements Closeable {
   }
 
   private void writeRows(DataOutput output, Runnable cancellationCheck) throws IOException {
+    SourceCompressor compressor = metadata.dictionary().createCompressor();
     for (int document = 0; document < selected.getDocumentCount(); document++) {
       cancellationCheck.run();
       selected.prefetchIfDue(document);
-      byte[] bytes = metadata.rowLayout().encode(createRow(document), document);
+      byte[] bytes = metadata.rowLayout().encode(createRow(document, compressor), document);
       output.writeBytes(bytes, bytes.length);
     }
     copiedOffsets = new long[0];
   }
 
-  private DocumentRow createRow(int document) throws IOException {
+  private DocumentRow createRow(int document, SourceCompressor compressor) throws IOException {
     LeafContent content = selected.getContent(document);
     int oldDocument = selected.getOldDocument(document);
     if (!(content instanceof Segment input) || input.getDictionary() != metadata.dictionary()) {
-      return compressRecord(content, oldDocument);
+      return compressRecord(content, oldDocument, compressor);
     }
     DocumentRow row = input.getRows().readRow(oldDocument);
     int fileNumber = linkedFiles.getNewFileNumber(input, row.stored().fileNumber());
@@ -107,29 +115,35 @@ final class DocumentsWriter implements Closeable {
         fileNumber == WRITTEN_FILE_NUMBER ? copiedOffsets[document] : row.stored().offset());
   }
 
-  private DocumentRow compressRecord(LeafContent content, int document) throws IOException {
+  private DocumentRow compressRecord(LeafContent content, int document, SourceCompressor compressor)
+      throws IOException {
     byte[] id = content.getId(document);
     boolean isInline = id.length <= metadata.rowLayout().idWidth();
-    storedBytes.copyBytes(id, 0, isInline ? 0 : id.length);
-    BytesRef sourceRecord = content.readSourceRecord(document);
-    compressor.compress(sourceRecord, storedBytes);
-    int length = storedBytes.length();
+    long offset = getSourceOffset();
+    RecordOutput output = new RecordOutput(source);
+    output.writeBytes(id, isInline ? 0 : id.length);
+    int recordLength = content.getSourceRecordLength(document);
+    if (recordLength <= SourceCompressor.MAX_BLOCK_BYTES) {
+      storedBytes.clear();
+      compressor.compress(content.readSourceRecord(document), storedBytes);
+      output.writeBytes(storedBytes.bytes(), storedBytes.length());
+    } else if (content instanceof Segment) {
+      synchronized (LARGE_RECORD_LOCK) {
+        compressor.compressInBlocks(content.readSourceRecord(document), output);
+      }
+    } else {
+      compressor.compressInBlocks(content.readSourceRecord(document), output);
+    }
     return new DocumentRow(
         isInline ? id : BytesRef.EMPTY_BYTES,
         id.length,
-        sourceRecord.length,
-        new StoredRecord(
-            WRITTEN_FILE_NUMBER,
-            appendRecord(storedBytes.bytes(), length),
-            length,
-            Crc32c.computeChecksum(storedBytes.bytes(), 0, length)));
+        recordLength,
+        new StoredRecord(WRITTEN_FILE_NUMBER, offset, output.getLength(), output.getChecksum()));
   }
 
-  /** Returns the offset of the record in the source file. */
-  private long appendRecord(byte[] bytes, int length) throws IOException {
-    long offset = source.getFilePointer() - sourceStart;
-    source.writeBytes(bytes, length);
-    return offset;
+  /** Returns the offset of the next record in the source file. */
+  private long getSourceOffset() {
+    return source.getFilePointer() - sourceStart;
   }
 
   private void writeHashesAndIdTable(CheckedLongs.Writer longs) throws IOException {

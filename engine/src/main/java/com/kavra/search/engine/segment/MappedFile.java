@@ -10,6 +10,7 @@ import com.kavra.search.model.codec.Crc32c;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.zip.CRC32C;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.DataAccessHint;
 import org.apache.lucene.store.IOContext;
@@ -107,6 +108,40 @@ record MappedFile(
     if (Crc32c.computeChecksum(target, 0, stored.length()) != stored.checksum()) {
       throw recordDamage(stored.offset());
     }
+  }
+
+  /**
+   * Copies a record of this source file through {@code buffer}, and then verifies what it wrote.
+   */
+  void copyRecord(StoredRecord stored, RecordOutput output, byte[] buffer) throws IOException {
+    for (int start = 0; start < stored.length(); start += buffer.length) {
+      int length = Math.min(buffer.length, stored.length() - start);
+      readBytes(stored.offset() + start, buffer, length);
+      output.writeBytes(buffer, length);
+    }
+    if (output.getChecksum() != stored.checksum()) {
+      throw recordDamage(stored.offset());
+    }
+  }
+
+  /**
+   * Returns the first {@code length} bytes of a record, and verifies all of it in bounded memory.
+   */
+  byte[] readRecordPrefix(StoredRecord stored, int length) {
+    byte[] prefix = new byte[length];
+    readBytes(stored.offset(), prefix, length);
+    CRC32C checksum = new CRC32C();
+    checksum.update(prefix);
+    byte[] buffer = new byte[Math.min(stored.length() - length, PAGE_BYTES)];
+    for (int start = length; start < stored.length(); start += buffer.length) {
+      int count = Math.min(buffer.length, stored.length() - start);
+      readBytes(stored.offset() + start, buffer, count);
+      checksum.update(buffer, 0, count);
+    }
+    if ((int) checksum.getValue() != stored.checksum()) {
+      throw recordDamage(stored.offset());
+    }
+    return prefix;
   }
 
   /** Records that the data at {@code offset} failed its checksum. The caller throws the result. */

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.util.ArrayUtil;
 
 /**
  * Copies stored records from the source files that are not linked. It reads each file once, from
@@ -20,7 +19,7 @@ final class RecordCopier {
   private final DocumentPermutation permutation;
   private final List<DocumentsWriter> writers;
   private final Runnable cancellationCheck;
-  private byte[] buffer = {};
+  private final byte[] buffer = new byte[32 << 10];
 
   /** Creates a copier with one of {@code writers} for each output of {@code permutation}. */
   RecordCopier(
@@ -74,11 +73,10 @@ final class RecordCopier {
       cancellationCheck.run();
       int newNumber = (int) keys.getLong(i);
       StoredRecord stored = rows.readRow(permutation.getOldDocument(newNumber)).stored();
-      buffer = ArrayUtil.growNoCopy(buffer, stored.length());
-      file.readRecord(stored, buffer);
+
       int outputIndex = permutation.findOutputIndex(newNumber);
       int document = newNumber - permutation.getOutputs().get(outputIndex).start();
-      writers.get(outputIndex).copyRecord(document, buffer, stored.length());
+      writers.get(outputIndex).copyRecord(document, file, stored, buffer);
     }
   }
 }

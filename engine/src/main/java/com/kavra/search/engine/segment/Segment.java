@@ -301,7 +301,9 @@ public final class Segment implements LeafContent, IdHashIndex {
 
   @Override
   public long getMemoryBytes() {
-    return metadata.partitions().getMemoryBytes() + idFilter.getMemoryBytes();
+    return metadata.partitions().getMemoryBytes()
+        + idFilter.getMemoryBytes()
+        + postings.getMemoryBytes();
   }
 
   @Override

@@ -3,8 +3,11 @@ package com.kavra.search.engine.segment;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** What is decided about a new segment before any of its files is written. */
 record SegmentPlan(
     SelectedSegment selected, SegmentMetadata metadata, LinkedSourceFiles linkedFiles) {
+  /** Training holds the samples, their pieces, and one decompressed record. */
+  private static final Semaphore TRAINING_PERMITS =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 30, 1, 16));
+
   /**
    * Plans the segment of {@code selected}.
    *
@@ -51,12 +58,25 @@ record SegmentPlan(
       throws IOException {
     long stride = Math.max(1, recordBytes / SourceDictionary.MAX_SAMPLE_BYTES);
     List<byte[]> samples = new ArrayList<>();
-    selected.visitLiveDocuments(
-        (content, document) -> {
-          if ((content.getIdHash(document) >>> Integer.SIZE) % stride == 0) {
-            samples.add(BytesRef.deepCopyOf(content.readSourceRecord(document)).bytes);
-          }
-        });
-    return SourceDictionary.train(samples);
+    AtomicInteger remainingBytes = new AtomicInteger(SourceDictionary.MAX_SAMPLE_BYTES);
+    TRAINING_PERMITS.acquireUninterruptibly();
+    try {
+      selected.visitLiveDocuments(
+          (content, document) -> {
+            if (remainingBytes.get() > 0
+                && (samples.isEmpty()
+                    || (content.getIdHash(document) >>> Integer.SIZE) % stride == 0)) {
+              BytesRef sourceRecord = content.readSourceRecord(document);
+              int length =
+                  Math.min(sourceRecord.length, remainingBytes.getAndAdd(-sourceRecord.length));
+              samples.add(
+                  Arrays.copyOfRange(
+                      sourceRecord.bytes, sourceRecord.offset, sourceRecord.offset + length));
+            }
+          });
+      return SourceDictionary.train(samples);
+    } finally {
+      TRAINING_PERMITS.release();
+    }
   }
 }

@@ -6,6 +6,10 @@ import static org.apache.lucene.util.BitUtil.VH_LE_INT;
 import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
 import static org.apache.lucene.util.BitUtil.VH_LE_SHORT;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -15,6 +19,9 @@ import org.apache.lucene.util.BytesRefBuilder;
  * it was found steers no branch, because that cannot be predicted. Not thread-safe.
  */
 public final class SourceCompressor {
+  /** The longest input that is encoded at once, in scratch arrays of eight times its size. */
+  public static final int MAX_BLOCK_BYTES = 128 << 10;
+
   private static final int SLOT_BITS = 15;
 
   /** Four for each code, so that training has to pass over few pieces whose slot is taken. */
@@ -52,18 +59,51 @@ public final class SourceCompressor {
 
   /** Appends the number of code bytes, the codes, then the literal bytes. */
   public void compress(BytesRef sourceRecord, BytesRefBuilder output) {
-    input = ArrayUtil.growNoCopy(input, sourceRecord.length + ENTRY_BYTES);
-    codes = ArrayUtil.growNoCopy(codes, sourceRecord.length * Short.BYTES);
-    literals = ArrayUtil.growNoCopy(literals, sourceRecord.length + ENTRY_BYTES);
-    pieces = ArrayUtil.growNoCopy(pieces, sourceRecord.length);
-    System.arraycopy(sourceRecord.bytes, sourceRecord.offset, input, 0, sourceRecord.length);
-    encodePieces(lookUpPieces(sourceRecord.length));
+    encodeBlock(sourceRecord.bytes, sourceRecord.offset, sourceRecord.length);
     int start = output.length();
     output.grow(start + Integer.BYTES);
     VH_LE_INT.set(output.bytes(), start, codesLength);
     output.setLength(start + Integer.BYTES);
     output.append(codes, 0, codesLength);
     output.append(literals, 0, literalsLength);
+  }
+
+  /**
+   * Like {@link #compress}, in bounded memory. It encodes each block three times: for the number of
+   * code bytes, for the codes and for the literals.
+   */
+  public void compressInBlocks(BytesRef sourceRecord, DataOutput output) throws IOException {
+    List<BytesRef> blocks = new ArrayList<>();
+    for (int start = 0; start < sourceRecord.length; start += MAX_BLOCK_BYTES) {
+      blocks.add(
+          new BytesRef(
+              sourceRecord.bytes,
+              sourceRecord.offset + start,
+              Math.min(MAX_BLOCK_BYTES, sourceRecord.length - start)));
+    }
+    int totalCodesLength = 0;
+    for (BytesRef block : blocks) {
+      encodeBlock(block.bytes, block.offset, block.length);
+      totalCodesLength += codesLength;
+    }
+    output.writeInt(totalCodesLength);
+    for (BytesRef block : blocks) {
+      encodeBlock(block.bytes, block.offset, block.length);
+      output.writeBytes(codes, codesLength);
+    }
+    for (BytesRef block : blocks) {
+      encodeBlock(block.bytes, block.offset, block.length);
+      output.writeBytes(literals, literalsLength);
+    }
+  }
+
+  private void encodeBlock(byte[] bytes, int offset, int length) {
+    input = ArrayUtil.growNoCopy(input, length + ENTRY_BYTES);
+    codes = ArrayUtil.growNoCopy(codes, length * Short.BYTES);
+    literals = ArrayUtil.growNoCopy(literals, length + ENTRY_BYTES);
+    pieces = ArrayUtil.growNoCopy(pieces, length);
+    System.arraycopy(bytes, offset, input, 0, length);
+    encodePieces(lookUpPieces(length));
   }
 
   /** Returns the slot of the piece whose dictionary entry is the two words. */

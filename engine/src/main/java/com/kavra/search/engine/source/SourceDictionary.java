@@ -28,8 +28,12 @@ import org.jspecify.annotations.Nullable;
  * journal/source-store.md. Immutable.
  */
 public final class SourceDictionary {
-  /** The sample size past which training no longer improves the dictionary. */
-  public static final int MAX_SAMPLE_BYTES = 8 << 20;
+  /**
+   * The sample size past which training no longer improves the dictionary, or less on a heap under
+   * 1 GiB.
+   */
+  public static final int MAX_SAMPLE_BYTES =
+      (int) Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 128);
 
   static final int MAX_PIECE_LENGTH = 15;
   static final int FIRST_PIECE_CODE = MAX_PIECE_LENGTH + 1;
@@ -37,6 +41,9 @@ public final class SourceDictionary {
 
   /** A table of 128 KiB. Twice the codes save 3% of the disk, and slow a fetch by about 15%. */
   private static final int MAX_CODE_COUNT = 8_192;
+
+  /** Training counts no more pieces once so many differ, as they do in random data. */
+  private static final int MAX_DISTINCT_PIECE_COUNT = MAX_SAMPLE_BYTES / 34;
 
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
@@ -69,6 +76,9 @@ public final class SourceDictionary {
           start = end) {
         end = splitPieces(sample, start, sample.length, batch);
         sampleBytes += end - start;
+        if (pieces.getCount() >= MAX_DISTINCT_PIECE_COUNT) {
+          continue;
+        }
         pieces.addAll(batch);
         counts = ArrayUtil.grow(counts, pieces.getCount());
         for (int i = 0; i < batch.getCount(); i++) {
@@ -104,6 +114,10 @@ public final class SourceDictionary {
   /** Returns the size of the sample that this dictionary was trained on. */
   public int getSampleBytes() {
     return sampleBytes;
+  }
+
+  public long getMemoryBytes() {
+    return (long) entries.length * Long.BYTES;
   }
 
   public SourceCompressor createCompressor() {

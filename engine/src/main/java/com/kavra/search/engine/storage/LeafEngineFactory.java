@@ -8,8 +8,8 @@ import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.storage.checkpoint.CheckpointReader;
 import com.kavra.search.engine.storage.checkpoint.CheckpointReader.LoadedContent;
 import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.EngineSettings;
-import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.TokenPipeline;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.io.IOException;
@@ -18,21 +18,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.NIOFSDirectory;
 import org.jspecify.annotations.Nullable;
 
-/** Opens a node's engines, which share its executors and its buffer limit. Thread-safe. */
+/** Opens a node's engines, which share its executors and its memory limits. Thread-safe. */
 public final class LeafEngineFactory implements EngineFactory {
   private final Executor helperExecutor;
   private final Executor indexingExecutor;
   private final Executor backgroundExecutor;
+  private final Executor closeExecutor;
   private final Supplier<Runnable> mergePacers;
   private final EngineSettings settings;
-  private final MergeBudget mergeBudget = new MergeBudget(Runtime.getRuntime().maxMemory() / 3);
-  private final AtomicLong backlogBytes = new AtomicLong();
+  private final EngineMemory memory;
 
   /**
    * Creates a factory.
@@ -40,20 +39,27 @@ public final class LeafEngineFactory implements EngineFactory {
    * @param helperExecutor helps writers with large log entries, so its threads need their priority.
    *     It gets a few tasks at a time from each engine, and may run them late or inline.
    * @param indexingExecutor runs flushes and merges. Holding its tasks back pauses indexing.
-   * @param backgroundExecutor runs checkpoints, exports, imports and file deletion
+   * @param backgroundExecutor runs checkpoints, exports and imports
+   * @param closeExecutor frees unused leaves. No limit counts their heap, so it must run no long
+   *     task.
    * @param mergePacers creates an action that a merge runs between its steps, and that may sleep
+   * @param heapBytes the heap size from which the memory limits follow
    */
   public LeafEngineFactory(
       Executor helperExecutor,
       Executor indexingExecutor,
       Executor backgroundExecutor,
+      Executor closeExecutor,
       Supplier<Runnable> mergePacers,
-      EngineSettings settings) {
+      EngineSettings settings,
+      long heapBytes) {
     this.helperExecutor = helperExecutor;
     this.indexingExecutor = indexingExecutor;
     this.backgroundExecutor = backgroundExecutor;
+    this.closeExecutor = closeExecutor;
     this.mergePacers = mergePacers;
     this.settings = settings;
+    this.memory = new EngineMemory(settings, heapBytes);
   }
 
   /** Creates a factory whose merges never sleep. */
@@ -62,7 +68,14 @@ public final class LeafEngineFactory implements EngineFactory {
       Executor indexingExecutor,
       Executor backgroundExecutor,
       EngineSettings settings) {
-    this(helperExecutor, indexingExecutor, backgroundExecutor, () -> () -> {}, settings);
+    this(
+        helperExecutor,
+        indexingExecutor,
+        backgroundExecutor,
+        backgroundExecutor,
+        () -> () -> {},
+        settings,
+        Runtime.getRuntime().maxMemory());
   }
 
   @Override
@@ -101,13 +114,15 @@ public final class LeafEngineFactory implements EngineFactory {
             helperExecutor,
             indexingExecutor,
             backgroundExecutor,
+            closeExecutor,
             mergePacers,
-            mergeBudget,
+            memory,
             new AtomicBoolean());
     LoadedContent content =
         checkpointDirectory == null
-            ? new LoadedContent(List.of(), List.of(), 0)
-            : CheckpointReader.load(context, checkpointDirectory);
-    return new LeafShardEngine(context, content, schema, backlogBytes, layoutListener);
+            ? new LoadedContent(List.of(), List.of(), 0, memory.openAccount())
+            : CheckpointReader.load(
+                context, checkpointDirectory, CheckpointReader.Purpose.CHECKPOINT);
+    return new LeafShardEngine(context, content, schema, layoutListener);
   }
 }

@@ -30,6 +30,7 @@ import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.engine.storage.state.PartitionTotals;
 import com.kavra.search.engine.storage.write.BoundedWriteSequence;
 import com.kavra.search.engine.storage.write.BudgetMeter;
+import com.kavra.search.engine.storage.write.DocumentMemory;
 import com.kavra.search.engine.storage.write.DocumentStore;
 import com.kavra.search.engine.storage.write.PreparedWriteSequence;
 import com.kavra.search.engine.storage.write.WritePreparer;
@@ -45,7 +46,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +56,8 @@ import org.jspecify.annotations.Nullable;
 final class LeafShardEngine implements ShardEngine {
   /** Enough to know when a snapshot is closed, without keeping its leaves reachable. */
   private record OpenVersion(long version, ReferenceCount references) {}
+
+  private static final double COLUMN_OVERRUN_RATIO = 1.4;
 
   private final EngineContext context;
   private final LeafSet leaves;
@@ -73,18 +75,15 @@ final class LeafShardEngine implements ShardEngine {
   private boolean hasStartedTasks;
 
   LeafShardEngine(
-      EngineContext context,
-      LoadedContent content,
-      IndexSchema schema,
-      AtomicLong nodeBacklogBytes,
-      Runnable layoutListener) {
+      EngineContext context, LoadedContent content, IndexSchema schema, Runnable layoutListener) {
+
     this.context = context;
-    leaves = new LeafSet(context, nodeBacklogBytes::get);
+    leaves = new LeafSet(context);
     totals = new PartitionTotals(context.tokenPipeline());
     store =
         new DocumentStore(
             context, leaves, totals, schema, content.textChangeCount(), this::onLayoutChange);
-    meter = new ResourceMeter(context, leaves, nodeBacklogBytes);
+    meter = new ResourceMeter(context, leaves, totals, store::getMapping);
     verifier = new SegmentVerifier(context, leaves);
     preloader = new SegmentPreloader(context, leaves);
     mergeScheduler =
@@ -99,7 +98,6 @@ final class LeafShardEngine implements ShardEngine {
             });
     addContent(content);
     meter.recordCheckpoint();
-    meter.measure();
   }
 
   @Override
@@ -124,12 +122,16 @@ final class LeafShardEngine implements ShardEngine {
       List<WriteOperation> operations, long timestampMillis, BudgetMeter budgetMeter) {
     List<OpenLeaf> retainedLeaves = List.copyOf(leaves.getLeaves());
     retainedLeaves.forEach(OpenLeaf::retain);
-    ReferenceCount references = new ReferenceCount(() -> retainedLeaves.forEach(OpenLeaf::release));
     long version = context.undoLog().getPosition();
-    keepVersion(version, references);
     WritePreparer preparer =
         new WritePreparer(
-            retainedLeaves, version, store.getPreparer(), budgetMeter.getBudget().entryVersion());
+            retainedLeaves,
+            version,
+            store.getPreparer(),
+            budgetMeter.getBudget().entryVersion(),
+            context.memory());
+    ReferenceCount references = new ReferenceCount(preparer::release);
+    keepVersion(version, references);
     return new PreparedWriteSequence(
         context, store, preparer, references, operations, timestampMillis, budgetMeter);
   }
@@ -191,6 +193,7 @@ final class LeafShardEngine implements ShardEngine {
     verifier.startDueVerification(nowNanos);
     preloader.startDueLoads(nowNanos);
     mergeScheduler.recordSample(nowNanos, store.getTextChangeCount());
+    leaves.releaseColumnMemoryIfFull();
     onLayoutChange();
   }
 
@@ -207,7 +210,32 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public boolean isBufferFull() {
-    return meter.isBufferFull();
+    return context.memory().isBufferFull();
+  }
+
+  @Override
+  public boolean isFlushStalled() {
+    return context.memory().isFlushStalled();
+  }
+
+  @Override
+  public boolean isBufferOverrun() {
+    return context.memory().isBufferOverLimitBy(2);
+  }
+
+  @Override
+  public long getReachedColumnLimitBytes() {
+    return context.memory().hasReachedColumnLimit(1) ? context.memory().getColumnLimitBytes() : 0;
+  }
+
+  @Override
+  public long getFreeHeapBytes() {
+    return context.memory().getFreeHeapBytes();
+  }
+
+  @Override
+  public boolean isColumnLimitOverrun() {
+    return context.memory().hasReachedColumnLimit(COLUMN_OVERRUN_RATIO);
   }
 
   @Override
@@ -252,12 +280,22 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public CompletableFuture<PreparedImport> prepareImport(Path directory) {
+    return loadImport(directory, CheckpointReader.Purpose.STORED_IMPORT);
+  }
+
+  @Override
+  public CompletableFuture<PreparedImport> prepareNewImport(Path directory) {
+    return loadImport(directory, CheckpointReader.Purpose.NEW_IMPORT);
+  }
+
+  private CompletableFuture<PreparedImport> loadImport(
+      Path directory, CheckpointReader.Purpose purpose) {
     List<LeafColumns> searchedColumns =
         leaves.getLeaves().stream().map(OpenLeaf::getColumns).toList();
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            LoadedContent content = CheckpointReader.load(context, directory);
+            LoadedContent content = CheckpointReader.load(context, directory, purpose);
             content.leaves().forEach(leaf -> leaf.prepareForSearches(searchedColumns));
             return content;
           } catch (IOException e) {
@@ -312,9 +350,13 @@ final class LeafShardEngine implements ShardEngine {
   @Override
   public void putDocumentState(
       PartitionId partition, DocumentState state, EntryVersion entryVersion) {
-    store.putState(partition.toOrdinal(), state, entryVersion);
-    advanceSequenceNumber(partition, state.sequenceNumber() + 1);
-    flushExcess();
+    try {
+      store.putState(partition.toOrdinal(), state, entryVersion);
+      advanceSequenceNumber(partition, state.sequenceNumber() + 1);
+      flushExcess();
+    } finally {
+      DocumentMemory.unlockLargeDocument();
+    }
   }
 
   @Override
@@ -333,6 +375,8 @@ final class LeafShardEngine implements ShardEngine {
     context.closed().set(true);
     List.copyOf(leaves.getLeaves()).forEach(leaves::remove);
     meter.measure();
+    meter.close();
+    mergeScheduler.close();
   }
 
   /**
@@ -349,7 +393,7 @@ final class LeafShardEngine implements ShardEngine {
 
   /** The leader's refusals cannot bound the buffer of a replica that replays or catches up. */
   private boolean isFlushRequired() {
-    return meter.isBufferOverfull() && mergeScheduler.hasUnfinishedFlush();
+    return mergeScheduler.hasUnfinishedFlush() && context.memory().isBufferOverLimitBy(1);
   }
 
   private void flushExcess() {
@@ -368,6 +412,8 @@ final class LeafShardEngine implements ShardEngine {
     // A leaf is added before those that rank equal, so this keeps the order of buffer chunks.
     content.leaves().reversed().forEach(leaves::add);
     content.partitions().forEach(totals::add);
+    meter.measure();
+    content.reservation().close();
   }
 
   private void removePartition(int partitionOrdinal) {

@@ -2,51 +2,52 @@ package com.kavra.search.engine.storage;
 
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.segment.Segment;
+import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.state.EngineContext;
-import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.engine.storage.state.PartitionTotals;
+import com.kavra.search.model.mapping.Mapping;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
- * Publishes one engine's resource use, and counts its backlog against the node's buffer limit. The
- * writer thread measures, and any thread may read the statistics and the limit.
+ * Publishes one engine's resource use, and counts its columns against the node's limit. The writer
+ * thread measures, and any thread may read the statistics.
  */
 final class ResourceMeter {
   private record Measurement(EngineStatistics statistics, boolean hasBacklog, long backlogNanos) {}
 
   private static final long MIN_WASTED_BYTES = 16 << 20;
 
+  /** A field in the shard's mapping and in that of the cluster map. */
+  private static final long BYTES_PER_MAPPED_FIELD = 700;
+
+  /** A field in the totals of one partition. */
+  private static final long BYTES_PER_FIELD_TOTAL = 2 * Long.BYTES;
+
   private final EngineContext context;
+  private final Supplier<Mapping> mappingSupplier;
 
   private final LeafSet leaves;
-  private final AtomicLong nodeBacklogBytes;
-  private long countedBacklogBytes;
+  private final PartitionTotals totals;
+  private final EngineMemory.Account account;
   private Map<Object, Long> checkpointedFileSizes = Map.of();
   private volatile Measurement measurement = new Measurement(EngineStatistics.EMPTY, false, 0);
 
-  ResourceMeter(EngineContext context, LeafSet leaves, AtomicLong nodeBacklogBytes) {
+  ResourceMeter(
+      EngineContext context,
+      LeafSet leaves,
+      PartitionTotals totals,
+      Supplier<Mapping> mappingSupplier) {
+    this.totals = totals;
+    this.mappingSupplier = mappingSupplier;
     this.context = context;
     this.leaves = leaves;
-    this.nodeBacklogBytes = nodeBacklogBytes;
-  }
-
-  boolean isBufferFull() {
-    return nodeBacklogBytes.get() >= context.settings().bufferLimitBytes();
-  }
-
-  /** Returns whether this engine can flush, and the backlog is more than a chunk past its limit. */
-  boolean isBufferOverfull() {
-    EngineSettings settings = context.settings();
-    return leaves.hasFrozenChunk()
-        && nodeBacklogBytes.get()
-                - countedBacklogBytes
-                + leaves.getBacklogBytes()
-                - settings.chunkBytes()
-            > settings.bufferLimitBytes();
+    this.account = context.memory().openAccount();
   }
 
   EngineStatistics getStatistics(int pendingMergeCount) {
@@ -80,10 +81,8 @@ final class ResourceMeter {
   }
 
   void measure() {
-    if (leaves.getBacklogBytes() != countedBacklogBytes) {
-      nodeBacklogBytes.addAndGet(leaves.getBacklogBytes() - countedBacklogBytes);
-      countedBacklogBytes = leaves.getBacklogBytes();
-    }
+    long bufferedColumnBytes = 0;
+    SourceDictionary countedDictionary = null;
     long bufferDocumentCount = 0;
     long bufferBytes = 0;
     int segmentCount = 0;
@@ -92,16 +91,28 @@ final class ResourceMeter {
     OpenLeaf oldestFrozen = null;
     for (OpenLeaf leaf : leaves.getLeaves()) {
       diskBytes += leaf.getContent().getDiskBytes();
-      if (!leaf.isBuffered()) {
+      if (leaf.getContent() instanceof Segment segment) {
         segmentCount++;
         columnBytes += leaf.getMemoryBytes();
+        if (segment.getDictionary() != countedDictionary) {
+          countedDictionary = segment.getDictionary();
+          columnBytes += countedDictionary.getMemoryBytes();
+        }
         continue;
       }
       bufferDocumentCount += leaf.getContent().getDocumentCount();
-      bufferBytes += leaf.getMemoryBytes();
+      long chunkColumnBytes = leaf.getColumns().getMemoryBytes();
+      bufferedColumnBytes += chunkColumnBytes;
+      bufferBytes += leaf.getContent().getMemoryBytes() + chunkColumnBytes;
       if (oldestFrozen == null && !leaves.isGrowing(leaf)) {
         oldestFrozen = leaf;
       }
+    }
+    if (!context.closed().get()) {
+      long bytesPerField = BYTES_PER_MAPPED_FIELD + BYTES_PER_FIELD_TOTAL * totals.getAll().size();
+      account.setColumnBytes(
+          columnBytes + bytesPerField * mappingSupplier.get().getFields().size(),
+          bufferedColumnBytes);
     }
     measurement =
         new Measurement(
@@ -109,6 +120,10 @@ final class ResourceMeter {
                 bufferDocumentCount, bufferBytes, 0, segmentCount, 0, columnBytes, diskBytes),
             oldestFrozen != null,
             oldestFrozen == null ? 0 : oldestFrozen.getFrozenNanos());
+  }
+
+  void close() {
+    account.close();
   }
 
   private Map<Object, Long> listSegmentFileSizes() {

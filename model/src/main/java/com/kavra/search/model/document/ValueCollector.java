@@ -29,7 +29,7 @@ final class ValueCollector {
   private static final int MAX_KEYWORD_BYTES = 32_766;
 
   /** Sub-fields and {@code copy_to} multiply a document's scalars, and each value is an object. */
-  private static final int MAX_VALUE_COUNT = 1_000_000;
+  static final int MAX_VALUE_COUNT = 1_000_000;
 
   /**
    * Past the limit, a field keeps enough values to show whether it has none, one or several. The

@@ -20,6 +20,7 @@ final class GroupMessages {
       long backlogBytes,
       boolean isBacklogStalled,
       long reachedMemoryLimitBytes,
+      long freeHeapBytes,
       long maxHeapBytes) {}
 
   record CheckpointRequest(GroupId groupId, long minimumIndex) {}
@@ -47,6 +48,7 @@ final class GroupMessages {
                     .writeVarLong(report.backlogBytes)
                     .writeBoolean(report.isBacklogStalled)
                     .writeVarLong(report.reachedMemoryLimitBytes)
+                    .writeVarLong(report.freeHeapBytes)
                     .writeVarLong(report.maxHeapBytes);
               },
               reader ->
@@ -55,6 +57,7 @@ final class GroupMessages {
                       reader.readVarLong(),
                       reader.readVarLong(),
                       reader.readBoolean(),
+                      reader.readVarLong(),
                       reader.readVarLong(),
                       reader.readVarLong())));
 

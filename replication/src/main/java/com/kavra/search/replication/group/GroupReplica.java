@@ -218,6 +218,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
             report.backlogBytes(),
             report.isBacklogStalled(),
             report.reachedMemoryLimitBytes(),
+            report.freeHeapBytes(),
             report.maxHeapBytes());
     context.executor().execute(() -> recordProgress(progress));
   }

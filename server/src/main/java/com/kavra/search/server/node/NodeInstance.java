@@ -100,8 +100,10 @@ final class NodeInstance implements Closeable {
                 writeHelperExecutor,
                 scheduler.getIndexingExecutor(),
                 scheduler.getBackgroundExecutor(),
+                fileExecutor,
                 scheduler::createBackgroundPacer,
-                config.engine().withMergeJitter(random)),
+                config.engine().withMergeJitter(random),
+                Runtime.getRuntime().maxMemory()),
             new LeafSearcher(cache),
             random);
     clusterNode = ClusterNode.start(resources, config.settings(), directory);

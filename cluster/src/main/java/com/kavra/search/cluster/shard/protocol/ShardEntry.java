@@ -50,6 +50,12 @@ public sealed interface ShardEntry {
               .writeVarLong(writes.budget().indexingBytes())
               .writeVarLong(writes.budget().documentMemoryBytes());
         }
+        if (version().isAtLeast(EntryVersion.V3)) {
+          WriteBudget.HeapState heapState = writes.budget().heapState();
+          writer
+              .writeVarLong(heapState.reachedColumnLimitBytes())
+              .writeVarLong(heapState.freeBytes());
+        }
         writer.writeList(writes.batches(), WriteBatch.CODEC::write);
       }
       case Command(ShardCommand command, _) -> ShardCommand.CODEC.write(writer, command);
@@ -67,7 +73,13 @@ public sealed interface ShardEntry {
             reader.readBoolean(),
             version == EntryVersion.V1
                 ? WriteBudget.UNLIMITED
-                : new WriteBudget(reader.readVarLong(), reader.readVarLong(), version),
+                : new WriteBudget(
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    version.isAtLeast(EntryVersion.V3)
+                        ? new WriteBudget.HeapState(reader.readVarLong(), reader.readVarLong())
+                        : WriteBudget.HeapState.UNLIMITED,
+                    version),
             reader.readList(WriteBatch.CODEC::read))
         : new Command(ShardCommand.CODEC.read(reader), version);
   }

@@ -9,6 +9,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
@@ -88,7 +89,7 @@ public final class ImportStore {
   public CompletableFuture<Void> stageExport(
       ExportId export, Function<Path, CompletableFuture<Void>> downloader) {
     if (completeExports.contains(export)) {
-      return prepareOrDeleteExport(export);
+      return prepareOrDeleteExport(export, engine::prepareImport);
     }
     partialExports.add(export);
     return downloader
@@ -104,7 +105,7 @@ public final class ImportStore {
             _ -> {
               partialExports.remove(export);
               completeExports.add(export);
-              return prepareOrDeleteExport(export);
+              return prepareNewExport(export);
             },
             writerExecutor);
   }
@@ -130,7 +131,9 @@ public final class ImportStore {
     engine = newEngine;
     CompletableFuture<?>[] preparations =
         List.copyOf(completeExports).stream()
-            .map(export -> prepareExport(export).exceptionally(this::ignoreDamage))
+            .map(
+                export ->
+                    prepareExport(export, engine::prepareImport).exceptionally(this::ignoreDamage))
             .toArray(CompletableFuture<?>[]::new);
     return CompletableFuture.allOf(preparations);
   }
@@ -164,9 +167,26 @@ public final class ImportStore {
         .forEach(this::deletePartialExport);
   }
 
+  /**
+   * Deletes a download that does not fit the heap, which the next start would otherwise have to
+   * load.
+   */
+  private CompletableFuture<Void> prepareNewExport(ExportId export) {
+    return prepareOrDeleteExport(export, engine::prepareNewImport)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && KavraException.from(failure).getType() == ErrorType.TOO_LARGE
+                  && !isPrepared(export)) {
+                deleteCompleteExport(export);
+              }
+            });
+  }
+
   /** Deletes damaged files, so that the next request downloads them again. */
-  private CompletableFuture<Void> prepareOrDeleteExport(ExportId export) {
-    return prepareExport(export)
+  private CompletableFuture<Void> prepareOrDeleteExport(
+      ExportId export, Function<Path, CompletableFuture<PreparedImport>> loader) {
+    return prepareExport(export, loader)
         .whenComplete(
             (_, failure) -> {
               if (failure != null && isDamage(failure)) {
@@ -175,10 +195,11 @@ public final class ImportStore {
             });
   }
 
-  private CompletableFuture<Void> prepareExport(ExportId export) {
+  private CompletableFuture<Void> prepareExport(
+      ExportId export, Function<Path, CompletableFuture<PreparedImport>> loader) {
     ShardEngine preparingEngine = engine;
-    return preparingEngine
-        .prepareImport(getPath(export))
+    return loader
+        .apply(getPath(export))
         .exceptionallyComposeAsync(
             failure -> failedFuture(classifyFailure(export, KavraException.unwrap(failure))),
             fileExecutor)

@@ -11,11 +11,14 @@ import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.io.DamagedFileException;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.replication.CheckpointRequiredException;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.files.FileSet;
+import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -285,7 +288,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
             .thenCompose(
                 state ->
                     CompletableFuture.supplyAsync(
-                            () -> openContent(download, state.metadata()), fileExecutor)
+                            () -> openPeerContent(download, state.metadata()), fileExecutor)
                         .thenComposeAsync(
                             newContent -> adoptCheckpoint(download, newContent), writerExecutor)
                         .thenApply(_ -> requireNonNull(state.groupState())));
@@ -296,6 +299,31 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   @Override
   public long getBacklogBytes() {
     return getEngine().isBufferFull() ? getEngine().getStatistics().bufferBytes() : 0;
+  }
+
+  @Override
+  public boolean isBacklogStalled() {
+    return getEngine().isFlushStalled();
+  }
+
+  @Override
+  public boolean isBacklogOverrun() {
+    return getEngine().isBufferOverrun();
+  }
+
+  @Override
+  public long getReachedMemoryLimitBytes() {
+    return getEngine().getReachedColumnLimitBytes();
+  }
+
+  @Override
+  public long getFreeHeapBytes() {
+    return getEngine().getFreeHeapBytes();
+  }
+
+  @Override
+  public boolean isMemoryOverrun() {
+    return getEngine().isColumnLimitOverrun();
   }
 
   /** Closes the engine once no checkpoint is being written. Call after the group has closed. */
@@ -348,6 +376,17 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       return CheckpointState.decode(engineFactory.readCheckpointState(checkpoint));
     } catch (IOException e) {
       throw new CorruptCheckpointException(checkpoint, e);
+    }
+  }
+
+  /**
+   * If the heap cannot hold both contents, the replica is replaced, which frees the old one first.
+   */
+  private Content openPeerContent(Path download, ShardMetadata metadata) {
+    try {
+      return openContent(download, metadata);
+    } catch (KavraException e) {
+      throw e.getType() == ErrorType.TOO_LARGE ? new InsufficientSpaceException(e) : e;
     }
   }
 

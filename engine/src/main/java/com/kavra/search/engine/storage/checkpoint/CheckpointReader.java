@@ -3,15 +3,13 @@ package com.kavra.search.engine.storage.checkpoint;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.LeafColumns;
-import com.kavra.search.engine.leaf.LeafContent;
-import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.storage.state.ColumnsFile;
 import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -24,13 +22,33 @@ import org.apache.lucene.store.Directory;
 
 /** Verifies and loads what {@link CheckpointWriter} wrote, without modifying it. */
 public final class CheckpointReader {
-  /** Leaves that belong to no engine yet, with one reference each. */
+  /** Why a directory is loaded, which decides how much heap it may take. */
+  public enum Purpose {
+    /** Its chunks stay on the heap while the node's write buffer has room. */
+    CHECKPOINT,
+    /**
+     * An import that the log may need. Nothing flushes an import, so its chunks become segments.
+     */
+    STORED_IMPORT,
+    /** An import that may still be refused. */
+    NEW_IMPORT
+  }
+
+  /**
+   * Leaves that belong to no engine yet, with one reference each.
+   *
+   * @param reservation counts their heap until an engine does
+   */
   public record LoadedContent(
-      List<OpenLeaf> leaves, List<PartitionCounters> partitions, long textChangeCount)
+      List<OpenLeaf> leaves,
+      List<PartitionCounters> partitions,
+      long textChangeCount,
+      EngineMemory.Account reservation)
       implements PreparedImport {
     @Override
     public void discard() {
       leaves.forEach(OpenLeaf::release);
+      reservation.close();
     }
   }
 
@@ -55,44 +73,41 @@ public final class CheckpointReader {
     return ids;
   }
 
-  /** Links the leaves into the working directory and opens them. */
-  public static LoadedContent load(EngineContext context, Path path) throws IOException {
-    List<OpenLeaf> leaves = new ArrayList<>();
+  /**
+   * Links the leaves into the working directory and opens them, or throws a 413 if their columns do
+   * not fit the heap.
+   */
+  public static LoadedContent load(EngineContext context, Path path, Purpose purpose)
+      throws IOException {
     try (Directory directory = openExisting(path)) {
       Manifest manifest = Manifest.read(directory);
+      long columnBytes = 0;
       for (Manifest.LeafEntry entry : manifest.leaves()) {
-        context.checkNotClosed();
-        LeafColumns columns =
+        columnBytes +=
             ColumnsFile.FORMAT.read(
                 directory,
                 ColumnsFile.getFileName(entry.files().baseName()),
-                input -> LeafColumns.readFrom(input, context.undoLog()));
-        leaves.add(
-            new OpenLeaf(
-                openContent(context.workingDirectory(), path, entry.files()),
-                columns,
-                new IntOpenHashSet(entry.partitionOrdinals()),
-                context.backgroundExecutor()));
+                LeafColumns::measureStored);
       }
-      return new LoadedContent(leaves, manifest.partitions(), manifest.textChangeCount());
-    } catch (IOException | RuntimeException e) {
-      leaves.forEach(OpenLeaf::release);
-      throw e;
-    }
-  }
-
-  private static LeafContent openContent(
-      WorkingDirectory workingDirectory, Path path, LeafFiles storedFiles) throws IOException {
-    LeafFiles files = workingDirectory.linkFrom(path, storedFiles);
-    try {
-      if (files.extensions().contains(BufferChunk.EXTENSION)) {
-        return BufferChunk.load(workingDirectory, files);
+      EngineMemory.Account reservation =
+          purpose == Purpose.NEW_IMPORT
+              ? context.memory().reserveImportedColumns(columnBytes)
+              : context.memory().reserveStoredColumns(path, columnBytes);
+      LoadedContent content =
+          new LoadedContent(
+              new ArrayList<>(), manifest.partitions(), manifest.textChangeCount(), reservation);
+      LeafLoader loader =
+          new LeafLoader(context, path, directory, reservation, purpose == Purpose.CHECKPOINT);
+      try {
+        for (Manifest.LeafEntry entry : manifest.leaves()) {
+          context.checkNotClosed();
+          loader.loadLeaf(entry).ifPresent(content.leaves::add);
+        }
+        return content;
+      } catch (IOException | RuntimeException e) {
+        content.discard();
+        throw e;
       }
-      workingDirectory.verifyChecksums(files, fileName -> !Segment.isSourceFile(fileName));
-      return Segment.open(workingDirectory, files);
-    } catch (IOException e) {
-      workingDirectory.delete(files);
-      throw e;
     }
   }
 

@@ -17,15 +17,24 @@ final class MergePolicy {
    *
    * @param currentCount its live documents and tombstones
    * @param deadShare the share of its disk bytes that a merge would free
+   * @param deadDocumentShare the share of its columns that a merge would free
    */
   record Candidate<T>(
-      T segment, int currentCount, double deadShare, boolean isClustered, Cost mergeCost) {}
+      T segment,
+      int currentCount,
+      double deadShare,
+      double deadDocumentShare,
+      boolean isClustered,
+      Cost mergeCost) {}
 
   /** A bulk load soon merges a smaller segment again, so ordering it would be wasted. */
   private static final int LOADING_CLUSTERED_SCALE = 100;
 
   /** Under a storm of text updates, this halves the rewrites of the largest segment. */
   private static final double LOADING_DEAD_SHARE_SCALE = 1.6;
+
+  /** The share of dead documents that is worth a rewrite while the heap is scarce. */
+  private static final double MIN_RECLAIMED_SHARE = 0.05;
 
   private final EngineSettings settings;
 
@@ -53,6 +62,24 @@ final class MergePolicy {
         selectAffordable(
             sorted.subList(sorted.size() - settings.mergeFactor(), sorted.size()), limit);
     return smallest.size() > 1 ? smallest : List.of();
+  }
+
+  /**
+   * Returns the segment with the highest share of dead documents that is due by itself, or none.
+   * Its {@code limit} is higher than that of a merge, so that dead documents can be removed from
+   * any segment.
+   */
+  <T> List<Candidate<T>> findRewrite(
+      List<Candidate<T>> candidates, Workload workload, Cost limit, boolean isHeapScarce) {
+    return candidates.stream()
+        .filter(candidate -> candidate.mergeCost.fits(limit))
+        .filter(
+            candidate ->
+                (isHeapScarce && candidate.deadDocumentShare > MIN_RECLAIMED_SHARE)
+                    || isDue(List.of(candidate), workload, limit))
+        .max(Comparator.comparingDouble(Candidate::deadDocumentShare))
+        .stream()
+        .toList();
   }
 
   /** Returns whether {@code merge} should order its documents by topic. */

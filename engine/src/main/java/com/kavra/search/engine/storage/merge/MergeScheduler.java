@@ -7,7 +7,9 @@ import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
 import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.mapping.Mapping;
@@ -59,6 +61,12 @@ public final class MergeScheduler {
    */
   private static final double URGENT_BACKLOG_SHARE = 0.5;
 
+  /** The share past which the node runs only {@link #MAX_MERGE_COUNT} merges. */
+  private static final double FLUSH_PRIORITY_BACKLOG_SHARE = 0.125;
+
+  /** The share of the node's column limit from which merges remove dead documents early. */
+  private static final double RECLAIMING_COLUMN_SHARE = 0.9;
+
   private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -71,6 +79,8 @@ public final class MergeScheduler {
 
   private final EngineContext context;
   private final LeafSet leaves;
+  private final MergeBudget mergeBudget;
+  private final EngineMemory.Account account;
   private final Supplier<Mapping> mappingSupplier;
   private final WorkloadDetector workloadDetector;
   private final DocumentClusterer clusterer = new DocumentClusterer();
@@ -98,6 +108,8 @@ public final class MergeScheduler {
       Runnable installListener) {
     this.context = context;
     this.leaves = leaves;
+    this.mergeBudget = context.memory().getMergeBudget();
+    this.account = context.memory().openAccount();
     this.mappingSupplier = mappingSupplier;
     this.workloadDetector = new WorkloadDetector(isEmpty);
     this.policy = new MergePolicy(context.settings());
@@ -121,6 +133,9 @@ public final class MergeScheduler {
           Cost.NONE,
           policy.shouldClusterFlush(documentCount, workloadDetector.getWorkload()));
     }
+    if (unfinishedFlushes.isEmpty()) {
+      account.setFlushFailing(false);
+    }
     while (mergeCount < MAX_MERGE_COUNT && tryStartMerge()) {
       mergeCount++;
     }
@@ -128,6 +143,10 @@ public final class MergeScheduler {
         workloadDetector.getWorkload() != Workload.SERVING
             && !findMerge(Workload.SERVING).isEmpty();
     pendingMergeCount = mergeCount + (isMergeDeferred ? 1 : 0);
+  }
+
+  public void close() {
+    account.close();
   }
 
   /** Returns the merges that run, or that wait for the workload to change. Thread-safe. */
@@ -143,7 +162,7 @@ public final class MergeScheduler {
     long diskBytes =
         leaves.getLeaves().stream().mapToLong(leaf -> leaf.getContent().getDiskBytes()).sum();
     // A merge may be waiting for space, which other work frees.
-    if (diskBytes > context.mergeBudget().getAvailable(freeDiskBytes).diskBytes()
+    if (diskBytes > mergeBudget.getAvailable(freeDiskBytes).diskBytes()
         && diskMeasurement.isDone()) {
       diskMeasurement =
           CompletableFuture.runAsync(this::measureFreeDisk, context.backgroundExecutor());
@@ -191,19 +210,32 @@ public final class MergeScheduler {
   }
 
   private List<Candidate<OpenLeaf>> findMerge(Workload workload) {
-    return policy.findMerge(
+    List<Candidate<OpenLeaf>> candidates =
         leaves.getLeaves().stream()
             .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
-            .map(this::createCandidate)
-            .toList(),
+            .map(MergeScheduler::createCandidate)
+            .toList();
+    Cost limit = mergeBudget.getAvailable(freeDiskBytes);
+    List<Candidate<OpenLeaf>> merge = policy.findMerge(candidates, workload, limit);
+    if (!merge.isEmpty() || !mergeBudget.permitsLargeRewrite()) {
+      return merge;
+    }
+    return policy.findRewrite(
+        candidates,
         workload,
-        context.mergeBudget().getAvailable(freeDiskBytes));
+        new Cost(limit.diskBytes(), context.memory().getMaxRewriteBytes()),
+        context.memory().hasReachedColumnLimit(RECLAIMING_COLUMN_SHARE));
   }
 
   private boolean tryStartMerge() {
+    // Flushes wait for the same threads, and the merges of many shards would let the buffer fill.
+    if (leaves.isNodeBacklogOver(FLUSH_PRIORITY_BACKLOG_SHARE)
+        && mergeBudget.getMergeCount() >= MAX_MERGE_COUNT) {
+      return false;
+    }
     List<Candidate<OpenLeaf>> merge = findMerge(workloadDetector.getWorkload());
     Cost cost = merge.stream().map(Candidate::mergeCost).reduce(Cost.NONE, Cost::add);
-    if (merge.isEmpty() || !context.mergeBudget().tryReserve(cost, freeDiskBytes)) {
+    if (merge.isEmpty() || !mergeBudget.tryReserve(cost, merge.size() == 1, freeDiskBytes)) {
       return false;
     }
     start(
@@ -213,8 +245,7 @@ public final class MergeScheduler {
     return true;
   }
 
-  /** Any one segment fits the heap limit, so that its dead documents can always be removed. */
-  private Candidate<OpenLeaf> createCandidate(OpenLeaf leaf) {
+  private static Candidate<OpenLeaf> createCandidate(OpenLeaf leaf) {
     Segment segment = (Segment) leaf.getContent();
     int currentCount = leaf.getCurrentCount();
     long documentBytes =
@@ -226,10 +257,9 @@ public final class MergeScheduler {
         leaf,
         currentCount,
         1 - segment.estimateUsedShare(currentCount),
+        1 - (double) currentCount / segment.getDocumentCount(),
         segment.isClustered(),
-        new Cost(
-            segment.estimateMergeBytes(currentCount),
-            Math.min(heapBytes, context.mergeBudget().getHeapLimitBytes())));
+        new Cost(segment.estimateMergeBytes(currentCount), heapBytes));
   }
 
   private void start(List<OpenLeaf> inputs, Cost reservedCost, boolean isClustered) {
@@ -311,7 +341,9 @@ public final class MergeScheduler {
         task.buildSegment(createPacer(task.isFlush()));
       } finally {
         measureFreeDisk();
-        context.mergeBudget().release(reservedCost);
+        if (!task.isFlush()) {
+          mergeBudget.release(reservedCost);
+        }
       }
       return null;
     } catch (IOException | RuntimeException e) {
@@ -329,7 +361,9 @@ public final class MergeScheduler {
       task.release();
       return;
     }
-    if (!task.isFlush()) {
+    if (task.isFlush()) {
+      account.setFlushFailing(failure != null && !task.isObsolete());
+    } else {
       mergeCount--;
     }
     if (task.isObsolete()) {

@@ -122,8 +122,7 @@ final class MergeTask {
     changedDocuments.forEach(changed -> changed.drain(_ -> {}));
     LeafColumns columns = selected.copyColumns(context.undoLog(), LATEST);
     OpenLeaf leaf =
-        new OpenLeaf(
-            segment, columns, selected.getPartitionOrdinals(), context.backgroundExecutor());
+        new OpenLeaf(segment, columns, selected.getPartitionOrdinals(), context.closeExecutor());
     output = new Output(leaf, selection);
     leaf.prepareForSearches(inputLeaves.stream().map(OpenLeaf::getColumns).toList());
     int round = 0;

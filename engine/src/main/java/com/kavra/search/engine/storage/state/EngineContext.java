@@ -12,7 +12,8 @@ import java.util.function.Supplier;
  *
  * @param helperExecutor runs the helpers of the writer
  * @param indexingExecutor runs flushes and merges, and may be paused
- * @param backgroundExecutor runs checkpoints, exports, imports and file deletion
+ * @param backgroundExecutor runs checkpoints, exports and imports
+ * @param closeExecutor frees unused leaves
  * @param mergePacers creates an action that a merge runs between its steps, and that may sleep
  */
 public record EngineContext(
@@ -24,8 +25,9 @@ public record EngineContext(
     Executor helperExecutor,
     Executor indexingExecutor,
     Executor backgroundExecutor,
+    Executor closeExecutor,
     Supplier<Runnable> mergePacers,
-    MergeBudget mergeBudget,
+    EngineMemory memory,
     AtomicBoolean closed) {
 
   /** Throws if the engine was closed, to stop background work. */

@@ -6,10 +6,11 @@ import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ public final class LeafSet {
   /** Adding up a chunk's memory visits every field, so it is done once per this many bytes. */
   private static final int MEMORY_CHECK_INTERVAL_BYTES = 16 << 10;
 
-  /** The least that a document counts toward that interval, since it may add a dense column. */
+  /** The least that a document or tombstone counts toward that interval. */
   private static final int MIN_DOCUMENT_BYTES = 1 << 10;
 
   /** What a field takes for each document of a chunk, while its array doubles. */
@@ -33,12 +34,18 @@ public final class LeafSet {
   /** The multiple that it may reach behind a backlog of that size. */
   private static final int MAX_CHUNK_SCALE = 12;
 
+  /** A chunk that fewer documents have filled says nothing about the size of the next. */
+  private static final int MIN_TYPICAL_DOCUMENT_COUNT = 4_096;
+
+  /** Smaller columns of a growing chunk are not worth an early flush. */
+  private static final int MIN_RELEASED_COLUMN_BYTES = 256 << 10;
+
   private static final Comparator<OpenLeaf> ORDER =
       Comparator.comparingInt(
           leaf -> leaf.isBuffered() ? 0 : -leaf.getContent().getDocumentCount());
 
   private final EngineContext context;
-  private final LongSupplier nodeBacklogBytes;
+  private final EngineMemory.Account account;
   private final List<OpenLeaf> leaves = new ArrayList<>();
 
   private @Nullable OpenLeaf growingLeaf;
@@ -48,10 +55,17 @@ public final class LeafSet {
   private long frozenBytes;
   private long growingSinceNanos;
 
-  /** {@code nodeBacklogBytes} sums {@link #getBacklogBytes} over the engines of the node. */
-  public LeafSet(EngineContext context, LongSupplier nodeBacklogBytes) {
+  /**
+   * By field ordinal, the entries of the growing chunk's arrays. Helper threads grow some of those
+   * later, so a measurement would come too late.
+   */
+  private int[] denseEntryCounts = {};
+
+  private long denseBytes;
+
+  public LeafSet(EngineContext context) {
     this.context = context;
-    this.nodeBacklogBytes = nodeBacklogBytes;
+    this.account = context.memory().openAccount();
   }
 
   public List<OpenLeaf> getLeaves() {
@@ -85,10 +99,13 @@ public final class LeafSet {
                   context.workingDirectory(), context.settings().maxTailTokenCount(), nextCapacity),
               new LeafColumns(context.undoLog()),
               IntSet.of(),
-              context.backgroundExecutor());
+              context.closeExecutor());
       leaves.add(growingLeaf);
       growingBytes = 0;
+      denseBytes = 0;
+      Arrays.fill(denseEntryCounts, 0);
       growingSinceNanos = System.nanoTime();
+      uncheckedBytes = MEMORY_CHECK_INTERVAL_BYTES;
     }
     return growingLeaf;
   }
@@ -100,7 +117,7 @@ public final class LeafSet {
     uncheckedBytes += Math.max(MIN_DOCUMENT_BYTES, addedBytes);
     if (growingLeaf != null && uncheckedBytes >= MEMORY_CHECK_INTERVAL_BYTES) {
       uncheckedBytes = 0;
-      growingBytes = growingLeaf.getMemoryBytes();
+      growingBytes = Math.max(growingLeaf.getMemoryBytes(), denseBytes);
     }
     return freezeIfFull();
   }
@@ -114,6 +131,11 @@ public final class LeafSet {
     if (growingLeaf == null) {
       return false;
     }
+    updateAccount();
+    if (growingBytes >= context.memory().getGrowingShareBytes()) {
+      freezeEarly(growingLeaf);
+      return true;
+    }
     BufferChunk chunk = (BufferChunk) growingLeaf.getContent();
     if (!isFull(chunk, 1) || !isFull(chunk, computeChunkScale())) {
       return false;
@@ -123,24 +145,54 @@ public final class LeafSet {
   }
 
   /**
-   * Freezes the growing chunk if a document with {@code fieldCount} fields could overfill it, and
-   * returns whether it did. Each field has an entry for every document of a chunk.
+   * Freezes the growing chunk if a document with {@code fieldOrdinals} would overfill it, and
+   * returns whether it did. Each field has an entry for every earlier document of a chunk.
    */
-  public boolean freezeBeforeDocument(int fieldCount) {
-    if (growingLeaf == null
-        || (long) fieldCount * growingLeaf.getContent().getDocumentCount() * DENSE_FIELD_BYTES
-            <= BUSY_CHUNK_SCALE * context.settings().chunkBytes()) {
+  public boolean freezeBeforeDocument(int[] fieldOrdinals) {
+    if (growingLeaf == null) {
       return false;
     }
-    freezeChunk(growingLeaf);
-    return true;
+    int entryCount = growingLeaf.getContent().getDocumentCount() + 1;
+    long addedBytes = 0;
+    for (int ordinal : fieldOrdinals) {
+      denseEntryCounts = ArrayUtil.grow(denseEntryCounts, ordinal + 1);
+      addedBytes += (long) (entryCount - denseEntryCounts[ordinal]) * DENSE_FIELD_BYTES;
+      uncheckedBytes += denseEntryCounts[ordinal] == 0 ? MIN_DOCUMENT_BYTES : 0;
+      denseEntryCounts[ordinal] = entryCount;
+    }
+    denseBytes += addedBytes;
+    growingBytes += addedBytes;
+    return freezeIfFull();
+  }
+
+  /**
+   * If the node's columns are at their limit, frees the indexes that searches built on them, and
+   * has the growing chunk flushed, which drops its dead documents.
+   */
+  public void releaseColumnMemoryIfFull() {
+    if (context.memory().hasReachedColumnLimit(1)) {
+      leaves.forEach(leaf -> leaf.getColumns().discardIndexes());
+      if (growingLeaf != null
+          && growingLeaf.getColumns().getMemoryBytes() >= MIN_RELEASED_COLUMN_BYTES) {
+        freezeEarly(growingLeaf);
+      }
+    }
+  }
+
+  /** Freezes a chunk because the node lacks memory, so the next one starts small. */
+  private void freezeEarly(OpenLeaf leaf) {
+    freezeChunk(leaf);
+    nextCapacity = ChunkCapacity.MINIMUM;
   }
 
   private void freezeChunk(OpenLeaf leaf) {
     context.tokenPipeline().finishTasks();
     BufferChunk chunk = (BufferChunk) leaf.getContent();
     chunk.freeze();
-    nextCapacity = chunk.measureCapacity();
+    nextCapacity =
+        chunk.getDocumentCount() < MIN_TYPICAL_DOCUMENT_COUNT
+            ? ChunkCapacity.MINIMUM
+            : chunk.measureCapacity();
     leaf.markFrozen();
     growingLeaf = null;
     updateFrozenBytes();
@@ -167,26 +219,27 @@ public final class LeafSet {
    * Returns whether the node's engines use over {@code share} of their buffer limit. Thread-safe.
    */
   public boolean isNodeBacklogOver(double share) {
-    return (double) nodeBacklogBytes.getAsLong()
-        > share * (double) context.settings().bufferLimitBytes();
+    return (double) context.memory().getBacklogBytes()
+        > share * (double) context.memory().getBufferLimitBytes();
   }
 
   private boolean isChunkYoung() {
     return System.nanoTime() - growingSinceNanos < context.settings().minChunkAge().toNanos();
   }
 
-  public boolean hasFrozenChunk() {
+  private boolean hasFrozenChunk() {
     return frozenBytes > 0;
   }
 
   /**
-   * Returns the heap bytes that flushes are certain to free. A growing chunk's normal size is not
-   * among them, because the shard may get no further write.
+   * The backlog is what flushes are certain to free. A growing chunk's normal size is not part of
+   * it, because the shard may get no further write.
    */
-  public long getBacklogBytes() {
-    return growingLeaf == null
-        ? frozenBytes
-        : frozenBytes + Math.max(0, growingBytes - context.settings().chunkBytes());
+  private void updateAccount() {
+    long totalBytes = growingLeaf == null ? 0 : growingBytes;
+    long normalBytes = Math.min(totalBytes, context.settings().chunkBytes());
+    account.setGrowingBytes(normalBytes);
+    account.setBacklogBytes(frozenBytes + totalBytes - normalBytes);
   }
 
   /** Adds a leaf that no longer grows, and takes over the caller's reference. */
@@ -204,7 +257,7 @@ public final class LeafSet {
     if (leaf == growingLeaf) {
       growingLeaf = null;
     }
-    leaf.markRemoved();
+    leaf.markRemoved(context.memory());
     leaf.release();
     updateFrozenBytes();
   }
@@ -214,5 +267,6 @@ public final class LeafSet {
     for (OpenLeaf leaf : leaves) {
       frozenBytes += leaf.isBuffered() && leaf != growingLeaf ? leaf.getMemoryBytes() : 0;
     }
+    updateAccount();
   }
 }

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.function.LongSupplier;
 
 /** The disk space and heap that the running merges of a node's engines reserve. Thread-safe. */
 public final class MergeBudget {
@@ -20,34 +21,55 @@ public final class MergeBudget {
   /** This share is always available, so that large merges block no small one. */
   private static final int SMALL_MERGE_DIVISOR = 16;
 
-  private final long heapLimitBytes;
+  private final LongSupplier heapLimitSupplier;
+
+  /** Changed only under the lock of this object. */
+  private volatile Cost reserved = Cost.NONE;
 
   @GuardedBy("this")
-  private Cost reserved = Cost.NONE;
+  private int mergeCount;
 
-  public MergeBudget(long heapLimitBytes) {
-    this.heapLimitBytes = heapLimitBytes;
+  MergeBudget(LongSupplier heapLimitSupplier) {
+    this.heapLimitSupplier = heapLimitSupplier;
   }
 
-  public long getHeapLimitBytes() {
-    return heapLimitBytes;
+  /** Returns the merges that run or wait for a thread. */
+  public synchronized int getMergeCount() {
+    return mergeCount;
+  }
+
+  long getReservedHeapBytes() {
+    return reserved.heapBytes;
+  }
+
+  /** Returns whether only small merges run, beside which a rewrite may exceed the heap limit. */
+  public boolean permitsLargeRewrite() {
+    return reserved.heapBytes <= heapLimitSupplier.getAsLong() / SMALL_MERGE_DIVISOR;
   }
 
   /** Returns what one more merge may take. Half of the disk space stays for the log and flushes. */
   public synchronized Cost getAvailable(long freeDiskBytes) {
+    long heapLimitBytes = heapLimitSupplier.getAsLong();
     return new Cost(
         Math.max((freeDiskBytes - reserved.diskBytes) / 2, freeDiskBytes / SMALL_MERGE_DIVISOR),
         Math.max(heapLimitBytes - reserved.heapBytes, heapLimitBytes / SMALL_MERGE_DIVISOR));
   }
 
-  /** Reserves {@code cost} and returns true, if it is available. */
-  public synchronized boolean tryReserve(Cost cost, long freeDiskBytes) {
-    boolean isAvailable = cost.fits(getAvailable(freeDiskBytes));
+  /**
+   * Reserves {@code cost} and returns true, if it is available.
+   *
+   * @param isRewrite whether the merge has one input; see {@link #permitsLargeRewrite}
+   */
+  public synchronized boolean tryReserve(Cost cost, boolean isRewrite, long freeDiskBytes) {
+    Cost limitedCost = isRewrite && permitsLargeRewrite() ? new Cost(cost.diskBytes, 0) : cost;
+    boolean isAvailable = limitedCost.fits(getAvailable(freeDiskBytes));
     reserved = isAvailable ? reserved.add(cost) : reserved;
+    mergeCount += isAvailable ? 1 : 0;
     return isAvailable;
   }
 
   public synchronized void release(Cost cost) {
+    mergeCount--;
     reserved = reserved.add(new Cost(-cost.diskBytes, -cost.heapBytes));
   }
 }

@@ -50,6 +50,7 @@ public final class OpenLeaf {
   private @Nullable Set<PartitionId> cachedPartitions;
 
   private volatile boolean isRemoved;
+  private volatile Runnable closeListener = () -> {};
   private long frozenNanos = System.nanoTime();
   private long verifiedNanos = System.nanoTime();
   private boolean isVerificationRequested;
@@ -210,7 +211,11 @@ public final class OpenLeaf {
     return isRemoved;
   }
 
-  void markRemoved() {
+  /** Counts the leaf in {@code memory} until it is closed. The caller must hold a reference. */
+  void markRemoved(EngineMemory memory) {
+    long memoryBytes = getMemoryBytes();
+    memory.addRemovedLeafBytes(memoryBytes);
+    closeListener = () -> memory.addRemovedLeafBytes(-memoryBytes);
     isRemoved = true;
   }
 
@@ -237,6 +242,7 @@ public final class OpenLeaf {
   }
 
   private void close() {
+    closeListener.run();
     growingCacheScope.closeScope();
     cacheScope.closeScope();
     try {

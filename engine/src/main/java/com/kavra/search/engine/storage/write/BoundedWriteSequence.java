@@ -46,13 +46,17 @@ public final class BoundedWriteSequence implements WriteSequence {
 
   @Override
   public OperationOutcome apply(int index, PartitionId partition) {
-    OperationOutcome outcome = getRemainingWrites().apply(index - firstIndex, partition);
-    if (isFlushRequired.getAsBoolean()) {
-      close();
-      firstIndex = index + 1;
-      flushAction.run();
+    try {
+      OperationOutcome outcome = getRemainingWrites().apply(index - firstIndex, partition);
+      if (isFlushRequired.getAsBoolean()) {
+        close();
+        firstIndex = index + 1;
+        flushAction.run();
+      }
+      return outcome;
+    } finally {
+      DocumentMemory.unlockLargeDocument();
     }
-    return outcome;
   }
 
   @Override

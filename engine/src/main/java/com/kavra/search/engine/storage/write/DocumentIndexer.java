@@ -1,9 +1,11 @@
 package com.kavra.search.engine.storage.write;
 
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.ParsedDocument;
+import com.kavra.search.scheduler.HeapReservation;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * handles one large document at a time, over all its shards. Confined to the writer thread.
  */
 final class DocumentIndexer {
-
-  /** Guards the share of this process's heap that one document may take. */
-  private static final Object LARGE_DOCUMENT_LOCK = new Object();
 
   private final EngineContext context;
   private final DocumentPreparer preparer;
@@ -25,19 +24,24 @@ final class DocumentIndexer {
   }
 
   /**
-   * Passes the analysed form of {@code parsed} to {@code store}, or throws a 413 if that needs more
-   * than {@code maxMemoryBytes} or exceeds a limit of an analyzer. With {@link
-   * TokenCounter#UNLIMITED} it omits such fields instead.
+   * Passes the analysed form of {@code parsed} to {@code store}, or throws a 413 or 429 if that
+   * exceeds {@code budget} or a limit of an analyzer. With {@link WriteBudget#UNLIMITED} it omits
+   * such fields instead.
    */
   void indexDocument(
-      String id, ParsedDocument parsed, long maxMemoryBytes, Consumer<PreparedDocument> store) {
-    PreparedDocument ordinary = tryPrepareOrdinary(parsed, maxMemoryBytes);
+      String id, ParsedDocument parsed, WriteBudget budget, Consumer<PreparedDocument> store) {
+    PreparedDocument ordinary = tryPrepareOrdinary(parsed, budget.documentMemoryBytes());
     if (ordinary != null) {
       store.accept(ordinary);
       return;
     }
-    synchronized (LARGE_DOCUMENT_LOCK) {
-      store.accept(prepareLarge(id, parsed, maxMemoryBytes));
+    DocumentMemory.lockLargeDocument();
+    TokenCounter counter = countTokens(id, parsed, budget);
+    long maxMemoryBytes = context.settings().maxDocumentMemoryBytes();
+    try (var _ =
+        HeapReservation.reserveUnconditionally(
+            Math.min(counter.getTokenMemoryBytes(), maxMemoryBytes))) {
+      store.accept(preparer.prepareCounted(parsed, counter, maxMemoryBytes));
       context.tokenPipeline().finishTasks();
     }
   }
@@ -54,13 +58,20 @@ final class DocumentIndexer {
     }
   }
 
-  private PreparedDocument prepareLarge(String id, ParsedDocument parsed, long maxMemoryBytes) {
+  private TokenCounter countTokens(String id, ParsedDocument parsed, WriteBudget budget) {
+    long maxMemoryBytes = budget.documentMemoryBytes();
     TokenCounter counter = new TokenCounter(parsed, maxMemoryBytes);
     if (!preparer.tryCountTokens(parsed, counter)) {
       throw ErrorType.TOO_LARGE.createException(
           "[%s]: indexing the document needs more than the limit of %d bytes of memory, a third of the heap; shorten it, or map fewer sub-fields",
           id, maxMemoryBytes);
     }
-    return preparer.prepareCounted(parsed, counter, context.settings().maxDocumentMemoryBytes());
+    long freeBytes = budget.heapState().freeBytes();
+    if (counter.getMemoryBytes() > freeBytes) {
+      throw ErrorType.BUSY.createException(
+          "[%s]: indexing the document needs %d bytes of memory, but the free heap on a node of the shard limits it to %d; retry later",
+          id, counter.getMemoryBytes(), freeBytes);
+    }
+    return counter;
   }
 }

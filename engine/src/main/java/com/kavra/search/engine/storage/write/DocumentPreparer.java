@@ -44,15 +44,21 @@ public final class DocumentPreparer {
 
   private final Mapping mapping;
   private final List<Optional<TextAnalyzer>> analyzersByOrdinal;
+  private final DocumentMemory memory;
 
   DocumentPreparer(IndexSchema schema) {
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
     mapping = schema.mapping();
     analyzersByOrdinal = mapping.getFields().stream().map(analyzers::findIndexAnalyzer).toList();
+    memory = new DocumentMemory(mapping);
   }
 
   public Mapping getMapping() {
     return mapping;
+  }
+
+  DocumentMemory getMemory() {
+    return memory;
   }
 
   /** Prepares an ordinary document, or returns null for a larger one. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.ColumnValue;
 import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.DocumentStatus;
@@ -112,7 +113,7 @@ public final class DocumentStore {
   /** Adds a document for an id that has neither a document nor a tombstone in the partition. */
   public void addDocument(
       DocumentKey key, int partitionOrdinal, PreparedDocument prepared, long version, long seqNo) {
-    if (leaves.freezeBeforeDocument(prepared.getFieldCount())) {
+    if (leaves.freezeBeforeDocument(prepared.listFieldOrdinals())) {
       freezeListener.run();
     }
     OpenLeaf leaf = leaves.getGrowingLeaf();
@@ -223,6 +224,25 @@ public final class DocumentStore {
     DocumentKey key = DocumentKey.of(state.id());
     CurrentDocument current = find(key, partitionOrdinal);
     byte[] source = state.source();
+    long sourceBytes =
+        source == null
+            ? 0
+            : Math.max(
+                source.length,
+                current == null || !current.isLive() ? 0 : current.getSourceRecordLength());
+    preparer
+        .getMemory()
+        .runWithMemory(
+            sourceBytes, () -> replaceState(key, partitionOrdinal, current, state, entryVersion));
+  }
+
+  private void replaceState(
+      DocumentKey key,
+      int partitionOrdinal,
+      @Nullable CurrentDocument current,
+      DocumentState state,
+      EntryVersion entryVersion) {
+    byte[] source = state.source();
     if (entryVersion.isAtLeast(EntryVersion.V3)) {
       getCounters(partitionOrdinal).updateLateFields(getMapping(), entryVersion);
     }
@@ -243,7 +263,7 @@ public final class DocumentStore {
       indexer.indexDocument(
           state.id(),
           DocumentParser.parseStored(getMapping(), source, entryVersion),
-          TokenCounter.UNLIMITED,
+          WriteBudget.UNLIMITED,
           prepared ->
               addDocument(
                   key, partitionOrdinal, prepared, state.version(), state.sequenceNumber()));

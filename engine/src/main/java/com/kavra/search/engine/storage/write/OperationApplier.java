@@ -81,18 +81,30 @@ final class OperationApplier {
           yield update.upsert() == null ? 0 : update.upsert().length;
         }
         ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
-        boolean needsNoSource =
-            (comparison == ColumnComparison.DIFFERENT
-                    || comparison == ColumnComparison.EQUAL_LITERALS)
-                && !store.mayHaveUnindexedField(current);
-        yield needsNoSource ? 0 : (long) current.getSourceRecordLength() + update.patch().length;
+        yield computeSourceBytes(store, current, update, comparison);
       }
     };
   }
 
+  private static long computeSourceBytes(
+      DocumentStore store,
+      CurrentDocument current,
+      WriteAction.Update update,
+      ColumnComparison comparison) {
+    boolean needsNoSource =
+        (comparison == ColumnComparison.DIFFERENT || comparison == ColumnComparison.EQUAL_LITERALS)
+            && !store.mayHaveUnindexedField(current);
+    return needsNoSource ? 0 : (long) current.getSourceRecordLength() + update.patch().length;
+  }
+
   private OperationOutcome applyIndex(byte[] source, @Nullable PreparedDocument prepared) {
     long version = computeNextVersion();
-    return prepared == null ? indexSource(source, version) : replaceDocument(prepared, version);
+    return prepared == null
+        ? store
+            .getPreparer()
+            .getMemory()
+            .callWithMemory(source.length, () -> indexSource(source, version))
+        : replaceDocument(prepared, version);
   }
 
   private OperationOutcome applyCreate(byte[] source) {
@@ -122,6 +134,21 @@ final class OperationApplier {
     }
     long version = computeNextVersion();
     ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
+    long sourceBytes = computeSourceBytes(store, current, update, comparison);
+    return sourceBytes == 0
+        ? updateLiveDocument(current, update, comparison, version)
+        : store
+            .getPreparer()
+            .getMemory()
+            .callWithMemory(
+                sourceBytes, () -> updateLiveDocument(current, update, comparison, version));
+  }
+
+  private OperationOutcome updateLiveDocument(
+      CurrentDocument current,
+      WriteAction.Update update,
+      ColumnComparison comparison,
+      long version) {
     if (comparison == ColumnComparison.NOT_UPDATABLE) {
       return rewriteDocument(current, update, version);
     }
@@ -178,7 +205,7 @@ final class OperationApplier {
           .indexDocument(
               operation.id(),
               DocumentParser.parseLogged(store.getMapping(), json, budget.entryVersion()),
-              budget.documentMemoryBytes(),
+              budget,
               prepared -> storeDocument(prepared, version));
     } catch (KavraException e) {
       // A document that is too large was expanded up to its limit.
@@ -212,6 +239,12 @@ final class OperationApplier {
   }
 
   private void checkBufferHasRoom() {
+    long columnLimitBytes = meter.getBudget().heapState().reachedColumnLimitBytes();
+    if (columnLimitBytes > 0) {
+      throw ErrorType.BUSY.createException(
+          "[%s]: the mappings and the numeric, date and boolean columns on a node of the shard have reached their limit of %d bytes, which follows from its heap size; delete documents or indices, add nodes, or raise the heap size",
+          operation.id(), columnLimitBytes);
+    }
     if (meter.getBudget().isBufferFull()) {
       throw ErrorType.BUSY.createException(
           "[%s]: the shard's write buffer is full because indexing is behind, and this write cannot be applied in place",

@@ -31,8 +31,20 @@ record PreparedDocument(
     return sourceRecord.length + tokenBudgetBytes;
   }
 
-  int getFieldCount() {
-    return flatValues.length / 2 + overflowFields.size() + tokens.getFieldCount();
+  int[] listFieldOrdinals() {
+    int[] ordinals =
+        new int[flatValues.length / 2 + overflowFields.size() + tokens.getFieldCount()];
+    int count = 0;
+    for (int i = 0; i < flatValues.length; i += 2) {
+      ordinals[count++] = (int) flatValues[i];
+    }
+    for (OverflowField field : overflowFields) {
+      ordinals[count++] = field.ordinal;
+    }
+    for (int i = 0; i < tokens.getFieldCount(); i++) {
+      ordinals[count++] = tokens.getFieldOrdinal(i);
+    }
+    return ordinals;
   }
 
   void addColumnValues(LeafColumns columns, int document) {

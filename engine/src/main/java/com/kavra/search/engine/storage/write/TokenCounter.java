@@ -67,6 +67,14 @@ final class TokenCounter implements FieldTokenSink {
     return fieldMemoryBytes > remainingBytes;
   }
 
+  long getMemoryBytes() {
+    return sourceMemoryBytes + getTokenMemoryBytes();
+  }
+
+  long getTokenMemoryBytes() {
+    return fields.stream().mapToLong(FieldCount::memoryBytes).sum();
+  }
+
   long getTokenCount() {
     return fields.stream().mapToLong(FieldCount::tokenCount).sum();
   }

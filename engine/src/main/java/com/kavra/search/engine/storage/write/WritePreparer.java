@@ -9,6 +9,7 @@ import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.source.SourceMerger;
 import com.kavra.search.engine.storage.state.CurrentDocument;
+import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.KavraException;
@@ -35,6 +36,7 @@ public record WritePreparer(
     long version,
     DocumentPreparer documentPreparer,
     EntryVersion entryVersion,
+    EngineMemory memory,
     AtomicLong preparedBytes) {
   /**
    * Bounds the heap of the documents that wait for the writer, which prepares later ones itself.
@@ -45,8 +47,18 @@ public record WritePreparer(
       List<OpenLeaf> leaves,
       long version,
       DocumentPreparer documentPreparer,
-      EntryVersion entryVersion) {
-    this(leaves, version, documentPreparer, entryVersion, new AtomicLong());
+      EntryVersion entryVersion,
+      EngineMemory memory) {
+    this(leaves, version, documentPreparer, entryVersion, memory, new AtomicLong());
+  }
+
+  /**
+   * Releases the leaves and the prepared documents. Called once, after the last thread has
+   * finished.
+   */
+  public void release() {
+    leaves.forEach(OpenLeaf::release);
+    memory.addPreparedBytes(-preparedBytes.get());
   }
 
   /** Returns whether {@code operation} is likely to need a document analysed. */
@@ -67,7 +79,9 @@ public record WritePreparer(
     }
     Prefetch.consume(sum);
     for (PreparedWrite write : writes) {
-      if (needsDocument(write.operation) && preparedBytes.get() < MAX_PREPARED_BYTES) {
+      if (needsDocument(write.operation)
+          && preparedBytes.get() < MAX_PREPARED_BYTES
+          && memory.hasRoomForPreparedDocuments()) {
         write.document = tryPrepareDocument(write);
       }
     }
@@ -150,13 +164,21 @@ public record WritePreparer(
             case WriteAction.Create create -> create.source();
             case WriteAction.Delete _ -> null;
           };
-      if (json == null || json.length > DocumentPreparer.MAX_ORDINARY_JSON_BYTES) {
+      if (json == null || documentPreparer.getMemory().isLarge(json.length)) {
         return null;
       }
       PreparedDocument document =
-          documentPreparer.prepareOrdinary(
-              DocumentParser.parseLogged(documentPreparer.getMapping(), json, entryVersion));
-      preparedBytes.addAndGet(document == null ? MAX_PREPARED_BYTES : document.getIndexingBytes());
+          documentPreparer
+              .getMemory()
+              .<@Nullable PreparedDocument>callWithMemory(
+                  json.length,
+                  () ->
+                      documentPreparer.prepareOrdinary(
+                          DocumentParser.parseLogged(
+                              documentPreparer.getMapping(), json, entryVersion)));
+      long addedBytes = document == null ? MAX_PREPARED_BYTES : document.getIndexingBytes();
+      preparedBytes.addAndGet(addedBytes);
+      memory.addPreparedBytes(addedBytes);
       return document;
     } catch (KavraException _) {
       return null;

@@ -38,7 +38,8 @@ final class MergePolicyTest {
 
   @Test
   void deadDocumentsAreRemovedUnlessPartitionsAreLeaving() {
-    List<Candidate<Integer>> wasteful = List.of(new Candidate<>(0, 10, 0.5, true, new Cost(1, 1)));
+    List<Candidate<Integer>> wasteful =
+        List.of(new Candidate<>(0, 10, 0.5, 0.5, true, new Cost(1, 1)));
 
     assertThat(policy.findMerge(wasteful, Workload.LOADING, UNLIMITED)).isEqualTo(wasteful);
     assertThat(policy.findMerge(wasteful, Workload.EXPORTING, UNLIMITED)).isEmpty();
@@ -46,7 +47,8 @@ final class MergePolicyTest {
 
   @Test
   void largeSegmentInArrivalOrderIsRewritten() {
-    List<Candidate<Integer>> old = List.of(new Candidate<>(0, 1_000_000, 0, false, new Cost(1, 1)));
+    List<Candidate<Integer>> old =
+        List.of(new Candidate<>(0, 1_000_000, 0, 0, false, new Cost(1, 1)));
 
     assertThat(policy.findMerge(old, Workload.SERVING, UNLIMITED)).isEqualTo(old);
     assertThat(findMerge(Workload.SERVING, UNLIMITED, 1_000_000)).isEmpty();
@@ -68,7 +70,7 @@ final class MergePolicyTest {
   private List<Integer> findMerge(Workload workload, Cost limit, int... sizes) {
     List<Candidate<Integer>> candidates =
         Arrays.stream(sizes)
-            .mapToObj(size -> new Candidate<>(size, size, 0, true, new Cost(size, size)))
+            .mapToObj(size -> new Candidate<>(size, size, 0, 0, true, new Cost(size, size)))
             .toList();
     return policy.findMerge(candidates, workload, limit).stream().map(Candidate::segment).toList();
   }

@@ -1,0 +1,281 @@
+package com.kavra.search.engine.storage.state;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.kavra.search.engine.leaf.FileWriteMonitor;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.scheduler.HeapReservation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The heap that the engines of a node hold, and its limits. Write buffers, segments and merges
+ * share one pool, so the limits of the buffer and of merges fall as segments grow. None of these
+ * numbers decides the outcome of a write, except through a flag that a leader puts into a log
+ * entry. See journal/memory-limits.md. Thread-safe.
+ */
+public final class EngineMemory {
+  /** What a node needs to start and to answer small searches. */
+  private static final long BASE_HEAP_BYTES = 64 << 20;
+
+  /** What it needs while it writes, with cached log entries and the scratch arrays of flushes. */
+  private static final long WRITING_BASE_HEAP_BYTES = 96 << 20;
+
+  /** Leaves room for the writes that were in flight when a node reached the column limit. */
+  private static final double MAX_IMPORT_COLUMN_RATIO = 1.2;
+
+  /** Leaves room for searches and deletes. */
+  private static final double MAX_STORED_SHARE = 0.9;
+
+  private final EngineSettings settings;
+  private final long heapBytes;
+  private final long usableBytes;
+  private final long columnLimitBytes;
+
+  /**
+   * What the pool and large writes may take together. The rest is for searches and the collector.
+   */
+  private final long writableBytes;
+
+  private final long poolBytes;
+  private final MergeBudget mergeBudget;
+  private final AtomicLong backlogBytes = new AtomicLong();
+  private final AtomicLong growingBytes = new AtomicLong();
+  private final AtomicInteger growingChunkCount = new AtomicInteger();
+  private final AtomicLong segmentBytes = new AtomicLong();
+  private final AtomicLong bufferedColumnBytes = new AtomicLong();
+  private final AtomicLong removedLeafBytes = new AtomicLong();
+  private final AtomicLong preparedBytes = new AtomicLong();
+  private final AtomicInteger failingEngineCount = new AtomicInteger();
+
+  /** The columns of the directories that could not be opened. Their owners retry within seconds. */
+  private final Cache<Path, Long> refusedBytesByDirectory =
+      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(Duration.ofMinutes(1)).build();
+
+  public EngineMemory(EngineSettings settings, long heapBytes) {
+    this.settings = settings;
+    this.heapBytes = heapBytes;
+    usableBytes = Math.max(heapBytes / 2, heapBytes - BASE_HEAP_BYTES);
+    writableBytes = Math.max(heapBytes / 5 * 2, heapBytes / 6 * 5 - WRITING_BASE_HEAP_BYTES);
+    // A third of the heap stays for requests, the search cache and one large document.
+    long defaultPoolBytes = Math.max(heapBytes / 4, heapBytes / 3 * 2 - WRITING_BASE_HEAP_BYTES);
+    poolBytes = defaultPoolBytes + Math.max(0, settings.bufferLimitBytes() - heapBytes / 3);
+    columnLimitBytes = defaultPoolBytes / 4 * 3;
+    mergeBudget = new MergeBudget(this::getMergeLimitBytes);
+  }
+
+  /** Returns an account that holds nothing. */
+  public Account openAccount() {
+    return new Account();
+  }
+
+  public MergeBudget getMergeBudget() {
+    return mergeBudget;
+  }
+
+  /** Returns the heap of the chunks that wait for a flush, and of the excess of growing ones. */
+  public long getBacklogBytes() {
+    return backlogBytes.get();
+  }
+
+  /** Returns the current limit of {@link #getBacklogBytes}. */
+  public long getBufferLimitBytes() {
+    long freeBytes = computePoolBytes() - getUsedBytes() + backlogBytes.get();
+    return Math.clamp(freeBytes, settings.bufferLimitBytes() / 4, settings.bufferLimitBytes());
+  }
+
+  /** Returns the heap that the engines leave for requests and log entries. */
+  public long getFreeHeapBytes() {
+    return Math.max(heapBytes / 16, writableBytes - getUsedBytes());
+  }
+
+  public boolean isBufferFull() {
+    return getBacklogBytes() >= getBufferLimitBytes();
+  }
+
+  /** Returns whether the backlog is more than {@code chunkCount} chunks past its limit. */
+  public boolean isBufferOverLimitBy(int chunkCount) {
+    return getBacklogBytes() - chunkCount * settings.chunkBytes() > getBufferLimitBytes();
+  }
+
+  /** Returns whether the buffer is full while flushes fail or a file write hangs. */
+  public boolean isFlushStalled() {
+    return isBufferFull() && (failingEngineCount.get() > 0 || FileWriteMonitor.isWriteHung());
+  }
+
+  /** Counts leaves that no engine has any more, but a snapshot or a background task still does. */
+  void addRemovedLeafBytes(long byteCount) {
+    removedLeafBytes.addAndGet(byteCount);
+  }
+
+  /** Counts the indexing bytes of documents that are analysed ahead of their writers. */
+  public void addPreparedBytes(long byteCount) {
+    preparedBytes.addAndGet(byteCount);
+  }
+
+  public boolean hasRoomForPreparedDocuments() {
+    return preparedBytes.get() < heapBytes / 128;
+  }
+
+  /** Returns the size at which a growing chunk is frozen, because of the node's other ones. */
+  long getGrowingShareBytes() {
+    long limitBytes =
+        Math.clamp(
+            computePoolBytes() - getUsedBytes() + growingBytes.get(),
+            heapBytes / 24,
+            heapBytes / 8);
+    return growingBytes.get() <= limitBytes
+        ? Long.MAX_VALUE
+        : limitBytes / Math.max(1, growingChunkCount.get());
+  }
+
+  /** Returns the heap of all columns and segments at which leaders refuse to add documents. */
+  public long getColumnLimitBytes() {
+    return columnLimitBytes;
+  }
+
+  /** Returns whether columns and segments have reached {@code ratio} times their limit. */
+  public boolean hasReachedColumnLimit(double ratio) {
+    return (double) getColumnBytes() >= ratio * (double) getColumnLimitBytes();
+  }
+
+  /**
+   * Returns the most heap that the rewrite of one segment may take, if no other large merge runs.
+   */
+  public long getMaxRewriteBytes() {
+    return (long) (MAX_STORED_SHARE * (double) usableBytes)
+        - getColumnBytes()
+        - backlogBytes.get()
+        - removedLeafBytes.get()
+        - growingBytes.get();
+  }
+
+  /**
+   * Returns an account that holds {@code byteCount} for the columns of a new import, or throws a
+   * 413.
+   */
+  public synchronized Account reserveImportedColumns(long byteCount) {
+    if (!hasRoomForColumns(byteCount, MAX_IMPORT_COLUMN_RATIO * (double) columnLimitBytes)) {
+      throw createHeapError(getColumnBytes() + byteCount);
+    }
+    return reserveColumns(byteCount);
+  }
+
+  /**
+   * Like {@link #reserveImportedColumns} with a higher limit, for a {@code directory} that a
+   * replica needs.
+   */
+  public synchronized Account reserveStoredColumns(Path directory, long byteCount) {
+    if (!hasRoomForColumns(byteCount, MAX_STORED_SHARE * (double) usableBytes)) {
+      refusedBytesByDirectory.put(directory, byteCount);
+      throw createHeapError(
+          getColumnBytes()
+              + refusedBytesByDirectory.asMap().values().stream().mapToLong(Long::longValue).sum());
+    }
+    refusedBytesByDirectory.invalidate(directory);
+    return reserveColumns(byteCount);
+  }
+
+  private Account reserveColumns(long byteCount) {
+    Account account = new Account();
+    account.setColumnBytes(byteCount, 0);
+    return account;
+  }
+
+  private boolean hasRoomForColumns(long byteCount, double maxBytes) {
+    return (double) (getColumnBytes() + byteCount) <= maxBytes;
+  }
+
+  private KavraException createHeapError(long columnBytes) {
+    return ErrorType.TOO_LARGE.createException(
+        "the numeric, date and boolean columns of this node's replicas need %d MiB, which exceeds their limit of %d MiB on a heap of %d MiB; the node needs a heap of at least %d MiB",
+        toMebibytes(columnBytes),
+        toMebibytes(getColumnLimitBytes()),
+        toMebibytes(heapBytes),
+        toMebibytes(2 * columnBytes + WRITING_BASE_HEAP_BYTES / 2 * 3));
+  }
+
+  private static long toMebibytes(long byteCount) {
+    return Math.ceilDiv(byteCount, 1 << 20);
+  }
+
+  /** Large writes that exceed the heap beside the pool shrink it, so that writers flush. */
+  private long computePoolBytes() {
+    long spareBytes = Math.max(heapBytes / 16, writableBytes - poolBytes);
+    return poolBytes - Math.max(0, HeapReservation.getReservedBytes() - spareBytes);
+  }
+
+  private long getUsedBytes() {
+    return segmentBytes.get()
+        + growingBytes.get()
+        + backlogBytes.get()
+        + removedLeafBytes.get()
+        + mergeBudget.getReservedHeapBytes();
+  }
+
+  private long getColumnBytes() {
+    return segmentBytes.get() + bufferedColumnBytes.get();
+  }
+
+  private long getMergeLimitBytes() {
+    return Math.clamp(
+        computePoolBytes() - getUsedBytes() + mergeBudget.getReservedHeapBytes(),
+        heapBytes / 16,
+        heapBytes / 3);
+  }
+
+  /** One owner's part of the node's totals. Not thread-safe. */
+  public final class Account implements AutoCloseable {
+    private long ownBacklogBytes;
+    private long ownGrowingBytes;
+    private long ownSegmentBytes;
+    private long ownBufferedColumnBytes;
+    private boolean isFlushFailing;
+
+    private Account() {}
+
+    public void setBacklogBytes(long byteCount) {
+      ownBacklogBytes = replacePart(backlogBytes, ownBacklogBytes, byteCount);
+    }
+
+    /** Sets the part of a growing chunk that is not backlog, or 0 if there is no such chunk. */
+    void setGrowingBytes(long byteCount) {
+      if (Long.signum(byteCount) != Long.signum(ownGrowingBytes)) {
+        growingChunkCount.addAndGet(byteCount > 0 ? 1 : -1);
+      }
+      ownGrowingBytes = replacePart(growingBytes, ownGrowingBytes, byteCount);
+    }
+
+    /** Sets the heap of segments with their columns, and that of the columns of buffer chunks. */
+    public void setColumnBytes(long segmentByteCount, long bufferedByteCount) {
+      ownSegmentBytes = replacePart(segmentBytes, ownSegmentBytes, segmentByteCount);
+      ownBufferedColumnBytes =
+          replacePart(bufferedColumnBytes, ownBufferedColumnBytes, bufferedByteCount);
+    }
+
+    public void setFlushFailing(boolean isFailing) {
+      if (isFailing != isFlushFailing) {
+        failingEngineCount.addAndGet(isFailing ? 1 : -1);
+        isFlushFailing = isFailing;
+      }
+    }
+
+    @Override
+    public void close() {
+      setBacklogBytes(0);
+      setGrowingBytes(0);
+      setColumnBytes(0, 0);
+      setFlushFailing(false);
+    }
+
+    private static long replacePart(AtomicLong total, long oldBytes, long newBytes) {
+      if (newBytes != oldBytes) {
+        total.addAndGet(newBytes - oldBytes);
+      }
+      return newBytes;
+    }
+  }
+}
