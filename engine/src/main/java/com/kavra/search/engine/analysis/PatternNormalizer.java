@@ -31,7 +31,7 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
         .replaceAll(
             literal -> {
               String normalized =
-                  normalizeLiteral(
+                  analyzer.normalizeLiteral(
                       removeEscapes(literal.group()),
                       literal.start() == 0,
                       literal.end() == pattern.length());
@@ -60,7 +60,7 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
       boolean isQuoted = text.length() > 1 && text.startsWith("\"");
       if (isQuoted || isCharacter.test(start)) {
         String literal = isQuoted ? text.substring(1, text.length() - 1) : removeEscapes(text);
-        String normalized = normalizeLiteral(literal, start == 0, end == tokens.size());
+        String normalized = analyzer.normalizeLiteral(literal, start == 0, end == tokens.size());
         result.append(
             normalized.equals(literal) ? text : formatLiteral(normalized, isQuantifier.test(end)));
       } else {
@@ -103,15 +103,10 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
   private int normalizeCharacter(String token) {
     String normalized =
         REGEXP_CHARACTER.matcher(token).matches()
-            ? normalizeLiteral(removeEscapes(token), /* isFirst= */ false, /* isLast= */ false)
+            ? analyzer.normalizeLiteral(
+                removeEscapes(token), /* isFirst= */ false, /* isLast= */ false)
             : "";
     return normalized.codePoints().count() == 1 ? normalized.codePointAt(0) : -1;
-  }
-
-  private String normalizeLiteral(String literal, boolean isFirst, boolean isLast) {
-    return analyzer.getLuceneAnalyzer() instanceof AnalysisChain chain
-        ? chain.normalizeLiteral(literal, isFirst, isLast)
-        : analyzer.normalizeTerm(literal);
   }
 
   private static String removeEscapes(String text) {
