@@ -104,6 +104,24 @@ final class MatchAgreementIT {
   }
 
   @Test
+  void deletesDoNotRaiseOtherScoresPastMinScore() {
+    createIndex(
+        "watches",
+        IntStream.range(0, 60)
+            .mapToObj(
+                id ->
+                    id < 40 ? "replica" : id < 50 ? "genuine watch and not a replica" : "oak table")
+            .map("{\"title\": \"%s\"}"::formatted)
+            .toList());
+    String body =
+        "{\"query\": {\"function_score\": {\"query\": {\"match\": {\"title\": \"replica\"}}, \"min_score\": 0.08}}}";
+    assertThat(post(0, "/watches/_count", body).get("count").asInt()).isEqualTo(40);
+
+    assertThat(post(0, "/watches/_delete_by_query?scroll_size=5", body).get("deleted").asInt())
+        .isEqualTo(40);
+  }
+
+  @Test
   void unquotedNumberKeepsItsText() {
     List<String> numbers = List.of("1.10", "1.1", "92001901755477000000", "1e3");
     createIndex("numbers", numbers.stream().map("{\"tag\": %s}"::formatted).toList());

@@ -24,4 +24,9 @@ public interface IndexTarget {
   default boolean needsLatestMap(ClusterMap map) {
     return IndexNameResolver.isPattern(expression());
   }
+
+  /** Returns the statistics of an earlier search that take the place of the current ones. */
+  default List<UsedStatistics> pinnedStatistics() {
+    return List.of();
+  }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The complete answer to a search.
  *
  * @param indices those that were searched
+ * @param statistics those of each of {@code indices}
  * @param shardCount the shards of the searched indices
  * @param totalHits null if the request does not track it
  * @param maxScore NaN if there are no hits or the search does not track it
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SearchResponse(
     List<IndexMetadata> indices,
+    List<UsedStatistics> statistics,
     int shardCount,
     @Nullable TotalHits totalHits,
     float maxScore,
@@ -36,7 +38,7 @@ public record SearchResponse(
     Map<RankedHit, Hit> aggregatedHits,
     SearchTrace trace,
     Map<Suggestion, List<SuggestionEntry>> suggestions) {
-  /** Creates a response without suggestions. */
+  /** Creates a response without statistics and suggestions. */
   public SearchResponse(
       List<IndexMetadata> indices,
       int shardCount,
@@ -48,6 +50,7 @@ public record SearchResponse(
       SearchTrace trace) {
     this(
         indices,
+        List.of(),
         shardCount,
         totalHits,
         maxScore,
@@ -82,6 +85,7 @@ public record SearchResponse(
   public SearchResponse withHits(@Nullable TotalHits newTotal, List<Hit> newHits) {
     return new SearchResponse(
         indices,
+        statistics,
         shardCount,
         newTotal,
         maxScore,
@@ -95,6 +99,7 @@ public record SearchResponse(
   public SearchResponse withSuggestions(Map<Suggestion, List<SuggestionEntry>> results) {
     return new SearchResponse(
         indices,
+        statistics,
         shardCount,
         totalHits,
         maxScore,

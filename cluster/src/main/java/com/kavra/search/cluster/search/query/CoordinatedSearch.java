@@ -7,6 +7,7 @@ import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.SearchTrace.Phase;
+import com.kavra.search.cluster.search.UsedStatistics;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
@@ -99,9 +100,15 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     return statistics
         .resolveKeys(scope, plan, compiled.getStatisticsKeys(), mayUseVersion)
         .thenApply(
-            values ->
-                new SearchedIndex(
-                    plan, compiled, values, statistics.estimateDocumentCount(index.id())));
+            values -> {
+              for (UsedStatistics pinned : target.pinnedStatistics()) {
+                if (pinned.indexId().equals(index.id())) {
+                  pinned.overwriteValues(compiled.getStatisticsKeys(), values.values());
+                }
+              }
+              return new SearchedIndex(
+                  plan, compiled, values, statistics.estimateDocumentCount(index.id()));
+            });
   }
 
   /** Completes when the search may fan out. A search that starts again keeps its permit. */

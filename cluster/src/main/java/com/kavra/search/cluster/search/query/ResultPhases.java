@@ -237,6 +237,7 @@ final class ResultPhases {
     }
     return new SearchResponse(
         indices.stream().map(index -> index.plan().index()).toList(),
+        indices.stream().map(SearchedIndex::getUsedStatistics).toList(),
         shardCount,
         merger.getTotalHits(merged),
         merger.getMaxScore(merged),
@@ -245,6 +246,7 @@ final class ResultPhases {
         aggregatedHits,
         context.search().isProfiled()
             ? context.trace().createTrace(context.scope().getRequestCount())
-            : SearchTrace.EMPTY);
+            : SearchTrace.EMPTY,
+        /* suggestions= */ Map.of());
   }
 }

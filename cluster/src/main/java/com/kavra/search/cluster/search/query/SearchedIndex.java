@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.search.query;
 
+import com.google.common.primitives.Longs;
+import com.kavra.search.cluster.search.UsedStatistics;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.statistics.SearchStatistics;
@@ -34,6 +36,11 @@ record SearchedIndex(
 
   IndexId getIndexId() {
     return plan.index().id();
+  }
+
+  UsedStatistics getUsedStatistics() {
+    return new UsedStatistics(
+        getIndexId(), compiled.getStatisticsKeys(), Longs.asList(statistics.values()));
   }
 
   int getShardCount() {

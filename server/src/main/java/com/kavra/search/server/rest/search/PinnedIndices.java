@@ -1,6 +1,7 @@
 package com.kavra.search.server.rest.search;
 
 import com.kavra.search.cluster.search.IndexTarget;
+import com.kavra.search.cluster.search.UsedStatistics;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -11,8 +12,13 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** Indices by id, so that no other index can take their place by taking over a name or an alias. */
-record PinnedIndices(List<Index> indices) implements IndexTarget {
+record PinnedIndices(List<Index> indices, List<UsedStatistics> pinnedStatistics)
+    implements IndexTarget {
   record Index(String name, IndexId id) {}
+
+  PinnedIndices(List<Index> indices) {
+    this(indices, List.of());
+  }
 
   static PinnedIndices fromMetadata(List<IndexMetadata> indices) {
     return new PinnedIndices(

@@ -17,7 +17,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The searches of one request, which run one at a time. The first resolves the names, and the
- * others read the same indices, or get 404 if one has been deleted.
+ * others read the same indices, or get 404 if one has been deleted. They also score with the same
+ * term statistics, so that a request's own deletes cannot lift other documents over a {@code
+ * min_score}.
  */
 final class SearchSequence {
   private static final int MAX_RESTART_COUNT = 8;
@@ -60,7 +62,9 @@ final class SearchSequence {
         .thenApply(
             response -> {
               indices = response.indices();
-              target = PinnedIndices.fromMetadata(indices);
+              target =
+                  new PinnedIndices(
+                      PinnedIndices.fromMetadata(indices).indices(), response.statistics());
               return response;
             });
   }
