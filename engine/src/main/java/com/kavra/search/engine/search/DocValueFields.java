@@ -9,6 +9,7 @@ import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FieldPatterns;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.FieldValue;
@@ -22,10 +23,12 @@ import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.search.HitFields;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
@@ -40,12 +43,17 @@ final class DocValueFields {
   private static final Set<String> METADATA_FIELDS = Set.of("_id", "_seq_no", "_version");
   private static final long VALUE_BYTES = 96;
 
+  /** The source, and the parser's characters and string of its longest value. */
+  private static final long SOURCE_COPY_COUNT = 4;
+
   private final Mapping mapping;
   private final IndexAnalyzers analyzers;
   private final Set<String> metadataFields = new TreeSet<>();
 
   /** A field that is requested twice, as in two formats, has its values twice. */
   private final List<Target> targets = new ArrayList<>();
+
+  private final BitSet targetOrdinals = new BitSet();
 
   private record Target(String name, FieldMapping field, DateFormat dateFormat) {}
 
@@ -64,6 +72,7 @@ final class DocValueFields {
         SortPlan.checkHasDocValues(named);
         FieldMapping field = mapping.getLevels().findField(level, named.name());
         if (field != null) {
+          targetOrdinals.set(field.ordinal());
           targets.add(new Target(named.name(), field, resolveFormat(named, entry.format())));
         }
       }
@@ -92,9 +101,10 @@ final class DocValueFields {
       ElementJoin join = ElementLeaf.joinFrom(NestedLevels.ROOT, leaf);
       int rootDocument = join.getParent(document);
       Leaf root = leaf instanceof ElementLeaf elements ? elements.getRoot() : leaf;
-      List<FieldValue> values =
-          DocumentParser.parseStored(mapping, root.getSource(rootDocument)).values();
-      CurrentTask.reserveMemory(VALUE_BYTES * values.size());
+      byte[] source = root.getSource(rootDocument);
+      long sourceBytes = SOURCE_COPY_COUNT * source.length;
+      CurrentTask.reserveMemory(sourceBytes);
+      List<FieldValue> values = parseTargetValues(source);
       Map<Integer, List<FieldValue>> valuesByOrdinal =
           values.stream()
               .filter(value -> value.element() == document - join.getStart(rootDocument))
@@ -109,9 +119,34 @@ final class DocValueFields {
         renderValues(target, targetValues)
             .forEach(value -> fields.withArrayProperty(target.name()).addPOJO(value));
       }
-      CurrentTask.releaseMemory(VALUE_BYTES * reservedCount);
+      CurrentTask.releaseMemory(sourceBytes + VALUE_BYTES * reservedCount);
     }
     return fields.isEmpty() ? null : Json.MAPPER.writeValueAsBytes(fields);
+  }
+
+  /** Returns the values of the requested fields, each of which is reserved before it is created. */
+  private List<FieldValue> parseTargetValues(byte[] source) {
+    try {
+      return DocumentParser.parseStoredFields(mapping, source, this::admitValue).stream()
+          .filter(value -> targetOrdinals.get(value.field().ordinal()))
+          .toList();
+    } catch (CompletionException e) {
+      throw KavraException.from(e);
+    }
+  }
+
+  private boolean admitValue(FieldMapping field) {
+    boolean isTarget = targetOrdinals.get(field.ordinal());
+    try {
+      CurrentTask.pollPreemption();
+      if (isTarget) {
+        CurrentTask.reserveMemory(VALUE_BYTES);
+      }
+    } catch (KavraException e) {
+      // The parser would take it for an invalid value, and continue.
+      throw new CompletionException(e);
+    }
+    return isTarget;
   }
 
   private Stream<?> renderValues(Target target, List<FieldValue> values) {
@@ -142,7 +177,7 @@ final class DocValueFields {
           format == null || field.type() == FieldType.DATE, "only a date field takes one");
       return format == null
           ? field.getDateFormat()
-          : DateFormat.forPattern(DateFormat.checkPattern(format));
+          : DateFormat.forPattern(DateFormat.checkSearchPattern(format));
     } catch (IllegalArgumentException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "invalid [format] for [%s] in [docvalue_fields]: %s", field.name(), e.getMessage());

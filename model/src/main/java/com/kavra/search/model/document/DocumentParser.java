@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -100,6 +101,27 @@ public final class DocumentParser {
   /** Like {@link #parseStored(Mapping, byte[])}, by the rules of a log entry of {@code version}. */
   public static ParsedDocument parseStored(Mapping mapping, byte[] json, EntryVersion version) {
     return parseWithoutInference(mapping, json, /* isLenient= */ true, version);
+  }
+
+  /**
+   * Returns the values of {@link #parseStored}. Each is kept only if {@code selector} accepts its
+   * field.
+   */
+  public static List<FieldValue> parseStoredFields(
+      Mapping mapping, byte[] json, Predicate<FieldMapping> selector) {
+    return readJson(
+        json,
+        parser -> {
+          DocumentParser document =
+              new DocumentParser(
+                  mapping,
+                  parser,
+                  /* isLenient= */ true,
+                  EntryVersion.CURRENT,
+                  new DynamicUpdateBuilder(mapping, null));
+          document.values.selectFields(selector);
+          return document.parseRoot(json).values();
+        });
   }
 
   private static ParsedDocument parseWithoutInference(

@@ -18,6 +18,7 @@ import com.kavra.search.model.mapping.Version1Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and encodes the values of one document's mapped fields. Not thread-safe. */
@@ -43,6 +44,7 @@ final class ValueCollector {
   private final NestedLevels levels;
   private final boolean isLenient;
   private final EntryVersion version;
+  private Predicate<FieldMapping> fieldSelector = _ -> true;
   private @Nullable ElementTracker elements;
   private boolean hasOnlyMappedScalars = true;
 
@@ -58,6 +60,11 @@ final class ValueCollector {
   /** Returns whether a value that one field refuses is still added to the other fields. */
   boolean skipsInvalidValues() {
     return isLenient && version.isAtLeast(EntryVersion.V3);
+  }
+
+  /** Collects a value only if {@code selector} accepts its field. */
+  void selectFields(Predicate<FieldMapping> selector) {
+    fieldSelector = selector;
   }
 
   /** Returns the tracker, which only a document with nested fields creates. */
@@ -122,6 +129,9 @@ final class ValueCollector {
   }
 
   private void addValue(FieldMapping field, Literal literal, boolean hasPlainPath) {
+    if (!fieldSelector.test(field)) {
+      return;
+    }
     try {
       addValidValue(field, literal, hasPlainPath);
     } catch (KavraException e) {

@@ -1,5 +1,6 @@
 package com.kavra.search.model.mapping;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.time.temporal.ChronoField.DAY_OF_MONTH;
 import static java.time.temporal.ChronoField.HOUR_OF_DAY;
 import static java.time.temporal.ChronoField.MILLI_OF_SECOND;
@@ -39,8 +40,11 @@ import org.jspecify.annotations.Nullable;
 public final class DateFormat {
   public static final String DEFAULT_PATTERN = "strict_date_optional_time||epoch_millis";
 
+  private static final int MAX_SEARCH_PATTERN_LENGTH = 1000;
+
+  /** The values are soft, because the pattern of a stored mapping may have any length. */
   private static final Map<String, DateFormat> CACHE =
-      CacheBuilder.newBuilder().maximumSize(256).<String, DateFormat>build().asMap();
+      CacheBuilder.newBuilder().maximumSize(256).softValues().<String, DateFormat>build().asMap();
 
   /** The format of {@link #DEFAULT_PATTERN}, which needs no lookup. */
   static final DateFormat DEFAULT = new DateFormat(DEFAULT_PATTERN);
@@ -66,6 +70,16 @@ public final class DateFormat {
   public static DateFormat forPattern(String pattern) {
     DateFormat format = CACHE.get(pattern);
     return format != null ? format : CACHE.computeIfAbsent(pattern, DateFormat::new);
+  }
+
+  /** Like {@link #checkPattern}, with the limit on the length of a pattern in a search. */
+  public static String checkSearchPattern(String pattern) {
+    checkArgument(
+        pattern.length() <= MAX_SEARCH_PATTERN_LENGTH,
+        "a date format may have at most %s characters, got %s",
+        MAX_SEARCH_PATTERN_LENGTH,
+        pattern.length());
+    return checkPattern(pattern);
   }
 
   /**

@@ -270,12 +270,12 @@ final class ValueQueryCompiler {
 
   private static FieldMapping withFormat(FieldMapping field, String format) {
     try {
-      FieldOptions options = field.options().withFormat(DateFormat.checkPattern(format));
+      FieldOptions options = field.options().withFormat(DateFormat.checkSearchPattern(format));
       return new FieldMapping(
           field.ordinal(), field.name(), field.type(), options, field.parentName());
     } catch (IllegalArgumentException e) {
       throw ErrorType.INVALID_QUERY.createException(
-          "invalid [format] [%s]: %s", format, e.getMessage());
+          "invalid [format] [%.200s]: %s", format, e.getMessage());
     }
   }
 
