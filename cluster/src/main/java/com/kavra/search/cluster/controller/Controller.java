@@ -1,6 +1,8 @@
 package com.kavra.search.cluster.controller;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.HealthSummary;
@@ -11,6 +13,7 @@ import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.snapshot.JobRunner;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.replication.ReplicatedGroup;
@@ -113,62 +116,75 @@ final class Controller {
     planning.requestRun();
   }
 
-  CompletableFuture<ControllerReply> handleRequest(ControllerRequest request) {
+  CompletableFuture<ControllerReply> handleRequest(RequestId id, ControllerRequest request) {
     if (pendingRequestCount >= MAX_PENDING_REQUESTS) {
       throw ErrorType.BUSY.createException(
           "the controller has %d requests pending", pendingRequestCount);
     }
     pendingRequestCount++;
-    return completedFuture(request)
-        .thenCompose(this::dispatchRequest)
+    return confirmLeadership()
+        .thenCompose(_ -> dispatchRequest(id, request))
+        .exceptionallyCompose(
+            failure ->
+                KavraException.unwrap(failure) instanceof MetadataUnavailableException error
+                    ? completedFuture(new ControllerReply.Interrupted(error.getMessage()))
+                    : failedFuture(failure))
         .whenCompleteAsync((_, _) -> pendingRequestCount--, context.getExecutor());
   }
 
-  private CompletableFuture<ControllerReply> dispatchRequest(ControllerRequest request) {
+  private CompletableFuture<ControllerReply> dispatchRequest(
+      RequestId id, ControllerRequest request) {
     return switch (request) {
       case ControllerRequest.RegisterNode register ->
           nodeRegistry
               .registerNode(register.join())
               .thenApply(map -> new ControllerReply.Done(map.getVersion()));
       case ControllerRequest.CreateIndex create ->
-          changeSchema(planner -> planner.createIndex(create.index(), create.aliases()));
+          changeSchema(id, planner -> planner.createIndex(create.index(), create.aliases()));
       case ControllerRequest.AutoCreateIndex create ->
-          changeSchema(planner -> planner.autoCreateIndex(create.index()));
+          changeSchema(id, planner -> planner.autoCreateIndex(create.index()));
       case ControllerRequest.DeleteIndices delete ->
-          changeSchema(planner -> planner.deleteIndices(delete.indexIds()));
+          changeSchema(id, planner -> planner.deleteIndices(delete.indexIds()));
       case ControllerRequest.PutMapping put ->
-          changeSchema(planner -> planner.putMapping(put.expression(), put.update()));
+          changeSchema(id, planner -> planner.putMapping(put.expression(), put.update()));
       case ControllerRequest.AddDynamicFields add ->
           changeSchema(
+              null,
               planner ->
                   planner.addDynamicFields(add.indexId(), add.schemaEpoch(), add.extended()));
       case ControllerRequest.UpdateSettings update ->
-          changeSchema(planner -> planner.updateSettings(update.expression(), update.update()));
+          changeSchema(id, planner -> planner.updateSettings(update.expression(), update.update()));
       case ControllerRequest.UpdateAliases update ->
-          changeSchema(planner -> planner.updateAliases(update.actions()));
+          changeSchema(id, planner -> planner.updateAliases(update.actions()));
       case ControllerRequest.RollOver rollOver ->
           replyAfterPush(
               generations.rollOverIndex(
                   rollOver.indexId(), rollOver.generation(), computeDeadline()));
       case ControllerRequest.DrainNodes drain ->
-          replyAfterPush(nodeRegistry.drainNodes(drain.nodeNames()));
+          commitAndReply(id, map -> NodeRegistry.planDrain(map, drain.nodeNames()));
       case ControllerRequest.CancelDrain cancel ->
-          replyAfterPush(nodeRegistry.cancelDrain(cancel.nodeNames()));
-      case ControllerRequest.AbortMove abort -> replyAfterPush(moves.abortMove(abort.moveId()));
+          commitAndReply(id, map -> NodeRegistry.planDrainCancellation(map, cancel.nodeNames()));
+      case ControllerRequest.AbortMove abort ->
+          commitAndReply(id, map -> moves.planAbort(map, abort.moveId()));
       case ControllerRequest.StartMove move ->
-          moves
-              .startManualMove(move.indexId(), move.partition(), move.target())
+          commitOnce(
+                  id,
+                  map -> moves.planManualMove(map, move.indexId(), move.partition(), move.target()))
               .thenApply(
-                  moveId -> new ControllerReply.MoveStarted(context.getMap().getVersion(), moveId));
+                  map ->
+                      new ControllerReply.MoveStarted(
+                          map.getVersion(), requireNonNull(id.findRecord(map)).operationId()));
       case ControllerRequest.PutRepository put ->
-          commitAndReply(map -> SnapshotPlanner.planRegistration(map, put.repository()));
+          commitAndReply(id, map -> SnapshotPlanner.planRegistration(map, put.repository()));
       case ControllerRequest.DeleteRepository delete ->
-          commitAndReply(map -> SnapshotPlanner.planRemoval(map, delete.name()));
+          commitAndReply(id, map -> SnapshotPlanner.planRemoval(map, delete.name()));
       case ControllerRequest.StartSnapshotJob start ->
-          commitAndReply(map -> SnapshotPlanner.planStart(map, start.job()));
-      case ControllerRequest.RepairIndex(IndexRepair repair) -> commitAndReply(repair::planChanges);
+          commitAndReply(id, map -> SnapshotPlanner.planStart(map, start.job()));
+      case ControllerRequest.RepairIndex(IndexRepair repair) ->
+          commitAndReply(id, repair::planChanges);
       case ControllerRequest.RecordRecovery recovery ->
           commitAndReply(
+              id,
               map ->
                   Stream.concat(
                           Stream.of(new MapChange.ExpelNodes(recovery.expelledNodes())),
@@ -182,28 +198,40 @@ final class Controller {
     };
   }
 
-  /** The barrier keeps a deposed controller from validating a request against an old map. */
-  private CompletableFuture<ControllerReply> changeSchema(Consumer<SchemaChangePlanner> request) {
-    long deadlineNanos = computeDeadline();
-    return replyAfterPush(
-        confirmMap().thenCompose(_ -> schemas.changeSchema(request, deadlineNanos)));
+  private CompletableFuture<ControllerReply> changeSchema(
+      @Nullable RequestId id, Consumer<SchemaChangePlanner> request) {
+    return replyAfterPush(schemas.changeSchema(id, request, computeDeadline()));
   }
 
   private CompletableFuture<ControllerReply> commitAndReply(
-      Function<ClusterMap, List<? extends MapChange>> planChanges) {
-    return replyAfterPush(
-        confirmMap().thenCompose(_ -> context.committer().commitChanges(planChanges)));
+      RequestId id, Function<ClusterMap, List<? extends MapChange>> planChanges) {
+    return replyAfterPush(commitOnce(id, planChanges));
   }
 
-  private CompletableFuture<Void> confirmMap() {
+  private CompletableFuture<ClusterMap> commitOnce(
+      RequestId id, Function<ClusterMap, List<? extends MapChange>> planChanges) {
+    return context
+        .committer()
+        .commitChanges(
+            map ->
+                id.findRecord(map) == null
+                    ? id.appendRecord(map, planChanges.apply(map))
+                    : List.of());
+  }
+
+  /** The barrier keeps a deposed controller from answering a request from an old map. */
+  private CompletableFuture<Void> confirmLeadership() {
     return context
         .metadataGroup()
         .awaitReadBarrier()
         .handleAsync(
             (_, failure) -> {
               if (failure != null) {
-                throw ErrorType.UNAVAILABLE.createException(
+                throw new MetadataUnavailableException(
                     "the controller cannot reach a majority of the metadata group");
+              }
+              if (stopped || !context.metadataGroup().getStatus().isLeader()) {
+                throw new MetadataUnavailableException("the controller has changed");
               }
               return null;
             },

@@ -45,8 +45,8 @@ public final class ControllerClient implements ClusterAdmin {
   private static final Duration CHANGE_TIMEOUT = Controller.REQUEST_TIMEOUT.plusSeconds(5);
 
   /**
-   * For a request that can be repeated, so that a paused controller does not use up the whole
-   * timeout.
+   * For a {@link ControllerRequest.Retryable} request, so that a paused controller does not use up
+   * the whole timeout.
    */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -240,6 +240,10 @@ public final class ControllerClient implements ClusterAdmin {
     final CompletableFuture<ControllerReply.Accepted> result = new CompletableFuture<>();
     final long startNanos = executor.getMonotonicNanos();
     boolean mayHaveBeenDelivered;
+    ControllerService.@Nullable Envelope envelope;
+
+    /** The latest 503 of a controller, which says more than a later failure to reach one. */
+    @Nullable KavraException controllerError;
 
     Call(ControllerRequest request) {
       this.request = request;
@@ -255,7 +259,7 @@ public final class ControllerClient implements ClusterAdmin {
       NodeId node =
           hint != null ? hint : voters.get(Math.floorMod(nextVoterIndex++, voters.size()));
       Duration timeout =
-          request instanceof ControllerRequest.Idempotent ? ATTEMPT_TIMEOUT : CHANGE_TIMEOUT;
+          request instanceof ControllerRequest.Retryable ? ATTEMPT_TIMEOUT : CHANGE_TIMEOUT;
       sendAttempt(node, timeout)
           .whenCompleteAsync(
               (reply, failure) -> {
@@ -266,6 +270,10 @@ public final class ControllerClient implements ClusterAdmin {
                 switch (reply) {
                   case ControllerReply.NotController redirect ->
                       retryOrFail(redirect.controllerHint(), "the metadata group has no leader");
+                  case ControllerReply.Interrupted interrupted -> {
+                    mayHaveBeenDelivered = true;
+                    retryOrFail(null, interrupted.reason());
+                  }
                   case ControllerReply.Accepted accepted -> completeWithMap(node, accepted);
                 }
               },
@@ -274,12 +282,17 @@ public final class ControllerClient implements ClusterAdmin {
 
     /** A local request is timed on this executor, because the transport's timer wakes a thread. */
     CompletableFuture<ControllerReply> sendAttempt(NodeId node, Duration timeout) {
+      if (envelope == null) {
+        RequestId id =
+            new RequestId(environment.random().nextLong(), mapSource.getMap().getNextOperationId());
+        envelope = new ControllerService.Envelope(id, request);
+      }
       Transport transport = environment.transport();
       if (!node.equals(environment.getLocalNodeId())) {
-        return transport.send(node, ControllerService.REQUEST, request, timeout);
+        return transport.send(node, ControllerService.REQUEST, envelope, timeout);
       }
       CompletableFuture<ControllerReply> reply =
-          transport.send(node, ControllerService.REQUEST, request, Transport.NO_LOCAL_TIMEOUT);
+          transport.send(node, ControllerService.REQUEST, envelope, Transport.NO_LOCAL_TIMEOUT);
       SerialExecutor.ScheduledTask timer =
           executor.schedule(
               timeout,
@@ -294,21 +307,28 @@ public final class ControllerClient implements ClusterAdmin {
     void completeWithMap(NodeId controller, ControllerReply.Accepted reply) {
       boolean isCurrent = mapSource.getMap().getVersion() >= reply.mapVersion();
       (isCurrent ? completedFuture(null) : mapSource.fetchFromPeer(controller))
-          .thenRun(() -> result.complete(reply));
+          .thenRun(
+              () -> {
+                if (mapSource.getMap().getVersion() >= reply.mapVersion()) {
+                  result.complete(reply);
+                } else {
+                  mayHaveBeenDelivered = true;
+                  retryOrFail(controller, "this node cannot fetch the map that has its effect");
+                }
+              });
     }
 
     void handleFailure(Throwable failure) {
       boolean wasNotDelivered =
           failure instanceof TransportException error && !error.mayHaveBeenDelivered();
-      boolean isTransient =
-          failure instanceof TransportException
-              || (failure instanceof KavraException error
-                  && error.getType() == ErrorType.UNAVAILABLE);
       mayHaveBeenDelivered |= !wasNotDelivered;
-      if (wasNotDelivered || (isTransient && request instanceof ControllerRequest.Idempotent)) {
+      if (failure instanceof TransportException) {
         retryOrFail(null, String.valueOf(failure.getMessage()));
-      } else if (failure instanceof TransportException) {
-        fail(String.valueOf(failure.getMessage()));
+      } else if (failure instanceof KavraException error
+          && error.getType() == ErrorType.UNAVAILABLE
+          && request instanceof ControllerRequest.Retryable) {
+        controllerError = error;
+        retryOrFail(null, error.getMessage());
       } else {
         result.completeExceptionally(failure);
       }
@@ -323,13 +343,11 @@ public final class ControllerClient implements ClusterAdmin {
       if (executor.getMonotonicNanos() - startNanos < timeout.toNanos()) {
         executor.schedule(RETRY_DELAY, () -> sendTo(hint));
       } else {
-        fail(reason);
+        result.completeExceptionally(
+            ErrorType.UNAVAILABLE.createException(
+                "no controller completed the request: %s",
+                controllerError == null ? reason : controllerError.getMessage()));
       }
-    }
-
-    void fail(String reason) {
-      result.completeExceptionally(
-          ErrorType.UNAVAILABLE.createException("no controller completed the request: %s", reason));
     }
   }
 }

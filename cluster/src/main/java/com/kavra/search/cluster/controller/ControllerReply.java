@@ -12,6 +12,9 @@ sealed interface ControllerReply {
   /** The node is not the controller and did nothing. */
   record NotController(@Nullable NodeId controllerHint) implements ControllerReply {}
 
+  /** The controller could not finish the request, which its successor may. */
+  record Interrupted(String reason) implements ControllerReply {}
+
   /** A request that was carried out, and whose effect is in the map of {@code mapVersion}. */
   sealed interface Accepted extends ControllerReply {
     long mapVersion();

@@ -19,28 +19,30 @@ import com.kavra.search.model.mapping.MappingUpdate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a node can ask of the controller. {@link ClusterAdmin} describes the operations. */
+/**
+ * What a node can ask of the controller. {@link ClusterAdmin} describes the operations. Each has
+ * the same effect however often, and however late, its attempts arrive.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface ControllerRequest {
-  /** A request that has the same effect and answer however often, and however late, it arrives. */
-  sealed interface Idempotent extends ControllerRequest {}
+  /** A request whose attempts have a short timeout, and which is repeated after any 503. */
+  sealed interface Retryable extends ControllerRequest {}
 
-  record RegisterNode(JoinRequest join) implements Idempotent {}
+  record RegisterNode(JoinRequest join) implements Retryable {}
 
-  /** The sender chooses the index's id, by which the controller recognizes a repeat. */
-  record CreateIndex(IndexMetadata index, List<String> aliases) implements Idempotent {}
+  record CreateIndex(IndexMetadata index, List<String> aliases) implements Retryable {}
 
-  record AutoCreateIndex(IndexMetadata index) implements Idempotent {}
+  record AutoCreateIndex(IndexMetadata index) implements Retryable {}
 
   record AddDynamicFields(IndexId indexId, long schemaEpoch, Mapping extended)
-      implements Idempotent {}
+      implements Retryable {}
 
-  record RollOver(IndexId indexId, int generation) implements Idempotent {}
+  record RollOver(IndexId indexId, int generation) implements Retryable {}
 
-  record GetStatus() implements Idempotent {}
+  record GetStatus() implements Retryable {}
 
   /** By id, so that a delayed request cannot delete a later index of the same name. */
-  record DeleteIndices(List<IndexId> indexIds) implements Idempotent {}
+  record DeleteIndices(List<IndexId> indexIds) implements Retryable {}
 
   record PutMapping(String expression, MappingUpdate update) implements ControllerRequest {}
 
@@ -66,5 +68,5 @@ sealed interface ControllerRequest {
   record RepairIndex(IndexRepair repair) implements ControllerRequest {}
 
   record RecordRecovery(List<NodeId> expelledNodes, @Nullable RecoveredGroup group)
-      implements Idempotent {}
+      implements Retryable {}
 }

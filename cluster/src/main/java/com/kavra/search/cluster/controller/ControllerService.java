@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * requests otherwise. Confined to the control executor.
  */
 public final class ControllerService {
-  static final MessageType<ControllerRequest, ControllerReply> REQUEST =
-      MessageType.ofRecords("controller.request", ControllerRequest.class, ControllerReply.class);
+  static final MessageType<Envelope, ControllerReply> REQUEST =
+      MessageType.ofRecords("controller.request", Envelope.class, ControllerReply.class);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerService.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -39,6 +39,8 @@ public final class ControllerService {
   private final JobRunner snapshotRunner;
   private long leadingTerm = NOT_LEADING;
   private @Nullable Controller controller;
+
+  record Envelope(RequestId id, ControllerRequest request) {}
 
   public ControllerService(
       NodeEnvironment environment,
@@ -83,9 +85,9 @@ public final class ControllerService {
     return summary;
   }
 
-  private CompletableFuture<ControllerReply> handleRequest(ControllerRequest request) {
+  private CompletableFuture<ControllerReply> handleRequest(Envelope envelope) {
     if (controller != null) {
-      return controller.handleRequest(request);
+      return controller.handleRequest(envelope.id(), envelope.request());
     }
     GroupStatus status = metadataReplica.findStatus();
     return completedFuture(

@@ -3,7 +3,11 @@ package com.kavra.search.cluster.controller;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.ShardInfo;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Tells a group that has lost its majority from one that is only out of the controller's reach.
@@ -19,6 +23,31 @@ final class Majorities {
   /** Returns whether {@code group} can never again acknowledge a write or pass a read barrier. */
   static boolean isPermanentlyLost(ClusterMap map, GroupMembership group) {
     return !canFormMajority(map, group.voters()) && !canFormMajority(map, group.nextVoters());
+  }
+
+  /**
+   * Describes a shard of the unopened {@code index} that is no longer worth waiting for, if any.
+   */
+  static Optional<String> describeLostMajority(ClusterMap map, IndexMetadata index) {
+    for (ShardInfo shard : map.getShards(index.id())) {
+      List<NodeId> lostVoters =
+          shard.getVoters().stream().filter(voter -> isLost(map, voter)).toList();
+      if (2 * lostVoters.size() >= shard.getVoters().size()) {
+        return Optional.of(
+            "shard %s of index [%s] has no majority without the lost nodes %s"
+                .formatted(shard.id(), index.name(), map.getSortedNodeNames(lostVoters)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A draining node keeps its state however long it is unreachable. */
+  private static boolean isLost(ClusterMap map, NodeId nodeId) {
+    NodeState state = map.getNode(nodeId).state();
+    return state == NodeState.LOST
+        || state == NodeState.SUPERSEDED
+        || (state == NodeState.DRAINING && !map.isReachable(nodeId))
+        || map.getExpelledNodes().contains(nodeId);
   }
 
   private static boolean canFormMajority(ClusterMap map, List<NodeId> voters) {

@@ -99,11 +99,11 @@ final class MapCommitter {
               decision
                   .result()
                   .completeExceptionally(
-                      ErrorType.UNAVAILABLE.createException(
-                          "the metadata group did not confirm the change: %s",
-                          failure == null
-                              ? "another came first"
-                              : KavraException.unwrap(failure).getMessage()));
+                      new MetadataUnavailableException(
+                          "the metadata group did not confirm the change: "
+                              + (failure == null
+                                  ? "another came first"
+                                  : KavraException.unwrap(failure).getMessage())));
             }
           }
           return null;

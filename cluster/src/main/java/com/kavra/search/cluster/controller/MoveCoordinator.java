@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,44 +41,30 @@ final class MoveCoordinator {
     this.context = context;
   }
 
-  /** Records an operator's move, and returns its id. */
-  CompletableFuture<Long> startManualMove(IndexId indexId, PartitionId partition, ShardId target) {
-    AtomicLong moveId = new AtomicLong();
-    return context
-        .committer()
-        .commitChanges(
-            map -> {
-              ShardId source = validateMove(map, indexId, partition, target);
-              moveId.set(map.getNextOperationId());
-              return List.of(
-                  new MapChange.PutMove(
-                      new MoveInfo(
-                          moveId.get(),
-                          indexId,
-                          partition,
-                          source,
-                          target,
-                          context.getExecutor().getEpochMillis(),
-                          false)),
-                  planManualPlacement(map, indexId));
-            })
-        .thenApply(_ -> moveId.get());
+  /** Returns the changes that record an operator's move, under the next operation id. */
+  List<MapChange> planManualMove(
+      ClusterMap map, IndexId indexId, PartitionId partition, ShardId target) {
+    ShardId source = validateMove(map, indexId, partition, target);
+    return List.of(
+        new MapChange.PutMove(
+            new MoveInfo(
+                map.getNextOperationId(),
+                indexId,
+                partition,
+                source,
+                target,
+                context.getExecutor().getEpochMillis(),
+                false)),
+        planManualPlacement(map, indexId));
   }
 
-  CompletableFuture<ClusterMap> abortMove(long moveId) {
-    return context
-        .committer()
-        .commitChanges(
-            map -> {
-              MoveInfo move = map.findMove(moveId);
-              if (move == null) {
-                throw ErrorType.NOT_FOUND.createException(
-                    "no move with id [%d] is in progress", moveId);
-              }
-              return List.of(
-                  new MapChange.PutMove(move.withAbortRequested()),
-                  planManualPlacement(map, move.indexId()));
-            });
+  List<MapChange> planAbort(ClusterMap map, long moveId) {
+    MoveInfo move = map.findMove(moveId);
+    if (move == null) {
+      throw ErrorType.NOT_FOUND.createException("no move with id [%d] is in progress", moveId);
+    }
+    return List.of(
+        new MapChange.PutMove(move.withAbortRequested()), planManualPlacement(map, move.indexId()));
   }
 
   MoveStatus getStatus(MoveInfo move) {

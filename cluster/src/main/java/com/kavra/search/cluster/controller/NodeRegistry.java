@@ -77,39 +77,24 @@ final class NodeRegistry {
                                 : planRegistration(current, request)));
   }
 
-  CompletableFuture<ClusterMap> drainNodes(List<String> nodeNames) {
-    return context
-        .committer()
-        .commitChanges(
-            map -> {
-              List<NodeInfo> nodes = resolveNodes(map, nodeNames);
-              if (map.getNodes().stream()
-                  .noneMatch(node -> node.state() == NodeState.ACTIVE && !nodes.contains(node))) {
-                throw ErrorType.ILLEGAL_ARGUMENT.createException(
-                    "draining %s would leave no active node", nodeNames);
-              }
-              return nodes.stream()
-                  .filter(node -> node.state() != NodeState.DRAINING)
-                  .map(
-                      node ->
-                          new MapChange.PutNode(
-                              node.withState(NodeState.DRAINING, node.reachable())))
-                  .toList();
-            });
+  static List<MapChange.PutNode> planDrain(ClusterMap map, List<String> nodeNames) {
+    List<NodeInfo> nodes = resolveNodes(map, nodeNames);
+    if (map.getNodes().stream()
+        .noneMatch(node -> node.state() == NodeState.ACTIVE && !nodes.contains(node))) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "draining %s would leave no active node", nodeNames);
+    }
+    return nodes.stream()
+        .filter(node -> node.state() != NodeState.DRAINING)
+        .map(node -> new MapChange.PutNode(node.withState(NodeState.DRAINING, node.reachable())))
+        .toList();
   }
 
-  CompletableFuture<ClusterMap> cancelDrain(List<String> nodeNames) {
-    return context
-        .committer()
-        .commitChanges(
-            map ->
-                resolveNodes(map, nodeNames).stream()
-                    .filter(node -> node.state() == NodeState.DRAINING)
-                    .map(
-                        node ->
-                            new MapChange.PutNode(
-                                node.withState(NodeState.ACTIVE, node.reachable())))
-                    .toList());
+  static List<MapChange.PutNode> planDrainCancellation(ClusterMap map, List<String> nodeNames) {
+    return resolveNodes(map, nodeNames).stream()
+        .filter(node -> node.state() == NodeState.DRAINING)
+        .map(node -> new MapChange.PutNode(node.withState(NodeState.ACTIVE, node.reachable())))
+        .toList();
   }
 
   /** Returns the changes that bring node states and leader hints in line with the latest polls. */

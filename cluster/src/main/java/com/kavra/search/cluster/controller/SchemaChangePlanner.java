@@ -58,10 +58,7 @@ final class SchemaChangePlanner {
   }
 
   void createIndex(IndexMetadata index, List<String> aliases) {
-    if (map.findIndex(index.id()) != null) {
-      affectedNames.add(index.name());
-      return;
-    }
+
     if (map.getIndices().stream().anyMatch(other -> other.name().equals(index.name()))) {
       affectedNames.add(index.name());
       throw ErrorType.ALREADY_EXISTS.createException("index [%s] already exists", index.name());

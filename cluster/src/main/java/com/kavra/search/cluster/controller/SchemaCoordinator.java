@@ -6,6 +6,7 @@ import com.kavra.search.cluster.planner.CreationPacing;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.AppliedRequest;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
@@ -42,10 +43,12 @@ final class SchemaCoordinator {
   /**
    * Plans {@code request} when no pending change conflicts with it, and completes when it is
    * visible.
+   *
+   * @param requestId null if a repeat of {@code request} can never change anything
    */
   CompletableFuture<ClusterMap> changeSchema(
-      Consumer<SchemaChangePlanner> request, long deadlineNanos) {
-    Attempt attempt = new Attempt(request);
+      @Nullable RequestId requestId, Consumer<SchemaChangePlanner> request, long deadlineNanos) {
+    Attempt attempt = new Attempt(requestId, request);
     return context
         .committer()
         .commitChanges(attempt::planChanges)
@@ -56,7 +59,17 @@ final class SchemaCoordinator {
                     : awaitCompletion(attempt.awaitedChange, deadlineNanos))
         .thenCompose(
             map ->
-                attempt.conflicted ? changeSchema(request, deadlineNanos) : completedFuture(map));
+                attempt.conflicted
+                    ? changeSchema(requestId, request, deadlineNanos)
+                    : completedFuture(checkNotAbandoned(map, requestId)));
+  }
+
+  private static ClusterMap checkNotAbandoned(ClusterMap map, @Nullable RequestId requestId) {
+    AppliedRequest applied = requestId == null ? null : requestId.findRecord(map);
+    if (applied != null && applied.failure() != null) {
+      throw new KavraException(ErrorType.UNAVAILABLE, applied.failure());
+    }
+    return map;
   }
 
   /** Starts whatever steps the pending changes and new shards of {@code map} need. */
@@ -82,6 +95,9 @@ final class SchemaCoordinator {
                         .commitAfter(
                             applyOnShards(map, change), current -> planPublication(current, change))
                         .thenRun(() -> logChange(map, change)));
+      } else {
+        context.commitIfNeeded(
+            "abandon creation " + change.id(), current -> planAbandonment(current, change));
       }
     }
   }
@@ -177,6 +193,33 @@ final class SchemaCoordinator {
     return changes;
   }
 
+  /**
+   * Removes a new index that cannot open because a shard has lost its majority. No shard has
+   * received {@code change} while that index lacks a generation, so its epochs can be used again.
+   */
+  private static List<MapChange> planAbandonment(ClusterMap map, SchemaChange change) {
+    IndexMetadata index = change.updatedIndices().getFirst();
+    if (!isPending(map, change) || !map.getRouting(index.id()).getGenerations().isEmpty()) {
+      return List.of();
+    }
+    String cause = Majorities.describeLostMajority(map, index).orElse(null);
+    if (cause == null) {
+      return List.of();
+    }
+    List<MapChange> changes = new ArrayList<>();
+    changes.add(new MapChange.RemoveSchemaChange(change.id()));
+    changes.add(new MapChange.RemoveIndex(index.id()));
+    for (AppliedRequest request : map.getAppliedRequests()) {
+      if (request.operationId() == change.id()) {
+        changes.add(
+            new MapChange.PutAppliedRequest(
+                new AppliedRequest(
+                    request.requestId(), change.id(), "the creation was abandoned: " + cause)));
+      }
+    }
+    return changes;
+  }
+
   private static boolean isPending(ClusterMap map, SchemaChange change) {
     return map.getSchemaChanges().stream().anyMatch(pending -> pending.id() == change.id());
   }
@@ -188,15 +231,26 @@ final class SchemaCoordinator {
 
   /** One try at recording a request. Afterwards it names the change to wait for, if any. */
   private static final class Attempt {
+    private final @Nullable RequestId requestId;
     private final Consumer<SchemaChangePlanner> request;
     @Nullable SchemaChange awaitedChange;
     boolean conflicted;
 
-    Attempt(Consumer<SchemaChangePlanner> request) {
+    Attempt(@Nullable RequestId requestId, Consumer<SchemaChangePlanner> request) {
+      this.requestId = requestId;
       this.request = request;
     }
 
     List<MapChange> planChanges(ClusterMap map) {
+      AppliedRequest applied = requestId == null ? null : requestId.findRecord(map);
+      if (applied != null) {
+        awaitedChange =
+            map.getSchemaChanges().stream()
+                .filter(change -> change.id() == applied.operationId())
+                .findFirst()
+                .orElse(null);
+        return List.of();
+      }
       SchemaChangePlanner planner = new SchemaChangePlanner(map);
       KavraException rejection = null;
       try {
@@ -217,7 +271,7 @@ final class SchemaCoordinator {
       if (awaitedChange != null) {
         changes.add(new MapChange.PutSchemaChange(awaitedChange));
       }
-      return changes;
+      return requestId == null ? changes : requestId.appendRecord(map, changes);
     }
   }
 }

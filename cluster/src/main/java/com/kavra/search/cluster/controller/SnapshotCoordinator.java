@@ -100,6 +100,7 @@ final class SnapshotCoordinator {
             job.id(), _ -> context.getNanos() + OPENING_TIMEOUT.toNanos());
     return schemas
         .changeSchema(
+            null,
             planner -> planner.openRestoredIndices(job),
             context.getNanos() + Controller.REQUEST_TIMEOUT.toNanos())
         .exceptionallyCompose(

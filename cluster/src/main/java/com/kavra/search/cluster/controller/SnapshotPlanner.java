@@ -4,7 +4,6 @@ import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
-import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -12,7 +11,6 @@ import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.GenerationState;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
-import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
@@ -112,24 +110,12 @@ final class SnapshotPlanner {
       if (map.findIndex(index.id()) == null || map.findSchemaChange(index.id()).isPresent()) {
         return Optional.of("index [%s] was deleted".formatted(index.name()));
       }
-      for (ShardInfo shard : map.getShards(index.id())) {
-        List<NodeId> lostVoters =
-            shard.getVoters().stream().filter(voter -> isLost(map, voter)).toList();
-        if (2 * lostVoters.size() >= shard.getVoters().size()) {
-          return Optional.of(
-              "shard %s of index [%s] has no majority without the lost nodes %s"
-                  .formatted(shard.id(), index.name(), map.getSortedNodeNames(lostVoters)));
-        }
+      Optional<String> lostMajority = Majorities.describeLostMajority(map, index);
+      if (lostMajority.isPresent()) {
+        return lostMajority;
       }
     }
     return Optional.empty();
-  }
-
-  private static boolean isLost(ClusterMap map, NodeId nodeId) {
-    NodeState state = map.getNode(nodeId).state();
-    return state == NodeState.LOST
-        || state == NodeState.SUPERSEDED
-        || map.getExpelledNodes().contains(nodeId);
   }
 
   /** Records the failure, forgets the oldest ones, and removes the indices of a restore. */

@@ -118,6 +118,7 @@ public final class ClusterNode {
                 transport,
                 timerExecutor,
                 resources.scheduler(),
+                resources.fileExecutor(),
                 mapSource,
                 resources.searcher(),
                 settings.waves(),

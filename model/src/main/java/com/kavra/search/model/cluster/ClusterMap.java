@@ -43,6 +43,7 @@ public final class ClusterMap {
   final Map<Long, SchemaChange> schemaChanges;
   final Map<String, RepositoryInfo> repositories;
   final Map<String, SnapshotJob> snapshotJobs;
+  final Map<Long, AppliedRequest> appliedRequests;
   private final IndexNameResolver nameResolver;
 
   ClusterMap(long version, ClusterMapBuilder builder) {
@@ -62,6 +63,7 @@ public final class ClusterMap {
     schemaChanges = builder.schemaChanges.freeze();
     repositories = builder.repositories.freeze();
     snapshotJobs = builder.snapshotJobs.freeze();
+    appliedRequests = builder.appliedRequests.freeze();
     nameResolver = new IndexNameResolver(indices.values());
   }
 
@@ -78,7 +80,7 @@ public final class ClusterMap {
     return new ShardId(nextShardId);
   }
 
-  /** Returns the id for the next move or schema change, which is at least 1. */
+  /** Returns the id for the next move, schema change or request, which is at least 1. */
   public long getNextOperationId() {
     return nextOperationId;
   }
@@ -233,6 +235,15 @@ public final class ClusterMap {
         .findFirst();
   }
 
+  /** Returns the latest requests that changed the map, oldest first. */
+  public Collection<AppliedRequest> getAppliedRequests() {
+    return appliedRequests.values();
+  }
+
+  public @Nullable AppliedRequest findAppliedRequest(long requestId) {
+    return appliedRequests.get(requestId);
+  }
+
   public Collection<RepositoryInfo> getRepositories() {
     return repositories.values();
   }
@@ -356,6 +367,7 @@ public final class ClusterMap {
     getSchemaChanges().forEach(change -> changes.add(new MapChange.PutSchemaChange(change)));
     getRepositories().forEach(repository -> changes.add(new MapChange.PutRepository(repository)));
     getSnapshotJobs().forEach(job -> changes.add(new MapChange.PutSnapshotJob(job)));
+    getAppliedRequests().forEach(request -> changes.add(new MapChange.PutAppliedRequest(request)));
     return new MapUpdate(0, version, changes);
   }
 

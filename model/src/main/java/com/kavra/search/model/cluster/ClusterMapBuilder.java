@@ -27,6 +27,7 @@ final class ClusterMapBuilder {
   CopyOnWriteTable<Long, SchemaChange> schemaChanges = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<String, RepositoryInfo> repositories = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<String, SnapshotJob> snapshotJobs = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<Long, AppliedRequest> appliedRequests = new CopyOnWriteTable<>(Map.of());
 
   ClusterMapBuilder() {}
 
@@ -46,6 +47,7 @@ final class ClusterMapBuilder {
     schemaChanges = new CopyOnWriteTable<>(base.schemaChanges);
     repositories = new CopyOnWriteTable<>(base.repositories);
     snapshotJobs = new CopyOnWriteTable<>(base.snapshotJobs);
+    appliedRequests = new CopyOnWriteTable<>(base.appliedRequests);
   }
 
   void apply(MapChange change) {
@@ -90,6 +92,7 @@ final class ClusterMapBuilder {
       case MapChange.RemoveRepository(String name) -> repositories.edit().remove(name);
       case MapChange.PutSnapshotJob(SnapshotJob job) -> snapshotJobs.edit().put(job.id(), job);
       case MapChange.RemoveSnapshotJob(String jobId) -> snapshotJobs.edit().remove(jobId);
+      case MapChange.PutAppliedRequest(AppliedRequest request) -> putAppliedRequest(request);
     }
   }
 
@@ -104,6 +107,15 @@ final class ClusterMapBuilder {
           .edit()
           .computeIfPresent(nodeId, (_, node) -> node.withState(NodeState.SUPERSEDED, false));
     }
+  }
+
+  private void putAppliedRequest(AppliedRequest request) {
+    Map<Long, AppliedRequest> table = appliedRequests.edit();
+    table.put(request.requestId(), request);
+    if (table.size() > AppliedRequest.MAX_RETAINED_COUNT) {
+      table.remove(table.keySet().iterator().next());
+    }
+    nextOperationId = Math.max(nextOperationId, request.operationId() + 1);
   }
 
   private void removeIndex(IndexId indexId) {

@@ -60,4 +60,7 @@ public sealed interface MapChange {
   record PutSnapshotJob(SnapshotJob job) implements MapChange {}
 
   record RemoveSnapshotJob(String jobId) implements MapChange {}
+
+  /** Adds or replaces a record, and removes the oldest past the limit. */
+  record PutAppliedRequest(AppliedRequest request) implements MapChange {}
 }

@@ -14,7 +14,9 @@ import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -121,6 +123,25 @@ final class IndexDefinitionScenarioTest {
 
     assertThat(client.awaitStatus(client.startSearch("products"))).isEqualTo(200);
     assertThat(client.node().getMap().getIndex(indexId).schema().epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void searchWaitsForItsAnalyzersOnTheBlockingExecutorOnlyUntilTheyAreBuiltOnce() {
+    client.createIndex(
+        "products",
+        "{'partitions_per_generation': 1, 'analysis.filter.words': {'type': 'synonym', 'synonyms': ['tv, television']}}",
+        Listing.MAPPING);
+    client.node().getProcess().blockDisk();
+    CompletableFuture<?> firstSearch = client.startSearch("products");
+    simulator.runFor(Duration.ofMillis(500));
+    assertThat(firstSearch).isNotDone();
+    client.node().ensureRunning();
+    assertThat(client.awaitStatus(firstSearch)).isEqualTo(200);
+
+    client.executeBulk(createIndexRequest("products", "a", "{'color':'red','value':1}"));
+    client.node().getProcess().blockDisk();
+
+    assertThat(client.awaitStatus(client.startSearch("products"))).isEqualTo(200);
   }
 
   private int updateAliases(AliasAction... actions) {

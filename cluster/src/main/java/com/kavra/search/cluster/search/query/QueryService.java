@@ -47,7 +47,7 @@ public final class QueryService {
     this.dispatcher = dispatcher;
     this.server = server;
     this.statistics = statistics;
-    compiler = new SearchCompiler(environment.executor());
+    compiler = new SearchCompiler(environment.executor(), environment.blockingExecutor());
     slowLog = new SlowLog(environment.mapSource());
     replay = new SearchReplay(environment, dispatcher);
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);

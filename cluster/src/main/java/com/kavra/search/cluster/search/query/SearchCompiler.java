@@ -1,10 +1,15 @@
 package com.kavra.search.cluster.search.query;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.MapMaker;
 import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.FloodDetector;
@@ -13,8 +18,11 @@ import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles the searches that this node coordinates (I12). A short search takes microseconds, and is
@@ -31,8 +39,12 @@ final class SearchCompiler {
 
   private final SerialExecutor clock;
   private final FloodDetector slowIndices;
+  private final Executor blockingExecutor;
+  private final Map<AnalysisSettings, CompletableFuture<Void>> analyzerBuilds =
+      new MapMaker().weakKeys().makeMap();
 
-  SearchCompiler(SerialExecutor clock) {
+  SearchCompiler(SerialExecutor clock, Executor blockingExecutor) {
+    this.blockingExecutor = blockingExecutor;
     this.clock = clock;
     slowIndices = new FloodDetector(/* workerCount= */ 1, clock.getMonotonicNanos());
   }
@@ -44,6 +56,10 @@ final class SearchCompiler {
     long startNanos = clock.getMonotonicNanos();
     Supplier<List<CompiledSearch>> step =
         () -> compileForEachIndex(scope, search, indices, nowMillis);
+    CompletableFuture<Void> pendingBuild = startAnalyzerBuilds(indices);
+    if (pendingBuild != null) {
+      return pendingBuild.thenCompose(_ -> scope.submitTask(ResumableTask.fromStep(step)));
+    }
     if (CurrentTask.isChargedTo(scope.getMemoryAccount())) {
       // The request's task knows nothing of this search's deadline.
       return CompletableFuture.completedFuture(CurrentTask.callCancellably(scope::isClosed, step));
@@ -64,6 +80,30 @@ final class SearchCompiler {
         slowIndices.recordLongSlice(shape, endNanos - startNanos, endNanos);
       }
     }
+  }
+
+  /**
+   * Builds the analyzers of {@code indices} one after another, or returns null if all are built. A
+   * synonym list takes seconds, for which a waiting thread would stall the searches of other
+   * indices.
+   */
+  private @Nullable CompletableFuture<Void> startAnalyzerBuilds(List<IndexMetadata> indices) {
+    for (IndexMetadata index : indices) {
+      AnalysisSettings analysis = index.schema().analysis();
+      if (analysis.isEmpty()) {
+        continue;
+      }
+      CompletableFuture<Void> build =
+          analyzerBuilds.computeIfAbsent(
+              analysis,
+              _ ->
+                  CompletableFuture.runAsync(
+                      () -> IndexAnalyzers.forSettings(analysis), blockingExecutor));
+      if (!build.isDone()) {
+        return build.thenCompose(_ -> requireNonNullElse(startAnalyzerBuilds(indices), build));
+      }
+    }
+    return null;
   }
 
   private static List<CompiledSearch> compileForEachIndex(

@@ -53,6 +53,7 @@ class SearchPhasesTest {
               node.transport,
               node.process.createSerialExecutor(),
               node,
+              node.process.getFileExecutor(),
               node,
               searcher,
               WaveSettings.DEFAULT,
