@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -17,12 +18,26 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Restores the snapshots that real node processes took during faults, moves and rollovers. */
-@Tag("long")
 @EnabledOnOs(value = OS.LINUX, disabledReason = "the proxies listen on several loopback addresses")
 final class SnapshotFaultIT {
   @Test
+  @Tag("long")
   void everySnapshotHasTheWritesFromBeforeIt(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    checkSnapshotsDuringFaults(
+        directory, Integer.getInteger("faults.count", FaultKind.values().length), _ -> {});
+  }
+
+  /** A short run may delete all its snapshots, so it takes one more at the end. */
+  @Test
+  void snapshotsRestoreAfterAFewFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws IOException {
+    checkSnapshotsDuringFaults(
+        directory, /* faultCount= */ 3, SnapshotWorkload::createLastSnapshot);
+  }
+
+  private static void checkSnapshotsDuringFaults(
+      Path directory, int faultCount, Consumer<SnapshotWorkload> lastStep) throws IOException {
     long seed = Long.getLong("faults.seed", 1);
     try (var cluster =
         new ProxiedCluster(directory, 4, 0, List.of("path.repo=" + directory.resolve("backups")))) {
@@ -30,11 +45,12 @@ final class SnapshotFaultIT {
       var workload = new SnapshotWorkload(cluster.getClients(), seed);
       try {
         new FaultInjector(cluster, new SplittableRandom(seed), CheckedRound::logEvent)
-            .injectUntil(Integer.getInteger("faults.count", FaultKind.values().length));
+            .injectUntil(faultCount);
         new ClusterProbe(cluster.getClients()).waitUntilRecovered();
       } finally {
         workload.stop();
       }
+      lastStep.accept(workload);
       CheckedRound.logEvent(workload.checkSnapshots());
     }
   }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Recovers a shard and the metadata group from the last of three nodes. */
-@Tag("long")
 final class LostMajorityIT {
   @Test
   void lastNodeContinuesAndTheOldMajorityCannotServe(@TempDir Path directory) throws IOException {
@@ -65,6 +64,7 @@ final class LostMajorityIT {
   }
 
   @Test
+  @Tag("long")
   void emptiedNodesReceiveTheIntactCopy(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       LocalNode survivor = cluster.getNode(2);

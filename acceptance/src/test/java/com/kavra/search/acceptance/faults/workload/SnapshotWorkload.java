@@ -60,6 +60,11 @@ public final class SnapshotWorkload {
     loops.stop();
   }
 
+  /** Call it after {@link #stop}. */
+  public void createLastSnapshot() {
+    createSnapshot(clients.getFirst().withTimeout(Duration.ofMinutes(2)));
+  }
+
   /**
    * Restores every snapshot, checks its documents, and returns a summary. Call it after {@link
    * #stop}.
@@ -132,6 +137,10 @@ public final class SnapshotWorkload {
               + confirmedSnapshots.remove(random.nextInt(confirmedSnapshots.size())));
       return;
     }
+    createSnapshot(client);
+  }
+
+  private void createSnapshot(RestClient client) {
     String name = "snapshot-" + requiredCountsBySnapshot.size();
     requiredCountsBySnapshot.put(name, acknowledgedCount);
     client.put("/_snapshot/backups/" + name + WAIT, "").requireSuccess();
