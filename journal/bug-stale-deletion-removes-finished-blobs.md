@@ -20,3 +20,6 @@ See that entry.
 ## Test
 
 `RepositoryTest.deletionKeepsTheBlobsOfARunningSnapshot` and `discardedSnapshotCannotBeginAgain`.
+
+The tester's script waited for the deletion to pause at the removal of a blob, which no longer happens. It was rerun with that
+pause optional.

@@ -32,6 +32,9 @@ final class SnapshotScenario {
   static final int DOCUMENT_COUNT = 20;
   static final RepositoryInfo REPOSITORY = createRepository("backups", "backups");
 
+  /** Longer than the stall timeouts, so that a node with a hung disk is not declared lost first. */
+  private static final Duration REPAIR_DELAY = Duration.ofSeconds(80);
+
   final SimulatedCluster cluster;
   final Simulator simulator;
 
@@ -39,7 +42,15 @@ final class SnapshotScenario {
   SimulatedNode client;
 
   SnapshotScenario(long seed) {
-    cluster = SimulatedCluster.start(seed, 3, SimulationSettings.DEFAULT);
+    SimulationSettings defaults = SimulationSettings.DEFAULT;
+    cluster =
+        SimulatedCluster.start(
+            seed,
+            3,
+            defaults.withController(
+                defaults
+                    .controller()
+                    .withDelays(REPAIR_DELAY, defaults.controller().rebalanceDelay())));
     simulator = cluster.getSimulator();
     cluster.createIndex(2, 2);
     client = cluster.findController().orElseThrow();
